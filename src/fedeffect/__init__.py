@@ -1,0 +1,1 @@
+"""Treatment effects estimated across hospitals, while no record leaves its hospital."""

@@ -1,0 +1,1 @@
+"""The node that drives studies and publishes estimates."""

@@ -1,0 +1,1 @@
+"""Replicated write-once records and content-addressed files."""

@@ -1,0 +1,1 @@
+"""Messages, identities and TLS between nodes."""
