@@ -1,0 +1,212 @@
+"""An estimate, as readers see it. docs/results.md describes every field.
+
+Effects are treated minus control, on the outcome's own scale, with 95% intervals. `None` stands where
+nothing can be estimated or released; no number is ever NaN or infinite.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from fedeffect.exact.message import canonical_json, sha256
+
+Status = Literal["included", "discordant", "absent", "declined", "not_estimable"]
+Verdict = Literal["pass", "fail", "not_evaluated"]
+
+
+class Range(msgspec.Struct, frozen=True):
+    low: float
+    high: float
+
+
+class Interval(msgspec.Struct, frozen=True):
+    estimate: float
+    low: float
+    high: float
+
+
+class Subgroup(msgspec.Struct, frozen=True):
+    """The interval's three numbers are `None` if no site could release its part."""
+
+    estimate: float | None
+    low: float | None
+    high: float | None
+    rows: int
+    omitted: tuple[str, ...]
+    simultaneous: Range | None = None
+
+
+class Contrast(msgspec.Struct, frozen=True):
+    """The effect in `subgroup` minus that in `against`; `None` means all patients outside it."""
+
+    subgroup: str
+    against: str | None
+    difference: Interval
+
+
+class Arm(msgspec.Struct, frozen=True):
+    """`outcome` is adjusted: the mean had everyone been in this arm. `events` is `None` under 11."""
+
+    outcome: Interval | None
+    rows: int
+    events: int | None
+
+
+class Arms(msgspec.Struct, frozen=True):
+    treated: Arm
+    control: Arm
+
+
+class Attrition(msgspec.Struct, frozen=True):
+    """One step on the way from the tables to the scored rows. `None` is a count too small to release."""
+
+    step: str
+    lost: int | None
+    remaining: int | None
+
+
+class Diagnostic(msgspec.Struct, frozen=True):
+    name: str
+    value: float | None
+    verdict: Verdict
+    sentence: str
+
+
+class Balance(msgspec.Struct, frozen=True):
+    """A covariate's standardised difference between the arms, before and after weighting."""
+
+    covariate: str
+    before: float | None
+    after: float | None
+
+
+class Overlap(msgspec.Struct, frozen=True):
+    """Patients of each arm by propensity score. There is one more edge than there are bins."""
+
+    edges: tuple[float, ...]
+    treated: tuple[int, ...]
+    control: tuple[int, ...]
+
+
+class ModifierPoint(msgspec.Struct, frozen=True):
+    value: float | str
+    effect: Interval
+
+
+class Transfer(msgspec.Struct, frozen=True):
+    """`weights[s][t]` is how far site s's effect moves when site t's scores all move by one."""
+
+    sites: tuple[str, ...]
+    weights: tuple[tuple[float, ...], ...]
+
+
+class Site(msgspec.Struct, frozen=True):
+    """`expected_rows` is the size at which a site that did not contribute is counted."""
+
+    site: str
+    status: Status
+    reason: str | None = None
+    rows: int | None = None
+    expected_rows: int | None = None
+    family: int | None = None
+    summary: str | None = None
+    summary_bytes: int | None = None
+    own: Interval | None = None
+    effect: Interval | None = None
+    borrowed: Interval | None = None
+    attrition: tuple[Attrition, ...] = ()
+    diagnostics: tuple[Diagnostic, ...] = ()
+
+
+class Estimands(msgspec.Struct, frozen=True):
+    """Other ways to state the effect. The ratios and the number needed to treat need a risk."""
+
+    risk_ratio: Interval | None = None
+    odds_ratio: Interval | None = None
+    number_needed_to_treat: "NumberNeeded | None" = None
+    treated: Interval | None = None
+    overlap: Interval | None = None
+    equal_hospitals: Interval | None = None
+
+
+class NumberNeeded(msgspec.Struct, frozen=True):
+    """Patients to treat for one event `fewer` or `more`. `high` is `None` if there may be no effect."""
+
+    events: Literal["fewer", "more"]
+    estimate: float
+    low: float
+    high: float | None
+
+
+class Heterogeneity(msgspec.Struct, frozen=True):
+    """Whether the effect varies among a site's patients, and how far like patients differ between sites."""
+
+    statistic: float | None
+    degrees_of_freedom: int
+    p_value: float | None
+    site_spread: float | None
+
+
+class Bound(msgspec.Struct, frozen=True):
+    """Where the effect lies if a confounder explains `strength` of what is left of outcome and weights."""
+
+    strength: float
+    effect: Range
+    interval: Range
+
+
+class Sensitivity(msgspec.Struct, frozen=True):
+    """How strong an unmeasured confounder would have to be to erase the estimate, or its interval."""
+
+    robustness_value: float | None
+    robustness_value_interval: float | None
+    bounds: tuple[Bound, ...]
+    e_value: float | None
+    e_value_interval: float | None
+    calibrated: Interval | None
+
+
+class Estimate(msgspec.Struct, frozen=True, kw_only=True):
+    """A pure function of one Score request, its summaries and the list of sites that sent none.
+
+    It holds no study id, time or replica count, so equal studies give equal bytes in any network.
+    """
+
+    method: int
+    round: str  # SHA-256 of the request that every summary answers
+    features: int
+    outcome_type: str
+    rows: int
+    effect: Interval | None
+    face_value: Interval | None
+    consensus: Interval | None
+    standard_error: float | None  # of `face_value`, from sampling alone
+    bias_allowance: float | None  # what its interval allows for the models' remaining bias
+    whole_network: Range | None
+    whole_network_assumes: str
+    arms: Arms
+    warnings: tuple[str, ...]
+    diagnostics: tuple[Diagnostic, ...]
+    attrition: tuple[Attrition, ...]
+    balance: tuple[Balance, ...]
+    overlap: Overlap | None
+    subgroups: dict[str, Subgroup]
+    contrasts: tuple[Contrast, ...]
+    modifiers: dict[str, tuple[ModifierPoint, ...]]
+    negative_controls: dict[str, Interval | None]
+    estimands: Estimands
+    heterogeneity: Heterogeneity
+    sensitivity: Sensitivity
+    sites: tuple[Site, ...]
+    transfer: Transfer
+
+    def encode(self) -> bytes:
+        """The canonical bytes, which are JSON."""
+        return canonical_json(msgspec.to_builtins(self))
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Estimate":
+        return msgspec.json.decode(data, type=cls)
+
+    def digest(self) -> str:
+        return sha256(self.encode())
