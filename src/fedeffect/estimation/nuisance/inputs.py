@@ -1,0 +1,76 @@
+"""What the nuisance models are told about a study, and how they read a site's rows."""
+
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+CODE_UNIT = 512
+"""A numeric code is about this many times the value's normal score."""
+
+CODE_LIMIT = 2047
+"""Numeric codes lie within plus or minus this, which is 12 bits."""
+
+BLANK = -32768
+"""The code of a blank numeric value. A blank category is a level like any other."""
+
+LOTS = 60
+"""Patients are dealt into this many lots, so that any number of folds up to six divides them evenly."""
+
+
+class Covariate(msgspec.Struct, frozen=True):
+    """One row of `Rows.codes`: a number if `levels` is 0, otherwise a level in range(levels).
+
+    A flag has two levels. `blanks` says that some site has blanks in a numeric covariate.
+    """
+
+    levels: int = 0
+    blanks: bool = False
+
+
+class Model(msgspec.Struct, frozen=True):
+    """A regression of one label on the covariates, over the rows where that label is known.
+
+    Logistic labels lie in [0, 1]. Identity labels must be centred and scaled alike at every site, to a
+    standard deviation near 1. A model `by_arm` also depends on the treatment, and predicts for both
+    arms. The feature map is learned for the models that `guide` it; the others use it as it is.
+    """
+
+    name: str
+    link: Literal["logistic", "identity"]
+    by_arm: bool = False
+    guides: bool = False
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """Everything that the Map and Fit rounds need to know of a study. `features` None lets them choose."""
+
+    covariates: tuple[Covariate, ...]
+    models: tuple[Model, ...]
+    features: int | None
+    seed: int
+
+
+@dataclass(frozen=True)
+class Rows:
+    """A block of n consecutive cohort rows."""
+
+    codes: NDArray[np.int16]  # (covariates, n)
+    treated: NDArray[np.bool_]  # (n,)
+    labels: NDArray[np.float64]  # (models, n); any finite value where not known
+    known: NDArray[np.bool_]  # (models, n)
+    lots: NDArray[np.uint8]  # (n,) in range(LOTS), by a hash of the patient, unrelated to row order
+
+
+class Cohort(Protocol):
+    """A site's encoded cohort, in an order in which every prefix is a uniform sample.
+
+    It is read many times over, so `read` should be little more than a copy.
+    """
+
+    @property
+    def rows(self) -> int: ...
+
+    def read(self, start: int, stop: int) -> Rows: ...
