@@ -1,0 +1,39 @@
+"""Where a replica keeps its state, and how it reaches the others."""
+
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+
+class Peer(Struct, frozen=True, forbid_unknown_fields=True):
+    """One replica's address: `port` for the ledger, `arbiter_port` for its etcd."""
+
+    name: str
+    host: str
+    port: int
+    arbiter_port: int
+
+
+class Credentials(Struct, frozen=True):
+    """PEM files, since etcd reads them too.
+
+    Whoever holds a certificate from `authority` can write to the ledger, so it must sign replicas
+    only. The certificate is used as a client's and as a server's, and names the replica's host.
+    """
+
+    certificate: Path
+    key: Path
+    authority: Path
+
+
+class LedgerConfig(Struct, frozen=True, kw_only=True):
+    """`peers` lists every replica, this one included. With one or none, nothing listens."""
+
+    folder: Path
+    name: str = "embedded"
+    peers: tuple[Peer, ...] = ()
+    credentials: Credentials | None = None
+    arbiter: Literal["etcd", "paxos"] = "etcd"
+    listen_host: str | None = None
+    """The address to bind, where that is not the host that the others dial."""

@@ -1,0 +1,117 @@
+"""What the ledger offers a coordinator: write-once records and content-addressed files."""
+
+from collections.abc import AsyncIterable, Collection
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol
+
+MAX_KEY_BYTES = 512
+MAX_VALUE_BYTES = 512 * 1024
+MAX_FILES = 8192
+
+
+class LedgerError(Exception):
+    """The ledger cannot start or be maintained as asked. The message names the remedy."""
+
+
+class Unavailable(Exception):
+    """Not now. A write that raises this may still take effect, and repeating it is safe."""
+
+
+class DiskFull(Unavailable):
+    """There is no room for the write. Writes resume when space returns."""
+
+
+class MissingFile(Exception):
+    """No replica that answers holds a sound copy of these files."""
+
+    def __init__(self, digests: Collection[str]) -> None:
+        self.digests = sorted(digests)
+        super().__init__(f"no replica that answers holds {len(digests)} file(s), such as {self.digests[0]}")
+
+
+@dataclass(frozen=True)
+class Status:
+    """One replica's opinion, for health checks and for sharing out work. Never rest safety on it."""
+
+    name: str
+    replicas: tuple[str, ...]
+    serving: tuple[str, ...]
+    """The replicas that this one believes to be serving, itself included. Empty while it is not."""
+    epoch: int
+    waiting_for: str | None
+    """Why this replica is not serving, as a sentence."""
+
+
+class View(Protocol):
+    """A snapshot that holds only durable records. Reading it is local, and never waits."""
+
+    @property
+    def position(self) -> int:
+        """Grows whenever a record is added. It has meaning only within this process."""
+
+    def get(self, key: str) -> bytes | None: ...
+
+    def scan(
+        self, prefix: str, *, after: str | None = None, limit: int | None = None, reverse: bool = False
+    ) -> list[tuple[str, bytes]]:
+        """Records in key order. `after` is the last key of the page before, in either direction."""
+
+    def keys(self, prefix: str) -> list[str]:
+        """Keys in order, without the cost of their values."""
+
+    def count(self, prefix: str) -> int: ...
+
+    def added_since(self, position: int) -> list[str]:
+        """The keys that a view at `position` lacked. Their order differs between replicas."""
+
+
+class Ledger(Protocol):
+    """Every coroutine may raise `Unavailable`, after waiting briefly for the trouble to pass."""
+
+    async def create(
+        self, key: str, value: bytes, files: Collection[str] = (), working_files: Collection[str] = ()
+    ) -> bytes:
+        """Creates the record unless the key has one, and returns the value that the key has for ever.
+
+        By then the winning record and its files are on a majority's disks. `files` are kept for
+        good, and `working_files` until `release(key)`. Raises `MissingFile` if one cannot be found.
+        """
+
+    async def view(self) -> View:
+        """Holds every record that any replica had acknowledged or shown when this call began.
+
+        Concurrent callers share one round trip to a majority.
+        """
+
+    async def view_after(self, position: int) -> View:
+        """Waits until some record is newer than `position`, then returns a view."""
+
+    async def get(self, key: str) -> bytes | None:
+        """`(await view()).get(key)`."""
+
+    async def scan(self, prefix: str) -> list[tuple[str, bytes]]:
+        """`(await view()).scan(prefix)`."""
+
+    async def put_file(self, content: bytes | AsyncIterable[bytes]) -> str:
+        """Stores a file on this replica's disk, and returns its SHA-256.
+
+        The other replicas copy it in the background, but only `create` makes it safe.
+        """
+
+    async def read_file(self, digest: str) -> bytes:
+        """The file, checked against its hash, from a peer if need be. Raises `MissingFile`."""
+
+    async def file_path(self, digest: str) -> Path:
+        """As `read_file`, but leaves the checked file on disk for streaming or for another process."""
+
+    async def release(self, key: str) -> None:
+        """Lets every replica drop this record's `working_files`, unless another record needs them."""
+
+    async def collect(self, keep: Collection[str] = ()) -> int:
+        """Deletes this replica's files that were unneeded at the last call and still are; counts them.
+
+        A file is needed if a record or `keep` names it. Pass the files of open rounds as `keep`.
+        """
+
+    def status(self) -> Status: ...
