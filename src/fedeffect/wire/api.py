@@ -1,0 +1,335 @@
+"""The HTTP API: its limits, messages and routes. The OpenAPI file is generated from this module.
+
+Every call is idempotent, so a client may repeat it on any coordinator, even on two at once.
+"""
+
+from typing import Annotated, Any, Literal
+from urllib.parse import quote
+
+import msgspec
+from msgspec import Meta
+
+Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
+State = Literal["pending", "published", "failed", "cancelled"]
+
+MAX_JSON_BYTES = 1 << 20
+MAX_SUMMARY_BYTES = 256 << 20
+MAX_SITES = 5000
+MAX_COLUMNS = 10_000
+MAX_PENDING_STUDIES = 1000
+MAX_PENDING_STUDIES_EACH = 400
+MAX_TASKS = 256
+MAX_PAGE = 500
+MAX_WAIT_S = 30.0
+MAX_HOLD_S = 3.0
+
+Name = Annotated[str, Meta(min_length=1, max_length=256)]
+Sentence = Annotated[str, Meta(max_length=1000)]
+Count = Annotated[int, Meta(ge=0, le=1 << 40)]
+
+
+class Wire(msgspec.Struct, frozen=True, kw_only=True):
+    """A JSON message. Unknown fields are ignored, so that neighbouring releases can talk."""
+
+
+class Problem(Wire, frozen=True):
+    """The body of every error.
+
+    400 bad input, 403 not allowed, 404 unknown, 409 conflicts with what is stored, 413 too large,
+    429 the queue is full, 503 this coordinator cannot reach a majority (try another).
+    """
+
+    error: str
+
+
+# Sites
+
+
+class Column(Wire, frozen=True):
+    """A column that a site offers. `roles` are the uses that its policy allows; null allows all."""
+
+    name: Name
+    kind: Name
+    roles: tuple[Name, ...] | None = None
+
+
+class Registration(Wire, frozen=True):
+    """What a site declares on joining, and again whenever its table or policy changes."""
+
+    rows: Count
+    columns: Annotated[tuple[Column, ...], Meta(max_length=MAX_COLUMNS)]
+    extract_date: Annotated[str, Meta(max_length=40)] | None = None
+
+
+class Activity(Wire, frozen=True):
+    """What a site is doing about a task. Nobody waits long for one that is `held` for approval."""
+
+    study: Name
+    round: Count
+    state: Literal["queued", "computing", "held"]
+
+
+class Poll(Wire, frozen=True):
+    """A site's request for work, and its heartbeat: send the next as soon as one is answered.
+
+    The answer comes at once if `cursor` is out of date, and otherwise within `MAX_HOLD_S`.
+    `pinned` names the studies for which the site keeps a snapshot or working files.
+    """
+
+    cursor: Annotated[str, Meta(max_length=64)] = ""
+    activity: Annotated[tuple[Activity, ...], Meta(max_length=MAX_TASKS)] = ()
+    pinned: Annotated[tuple[Name, ...], Meta(max_length=MAX_PENDING_STUDIES)] = ()
+
+
+class Task(Wire, frozen=True):
+    """One round of one study, wanted from this site. `request` is the SHA-256 of the round's request.
+
+    A `late` task belongs to a study that has published: it only adds a version, so it can wait.
+    `pin` echoes the pin of the site's earlier answers to this study, if it gave any, so that even a site
+    that has lost its disk can refuse to mix two versions of its table.
+    """
+
+    study: str
+    round: int
+    step: str
+    request: str
+    owner: str
+    title: str = ""
+    final: bool = False
+    late: bool = False
+    pin: str | None = None
+    dry_run: bool = False
+
+
+class Work(Wire, frozen=True):
+    """All that is wanted from the site now, oldest study first; not a list of changes.
+
+    Stop a task that is no longer listed. One that is listed again after its answer was accepted needs
+    the same answer again. `finished` are the pinned studies that will never ask this site for more.
+    `registered` is false if the network has no registration for the site, which should then send one.
+    """
+
+    cursor: str
+    tasks: tuple[Task, ...] = ()
+    finished: tuple[str, ...] = ()
+    registered: bool = True
+
+
+class Refusal(Wire, frozen=True):
+    """A site's answer when it sends no summary. Without `cohort_rows` it counts at its table's size."""
+
+    status: Literal["declined", "not_estimable"]
+    reason: Sentence
+    cohort_rows: Count | None = None
+
+
+class Receipt(Wire, frozen=True):
+    """`closed` means that the round went on without this answer. In every case, stop sending it."""
+
+    outcome: Literal["accepted", "duplicate", "closed"]
+
+
+# Analysts
+
+
+class Submission(Wire, frozen=True):
+    """`study` is the study file as a JSON object. One owner's key names one study, for good."""
+
+    key: Name
+    study: dict[str, Any]
+    dry_run: bool = False
+
+
+class Progress(Wire, frozen=True):
+    """Where a pending study is. `step` is "queued" until its first round opens."""
+
+    step: str
+    round: int = 0
+    answered: int = 0
+    asked: int = 0
+
+
+class SiteCount(Wire, frozen=True):
+    """One site's part of a dry run: its cohort's size and the rows lost on the way, or why not."""
+
+    site: str
+    status: Literal["included", "absent", "declined", "not_estimable"]
+    reason: str | None = None
+    rows: int | None = None
+    attrition: Any = None
+
+
+class Status(Wire, frozen=True):
+    """A study's state. A published result is this object with the estimate's fields beside it.
+
+    `versions` counts the versions so far, and `closed` says that there will be no more. A finished
+    dry run is `published`, with `counts` in place of an estimate. `submitted` is in Unix seconds.
+    """
+
+    study: str
+    state: State
+    title: str = ""
+    owner: str = ""
+    submitted: float = 0.0
+    dry_run: bool = False
+    waiting_for: tuple[str, ...] = ()
+    reason: str | None = None
+    progress: Progress | None = None
+    versions: int = 0
+    closed: bool = False
+    counts: tuple[SiteCount, ...] | None = None
+
+
+class Listing(Wire, frozen=True):
+    """Studies, newest first. Pass `before` back for the next page; it is null on the last."""
+
+    studies: tuple[Status, ...]
+    before: int | None = None
+
+
+class OfferedColumn(Wire, frozen=True):
+    """A column in the network: its kinds (more than one is a fault), and who lacks it."""
+
+    name: str
+    kinds: tuple[str, ...]
+    sites: int
+    missing_at: tuple[str, ...]
+
+
+class Catalogue(Wire, frozen=True):
+    columns: tuple[OfferedColumn, ...]
+
+
+class SiteHealth(Wire, frozen=True):
+    """`silent_s` is null for a site that no running coordinator has heard from."""
+
+    site: str
+    state: Literal["online", "offline", "withdrawn"]
+    rows: int
+    extract_date: str | None
+    silent_s: float | None
+    computing: int = 0
+    queued: int = 0
+    held: int = 0
+
+
+class Sites(Wire, frozen=True):
+    sites: tuple[SiteHealth, ...]
+
+
+# Operators
+
+
+class Revocation(Wire, frozen=True):
+    """Certificates to refuse from now on, by their serial numbers in hexadecimal."""
+
+    serials: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=1000)]
+    reason: Sentence = ""
+
+
+class Export(Wire, frozen=True):
+    """One line of a study's export log."""
+
+    role: Role
+    name: str
+    version: int
+    time: float
+
+
+class Exports(Wire, frozen=True):
+    exports: tuple[Export, ...]
+
+
+class Health(Wire, frozen=True):
+    """Sent only by a coordinator that has just reached a majority; any other answers 503."""
+
+    coordinator: str
+    release: str
+    replicas: int
+    reachable: tuple[str, ...]
+    sites_online: int
+    pending_studies: int
+
+
+class Done(Wire, frozen=True):
+    """The change is on a majority's disks."""
+
+
+class Route(msgspec.Struct, frozen=True):
+    """One call. `body` and `reply` are message types, or `bytes` for a file."""
+
+    name: str
+    method: str
+    path: str
+    roles: tuple[Role, ...]
+    summary: str
+    body: type | None = None
+    reply: type = Done
+    query: tuple[str, ...] = ()
+
+    def url(self, **parts: str | int) -> str:
+        return self.path.format(**{name: quote(str(part), safe="") for name, part in parts.items()})
+
+
+_SITE: tuple[Role, ...] = ("site",)
+_READERS: tuple[Role, ...] = ("analyst", "auditor", "operator")
+_OWNERS: tuple[Role, ...] = ("analyst", "operator")
+_STUDY = "/v1/studies/{study}"
+_ROUND = _STUDY + "/rounds/{round}"
+
+# fmt: off
+REGISTER = Route("register", "PUT", "/v1/site", _SITE, "Join the network, or declare a new table.",
+                 Registration)
+POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
+REQUEST = Route("request", "GET", _ROUND + "/request", _SITE,
+                "The request of an open round. Check it against the task's hash.", None, bytes)
+SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
+                "Answer a round. Other bytes than were first sent get 409; a wrong shape gets 400.",
+                bytes, Receipt, ("pin",))
+REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with a refusal.",
+               Refusal, Receipt, ("pin",))
+WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
+                 "Take a site out of the network: itself, or any for an operator. Registering rejoins.")
+
+SUBMIT = Route("submit", "POST", "/v1/studies", ("analyst",),
+               "Queue a study. The same key with another study gets 409.", Submission, Status)
+LIST = Route("list", "GET", "/v1/studies", _READERS, "List studies.", None, Listing,
+             ("limit", "before", "owner", "state"))
+SHOW = Route("show", "GET", _STUDY, _READERS,
+             "The latest acknowledged estimate, or an explicit pending state.", None, Status,
+             ("version", "wait_s", "after"))
+DEFINITION = Route("definition", "GET", _STUDY + "/definition", _READERS, "The study as submitted.",
+                   None, dict)
+ESTIMATE = Route("estimate", "GET", _STUDY + "/estimate", _READERS,
+                 "The estimate's canonical bytes, whose SHA-256 is its digest.", None, bytes, ("version",))
+BUNDLE = Route("bundle", "GET", _STUDY + "/bundle", ("analyst", "auditor"),
+               "The estimate with all that is needed to recompute it. Owner and auditors only; logged.",
+               None, bytes, ("version",))
+EXPORTS = Route("exports", "GET", _STUDY + "/exports", _READERS, "Who has exported the study.",
+                None, Exports)
+CANCEL = Route("cancel", "POST", _STUDY + "/cancel", _OWNERS,
+               "Stop a pending study. One that has published gets 409.", None, Status)
+CLOSE = Route("close", "POST", _STUDY + "/close", _OWNERS,
+              "Accept no more late sites for a published study.", None, Status)
+COLUMNS = Route("columns", "GET", "/v1/columns", _READERS, "The columns that sites offer.", None, Catalogue)
+SITES = Route("sites", "GET", "/v1/sites", _READERS, "Each site's size and health.", None, Sites)
+
+REVOKE = Route("revoke", "POST", "/v1/revocations", ("operator",),
+               "Refuse certificates, on open connections too.", Revocation)
+HEALTH = Route("health", "GET", "/v1/health", (*_READERS, "site", "coordinator"),
+               "Whether this coordinator can serve.", None, Health)
+METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prometheus metrics.", None, str)
+# fmt: on
+
+ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value, Route))
+
+QUERY = {
+    "pin": (str, "Up to 64 characters that stand for the version of the table behind this answer."),
+    "limit": (int, f"Studies on a page; 50 unless given, and at most {MAX_PAGE}."),
+    "before": (int, "The `before` of the previous page."),
+    "owner": (str, "Only this analyst's studies."),
+    "state": (str, "Only studies in this state."),
+    "version": (int, "A version of the estimate; the latest unless given."),
+    "wait_s": (float, f"Hold the call while the study is pending, for at most {MAX_WAIT_S:g} seconds."),
+    "after": (int, "With `wait_s`: hold the call until a version later than this one, or until closed."),
+}

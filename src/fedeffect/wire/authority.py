@@ -1,0 +1,72 @@
+"""The network's certificate authority: a folder that an operator keeps, best offline.
+
+No node needs it to run. It holds the two root keys, the list of coordinators, and a copy of every
+certificate issued, so that a member can be revoked by name.
+"""
+
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedeffect.wire import pki
+from fedeffect.wire.api import Revocation
+from fedeffect.wire.home import Grant, Home, HomeError, Network, read_toml, write_file, write_toml
+
+
+@dataclass(frozen=True)
+class Authority:
+    path: Path
+
+    @classmethod
+    def create(cls, path: Path, network: Network) -> "Authority":
+        if (path / "network.toml").exists():
+            raise HomeError(f"{path} already holds a network; choose another folder")
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (path / "issued").mkdir(exist_ok=True)
+        for root in ("coordinators", "members"):
+            key = pki.new_key()
+            label = f"fedeffect {root} {secrets.token_hex(8)}"
+            write_file(path / f"{root}.key", pki.key_to_pem(key))
+            write_file(path / f"{root}.pem", pki.root_certificate(key, label).encode())
+        write_toml(path / "network.toml", network)
+        return cls(path)
+
+    def network(self) -> Network:
+        return read_toml(self.path / "network.toml", Network)
+
+    def sign(self, request_pem: str, identity: pki.Identity, days: float = pki.MEMBER_DAYS) -> Grant:
+        """Grant a request, if it asks for the role and name that the operator expects."""
+        network = self.network()
+        asked = pki.requested_identity(request_pem)
+        if asked != identity:
+            raise pki.CertificateError(
+                f"the request is for the {asked.role} {asked.name!r}, "
+                f"not the {identity.role} {identity.name!r}"
+            )
+        root, host = "members", None
+        if identity.role == "coordinator":
+            root, host = "coordinators", network.coordinator(identity.name).host
+        key = pki.key_from_pem((self.path / f"{root}.key").read_bytes())
+        certificate = pki.member_certificate(request_pem, self._root(root), key, days, host)
+        write_file(self.path / "issued" / f"{pki.credential(certificate).serial}.pem", certificate.encode())
+        return Grant(certificate, self._root("coordinators"), self._root("members"), network)
+
+    def enrol(self, path: Path, identity: pki.Identity) -> Home:
+        """Request, sign and accept in one step, for a home on the authority's own machine."""
+        home = Home(path)
+        home.accept(self.sign(home.request_enrolment(identity), identity))
+        return home
+
+    def issued(self) -> list[pki.Credential]:
+        credentials = (pki.credential(path.read_text()) for path in (self.path / "issued").glob("*.pem"))
+        return sorted(credentials, key=lambda c: (c.identity.role, c.identity.name, c.expires))
+
+    def revocation(self, identity: pki.Identity, reason: str = "") -> Revocation:
+        """The message that revokes every certificate issued to a member so far."""
+        serials = tuple(c.serial for c in self.issued() if c.identity == identity)
+        if not serials:
+            raise pki.CertificateError(f"no certificate was issued to the {identity.role} {identity.name!r}")
+        return Revocation(serials=serials, reason=reason)
+
+    def _root(self, root: str) -> str:
+        return (self.path / f"{root}.pem").read_text()

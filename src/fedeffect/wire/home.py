@@ -1,0 +1,161 @@
+"""A member's folder. Every role has the same layout, and only `data` changes as a node runs.
+
+network.toml             the network's name and its coordinators' addresses
+keys/key.pem             the private key, made here and never sent
+keys/certificate.pem     this member's role and name
+keys/coordinators.pem    the root that signs coordinators
+keys/members.pem         the root that signs everybody else
+coordinator.toml         a coordinator's optional settings
+site.toml, policy.toml   a site's table, and what it may release
+data/                    mutable state; losing it loses no key and no setting
+"""
+
+import os
+import ssl
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import tomli_w
+
+from fedeffect.wire import pki
+
+T = TypeVar("T")
+
+
+class HomeError(ValueError):
+    """A home's file is missing or wrong."""
+
+
+class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A coordinator. Everybody dials `port`; the other two carry the ledger, between coordinators."""
+
+    name: str
+    host: str
+    port: int = 7443
+    peer_port: int = 7444
+    arbiter_port: int = 7445
+
+    @property
+    def url(self) -> str:
+        return (
+            f"https://[{self.host}]:{self.port}" if ":" in self.host else f"https://{self.host}:{self.port}"
+        )
+
+
+class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    coordinators: tuple[Replica, ...]
+
+    def __post_init__(self) -> None:
+        names = [replica.name for replica in self.coordinators]
+        if not names or len(set(names)) != len(names):
+            raise HomeError("a network needs at least one coordinator, each with its own name")
+
+    def coordinator(self, name: str) -> Replica:
+        for replica in self.coordinators:
+            if replica.name == name:
+                return replica
+        raise HomeError(f"the network {self.name!r} has no coordinator named {name!r}")
+
+
+class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The authority's answer to an enrolment request. Nothing in it is secret."""
+
+    certificate: str
+    coordinators_root: str
+    members_root: str
+    network: Network
+
+
+@dataclass(frozen=True)
+class Home:
+    path: Path
+
+    @property
+    def data(self) -> Path:
+        return self.path / "data"
+
+    @property
+    def keys(self) -> Path:
+        return self.path / "keys"
+
+    def network(self) -> Network:
+        self._require_enrolment()
+        return read_toml(self.path / "network.toml", Network)
+
+    def credential(self) -> pki.Credential:
+        self._require_enrolment()
+        return pki.credential((self.keys / "certificate.pem").read_text())
+
+    def request_enrolment(self, identity: pki.Identity) -> str:
+        """Make a key, and return the request for the authority to sign. Renewal starts the same way.
+
+        The key in use stays in use until the grant is accepted. Asking twice gives the same new key.
+        """
+        self.keys.mkdir(mode=0o700, parents=True, exist_ok=True)
+        pending = self.keys / "next-key.pem"
+        if not pending.exists():
+            write_file(pending, pki.key_to_pem(pki.new_key()))
+        return pki.signing_request(pki.key_from_pem(pending.read_bytes()), identity)
+
+    def accept(self, grant: Grant) -> pki.Credential:
+        """Install a grant. After a crash part-way, accepting it again finishes the job."""
+        key_files = [path for name in ("next-key.pem", "key.pem") if (path := self.keys / name).exists()]
+        matching = [
+            p for p in key_files if pki.certifies(grant.certificate, pki.key_from_pem(p.read_bytes()))
+        ]
+        if not matching:
+            raise HomeError(f"this grant answers a request that was not made in {self.path}")
+        write_toml(self.path / "network.toml", grant.network)
+        write_file(self.keys / "coordinators.pem", grant.coordinators_root.encode())
+        write_file(self.keys / "members.pem", grant.members_root.encode())
+        write_file(self.keys / "certificate.pem", grant.certificate.encode())
+        matching[0].replace(self.keys / "key.pem")
+        return pki.credential(grant.certificate)
+
+    def client_context(self) -> ssl.SSLContext:
+        """For dialling a coordinator."""
+        return self._context(ssl.PROTOCOL_TLS_CLIENT, "coordinators.pem")
+
+    def server_context(self) -> ssl.SSLContext:
+        """For a coordinator's public port: any member of the network, and nobody else."""
+        return self._context(ssl.PROTOCOL_TLS_SERVER, "coordinators.pem", "members.pem")
+
+    def _context(self, protocol: int, *roots: str) -> ssl.SSLContext:
+        self._require_enrolment()
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_cert_chain(self.keys / "certificate.pem", self.keys / "key.pem")
+        for root in roots:
+            context.load_verify_locations(self.keys / root)
+        return context
+
+    def _require_enrolment(self) -> None:
+        if not (self.keys / "key.pem").exists():
+            raise HomeError(f"{self.path} is not the home of an enrolled member: it has no keys/key.pem")
+
+
+def read_toml(path: Path, kind: type[T]) -> T:
+    try:
+        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8")), kind)
+    except (OSError, ValueError) as error:
+        raise HomeError(f"{path}: {getattr(error, 'strerror', None) or error}") from error
+
+
+def write_toml(path: Path, value: msgspec.Struct) -> None:
+    write_file(path, tomli_w.dumps(msgspec.to_builtins(value), multiline_strings=True).encode())
+
+
+def write_file(path: Path, content: bytes) -> None:
+    """Replace a file in one step, readable by its owner only, so a crash never leaves half of it."""
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as scratch:
+        scratch.write(content)
+        scratch.flush()
+        os.fsync(scratch.fileno())
+    Path(scratch.name).replace(path)

@@ -1,0 +1,197 @@
+"""Certificates: a member's role and name are its certificate's, and its key never leaves its machine.
+
+A network has two roots. One signs coordinators and the other signs everybody else, so TLS itself
+keeps a site or an analyst from posing as a coordinator, or from reaching the replication port.
+Members do not check host names: a coordinator's certificate is good behind any proxy or address.
+"""
+
+import datetime as dt
+import ipaddress
+from typing import Any, get_args
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedeffect.wire.api import Role
+
+MEMBER_DAYS = 397
+ROOT_DAYS = 20 * 365
+BACKDATE = dt.timedelta(days=2)  # a machine whose clock is behind must still accept a new certificate
+MAX_NAME_BYTES = 64  # X.509's limit on a common name
+
+Key = ec.EllipticCurvePrivateKey
+
+
+class CertificateError(ValueError):
+    """A name, request or certificate that cannot be used."""
+
+
+class Identity(msgspec.Struct, frozen=True):
+    role: Role
+    name: str
+
+    def __post_init__(self) -> None:
+        if self.role not in get_args(Role):
+            raise CertificateError(f"{self.role!r} is not a role; use one of {', '.join(get_args(Role))}")
+        name = self.name
+        if not name.isprintable() or name != name.strip() or "/" in name or name in ("", ".", ".."):
+            raise CertificateError(f"{name!r} cannot be a name: use printable text without a slash")
+        if len(name.encode()) > MAX_NAME_BYTES:
+            raise CertificateError(f"the name {name!r} is longer than {MAX_NAME_BYTES} bytes")
+
+
+class Credential(msgspec.Struct, frozen=True):
+    """What a certificate says. `serial` is in lower-case hexadecimal; `expires` is in Unix seconds."""
+
+    identity: Identity
+    serial: str
+    expires: float
+
+
+def new_key() -> Key:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def key_to_pem(key: Key) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def key_from_pem(pem: bytes) -> Key:
+    key = serialization.load_pem_private_key(pem, password=None)
+    if not isinstance(key, Key):
+        raise CertificateError("the private key is not an elliptic-curve key")
+    return key
+
+
+def signing_request(key: Key, identity: Identity) -> str:
+    request = x509.CertificateSigningRequestBuilder().subject_name(_subject(identity))
+    return request.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM).decode()
+
+
+def requested_identity(request_pem: str) -> Identity:
+    """Who a request claims to be, for the operator to confirm before signing."""
+    return _identity(_load_request(request_pem).subject)
+
+
+def root_certificate(key: Key, label: str) -> str:
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, label)])
+    builder = (
+        _builder(name, key.public_key(), name, key, ROOT_DAYS)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(_key_usage(signs_certificates=True), critical=True)
+    )
+    return _sign(builder, key)
+
+
+def member_certificate(request_pem: str, root_pem: str, root_key: Key, days: float, host: str | None) -> str:
+    """Sign a request. Only its key, role and name are taken from it, never its extensions.
+
+    A coordinator's certificate also names its `host`, which etcd checks.
+    """
+    request = _load_request(request_pem)
+    identity = _identity(request.subject)
+    purposes = [ExtendedKeyUsageOID.CLIENT_AUTH]
+    if identity.role == "coordinator":
+        purposes.append(ExtendedKeyUsageOID.SERVER_AUTH)
+    issuer = x509.load_pem_x509_certificate(root_pem.encode()).subject
+    builder = (
+        _builder(_subject(identity), request.public_key(), issuer, root_key, days)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(_key_usage(signs_certificates=False), critical=True)
+        .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
+    )
+    if host is not None:
+        builder = builder.add_extension(x509.SubjectAlternativeName([_host_name(host)]), critical=False)
+    return _sign(builder, root_key)
+
+
+def credential(certificate: str | bytes) -> Credential:
+    """Read a certificate: PEM text from a file, or DER bytes from a TLS handshake."""
+    if isinstance(certificate, str):
+        parsed = x509.load_pem_x509_certificate(certificate.encode())
+    else:
+        parsed = x509.load_der_x509_certificate(certificate)
+    return Credential(
+        _identity(parsed.subject), f"{parsed.serial_number:x}", parsed.not_valid_after_utc.timestamp()
+    )
+
+
+def certifies(certificate_pem: str, key: Key) -> bool:
+    return x509.load_pem_x509_certificate(certificate_pem.encode()).public_key() == key.public_key()
+
+
+def _subject(identity: Identity) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role),
+            x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
+        ]
+    )
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _identity(subject: x509.Name) -> Identity:
+    roles = subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    names = subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    if len(roles) != 1 or len(names) != 1:
+        raise CertificateError("the subject must hold one role (OU) and one name (CN)")
+    role: Any = roles[0].value
+    return Identity(role, str(names[0].value))
+
+
+def _load_request(pem: str) -> x509.CertificateSigningRequest:
+    try:
+        request = x509.load_pem_x509_csr(pem.encode())
+    except ValueError as error:
+        raise CertificateError("this is not a certificate request") from error
+    if not request.is_signature_valid:
+        raise CertificateError("the request was not signed with the key that it names")
+    return request
+
+
+def _builder(
+    subject: x509.Name, public_key: Any, issuer: x509.Name, issuer_key: Key, days: float
+) -> x509.CertificateBuilder:
+    now = dt.datetime.now(dt.UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - BACKDATE)
+        .not_valid_after(now + dt.timedelta(days=days))
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), critical=False
+        )
+    )
+
+
+def _key_usage(*, signs_certificates: bool) -> x509.KeyUsage:
+    return x509.KeyUsage(
+        digital_signature=not signs_certificates,
+        key_cert_sign=signs_certificates,
+        crl_sign=signs_certificates,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+
+
+def _sign(builder: x509.CertificateBuilder, key: Key) -> str:
+    return builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM).decode()
