@@ -1,0 +1,70 @@
+"""A study as its analyst wrote it. `parse_study` is the way to get a checked one."""
+
+from typing import Literal
+
+from msgspec import Struct, field, structs
+
+IDENTIFIER = "patient_id"
+
+OutcomeType = Literal["binary", "continuous", "survival"]
+
+
+class StudyError(ValueError):
+    """A study that cannot be run as written. The message names the cause."""
+
+
+class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class Proxies(_Section, frozen=True, kw_only=True):
+    """Stand-ins for an unmeasured confounder, on the treatment's side and on the outcome's."""
+
+    treatment: tuple[str, ...]
+    outcome: tuple[str, ...]
+
+
+class FollowUp(_Section, frozen=True, kw_only=True):
+    """Time to the outcome. The horizon and the landmark are in the time column's units."""
+
+    time: str
+    horizon: float
+    competing: str | None = None
+    treatment_time: str | None = None
+    landmark: float | None = None
+
+
+class Coverage(_Section, frozen=True, kw_only=True):
+    """Which sites an estimate may go without, and how long from submission to wait for them."""
+
+    min_site_share: float = 0.0
+    min_patient_share: float = 0.8
+    required: tuple[str, ...] = ()
+    wait_s: float = 60.0
+
+
+class Question(_Section, frozen=True, kw_only=True):
+    """All that decides an estimate's value, given the sites. Only this part enters requests."""
+
+    treatment: str
+    outcome: str
+    outcome_type: OutcomeType
+    covariates: tuple[str, ...]
+    cohort: str | None = None
+    modifiers: tuple[str, ...] = ()
+    negative_controls: tuple[str, ...] = ()
+    features: int | None = None
+    seed: int = 0
+    subgroups: dict[str, str] = field(default_factory=dict)
+    proxies: Proxies | None = None
+    follow_up: FollowUp | None = None
+
+
+class Study(Question, frozen=True, kw_only=True):
+    """With no coverage rule, a study waits for every site and must cover 80% of patients."""
+
+    title: str = ""
+    coverage: Coverage | None = None
+
+    def question(self) -> Question:
+        return Question(**{spec.name: getattr(self, spec.name) for spec in structs.fields(Question)})

@@ -1,0 +1,127 @@
+"""Turns a study file into a checked Study, without reference to any site."""
+
+import math
+from collections import Counter
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, Study, StudyError
+from fedeffect.study.roles import uses
+from fedeffect.study.spelling import unknown
+from fedeffect.study.strict import convert, read_toml
+from fedeffect.study.table import fold
+
+MAX_COVARIATES = 2000
+MAX_MODIFIERS = 32
+MAX_SUBGROUPS = 32
+MAX_NEGATIVE_CONTROLS = 64
+MAX_PROXIES = 16
+MAX_FEATURES = 4096
+MAX_NAME_LENGTH = 200
+MAX_TITLE_LENGTH = 500
+MAX_WAIT_S = 30 * 86_400
+
+
+def read_study(path: Path | str) -> Study:
+    return parse_study(read_toml(Path(path), StudyError))
+
+
+def parse_study(document: object) -> Study:
+    """Column names come back folded, as tables hold them."""
+    study = _with_folded_names(convert(document, Study, StudyError))
+    _check_sizes(study)
+    _check_follow_up(study)
+    _check_roles(study)
+    if study.coverage:
+        _check_coverage(study.coverage)
+    return study
+
+
+def _folded(names: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(map(fold, names))
+
+
+def _with_folded_names(study: Study) -> Study:
+    follow_up, proxies = study.follow_up, study.proxies
+    if follow_up:
+        start = follow_up.treatment_time
+        follow_up = replace(follow_up, time=fold(follow_up.time), treatment_time=start and fold(start))
+    return replace(
+        study,
+        outcome=fold(study.outcome) if study.outcome_type == "continuous" else study.outcome,
+        covariates=_folded(study.covariates),
+        modifiers=_folded(study.modifiers),
+        proxies=proxies and Proxies(treatment=_folded(proxies.treatment), outcome=_folded(proxies.outcome)),
+        follow_up=follow_up,
+    )
+
+
+def _check_sizes(study: Study) -> None:
+    lists = [
+        ("covariates", study.covariates, 0, MAX_COVARIATES),
+        ("modifiers", study.modifiers, 0, MAX_MODIFIERS),
+        ("subgroups", tuple(study.subgroups), 0, MAX_SUBGROUPS),
+        ("negative_controls", study.negative_controls, 0, MAX_NEGATIVE_CONTROLS),
+    ]
+    if study.proxies:
+        lists.append(("proxies.treatment", study.proxies.treatment, 1, MAX_PROXIES))
+        lists.append(("proxies.outcome", study.proxies.outcome, 1, MAX_PROXIES))
+    for key, names, least, most in lists:
+        if not least <= len(names) <= most:
+            raise StudyError(f"`{key}` has {len(names):,} entries, but must have {least} to {most:,}.")
+        for name, count in Counter(names).items():
+            if not 0 < len(name) <= MAX_NAME_LENGTH:
+                raise StudyError(f"Each name in `{key}` must have 1 to {MAX_NAME_LENGTH} characters.")
+            if count > 1:
+                raise StudyError(f"`{key}` lists {name!r} twice.")
+    if study.features is not None and not 1 <= study.features <= MAX_FEATURES:
+        raise StudyError(f"`features` is {study.features:,}, but must be from 1 to {MAX_FEATURES:,}.")
+    if not 0 <= study.seed < 2**63:
+        raise StudyError("`seed` must be from 0 to 2**63 - 1.")
+    if len(study.title) > MAX_TITLE_LENGTH:
+        raise StudyError(f"`title` may have at most {MAX_TITLE_LENGTH} characters.")
+
+
+def _check_follow_up(study: Study) -> None:
+    follow_up = study.follow_up
+    if (study.outcome_type == "survival") != (follow_up is not None):
+        raise StudyError('outcome_type = "survival" and a [follow_up] section need each other.')
+    if follow_up is None:
+        return
+    if not 0 < follow_up.horizon < math.inf:
+        raise StudyError("`follow_up.horizon` must be a positive number.")
+    if (follow_up.treatment_time is None) != (follow_up.landmark is None):
+        raise StudyError("`follow_up.treatment_time` and `follow_up.landmark` need each other.")
+    if follow_up.landmark is not None and not 0 <= follow_up.landmark < follow_up.horizon:
+        raise StudyError("`follow_up.landmark` must be at least 0, and before the horizon.")
+
+
+def _check_roles(study: Study) -> None:
+    for modifier in study.modifiers:
+        if modifier not in study.covariates:
+            raise StudyError(
+                f"Each modifier must be a covariate. {unknown('modifier', modifier, study.covariates)}"
+            )
+    if study.proxies and (both := set(study.proxies.treatment) & set(study.proxies.outcome)):
+        raise StudyError(f"Column {min(both)!r} cannot be both a treatment proxy and an outcome proxy.")
+    used = uses(study)
+    adjusted_for = {column: role for role, column in used if role in ("proxy", "covariate")}
+    for role, column in used:
+        if column == IDENTIFIER:
+            raise StudyError(f"{IDENTIFIER!r} identifies patients, and no study may use it.")
+        if role == "covariate" and adjusted_for[column] == "proxy":
+            raise StudyError(f"Column {column!r} cannot be both a proxy and a covariate.")
+        if role in ("treatment", "outcome") and column in adjusted_for:
+            raise StudyError(
+                f"Column {column!r} defines the {role}, so it cannot be a {adjusted_for[column]}."
+            )
+
+
+def _check_coverage(coverage: Coverage) -> None:
+    shares = {"min_site_share": coverage.min_site_share, "min_patient_share": coverage.min_patient_share}
+    for key, share in shares.items():
+        if not 0 <= share <= 1:
+            raise StudyError(f"`coverage.{key}` is {share:g}, but must be from 0 to 1.")
+    if not 0 <= coverage.wait_s <= MAX_WAIT_S:
+        raise StudyError(f"`coverage.wait_s` must be from 0 to {MAX_WAIT_S:,} (30 days).")

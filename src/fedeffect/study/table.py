@@ -1,0 +1,78 @@
+"""One fixed version of a hospital's rows, as conditions and estimators see it."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.exact.random import Keys
+
+BLOCK_ROWS = 65_536
+
+Kind = Literal["number", "text", "blank"]
+"""Flags are numbers. A column with no values at all is `blank`, and reads as numbers."""
+
+
+@dataclass(frozen=True, eq=False)
+class Labels:
+    """Text values as indices into `levels`, with -1 for a blank.
+
+    The levels are the whole table's, sorted and folded by `fold`, and the same in every block.
+    """
+
+    codes: NDArray[np.int32]
+    levels: tuple[str, ...]
+
+    def __len__(self) -> int:
+        return len(self.codes)
+
+    def __getitem__(self, rows: slice | NDArray[np.bool_] | NDArray[np.intp]) -> "Labels":
+        return Labels(self.codes[rows], self.levels)
+
+
+Values = NDArray[np.float64] | Labels
+"""Numbers are finite, or NaN for a blank."""
+
+
+def fold(text: str) -> str:
+    """The form in which names and text values are compared: letter case and outer spaces don't count."""
+    return text.strip().lower()
+
+
+class Table(Protocol):
+    """Rows are sorted by key: a hash of the patient's identifier, or else of the row's content.
+
+    So the order in the file never matters, any prefix is a uniform random sample of patients, and one
+    patient's rows are adjacent. Rows share a key only if they share a patient.
+    """
+
+    @property
+    def rows(self) -> int: ...
+
+    @property
+    def kinds(self) -> Mapping[str, Kind]:
+        """Every column but the identifier, by its folded name."""
+
+    def keys(self, start: int, stop: int) -> Keys:
+        """Keys rise with position, so `exact.random.mix` them before drawing folds."""
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        """Safe to call from several threads. The name is folded first; `stop` may be past the end."""
+
+
+def spans(table: Table, block_rows: int = BLOCK_ROWS) -> Iterator[tuple[int, int]]:
+    """Consecutive (start, stop) ranges of about `block_rows` rows that never split a patient."""
+    start = 0
+    while start < table.rows:
+        stop = min(start + block_rows, table.rows)
+        last = table.keys(stop - 1, stop)[0]
+        while same := int(np.count_nonzero(table.keys(stop, stop + 256) == last)):
+            stop += same
+        yield start, stop
+        start = stop
+
+
+def read_columns(table: Table, columns: Iterable[str], start: int, stop: int) -> dict[str, Values]:
+    return {column: table.read(column, start, stop) for column in columns}

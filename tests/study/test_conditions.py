@@ -1,0 +1,80 @@
+import sqlite3
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.model import StudyError
+from fedeffect.study.table import read_columns
+
+ROWS = [(a, o, n) for a in (None, 17, 18.5, 80) for o in (None, 0, 1) for n in (None, "a", "it's")]
+TABLE = MemoryTable.of(
+    {
+        "row": np.arange(len(ROWS)),
+        "age": np.array([row[0] for row in ROWS], float),
+        "order_in": np.array([row[1] for row in ROWS], float),
+        "notes": [row[2] for row in ROWS],
+    }
+)
+COLUMNS = read_columns(TABLE, TABLE.kinds, 0, TABLE.rows)
+TESTS = [
+    "age >= 18.5",
+    "AGE<>17",
+    "age NOT BETWEEN 18 AND 8e1",
+    '"age" in (17, 80, -1)',
+    "order_in",
+    "order_in = TRUE",
+    "notes IS NULL",
+    "age is not null",
+    "notes != 'it''s'",
+    "notes NOT IN ('a', 'b')",
+    "notes < 'b'",
+]
+CONDITIONS = st.recursive(
+    st.sampled_from(TESTS),
+    lambda inner: st.builds(
+        str.format, st.sampled_from(["NOT {}", "({})", "{} AND {}", "{} or {}"]), inner, inner
+    ),
+    max_leaves=10,
+)
+
+
+@given(CONDITIONS)
+def test_conditions_mean_what_they_mean_in_sql(text):
+    database = sqlite3.connect(":memory:")
+    database.execute("create table t (age, order_in, notes)")
+    database.executemany("insert into t values (?, ?, ?)", ROWS)
+    expected = [value for (value,) in database.execute(f"select {text} from t order by rowid")]
+    truth = parse_condition(text).evaluate(COLUMNS)
+    order = np.argsort(COLUMNS["row"])
+    assert [int(truth.holds[i]) if truth.known[i] else None for i in order] == expected
+    assert not (truth.holds & ~truth.known).any()
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("age > 1; DROP TABLE t", "unexpected at character 8"),
+        ("age >", "ends too soon"),
+        ("age > creatinine", "'creatinine' is unexpected"),
+        ("age > 1e999", "too large"),
+        ("NOT " * 4000 + "age", "nest at most"),
+        ("(a AND " * 40 + "b" + ")" * 40, "nest at most"),
+        (" OR ".join(["a"] * 501), "at most 500 comparisons"),
+        ("a" * 20_001, "characters"),
+    ],
+    ids=lambda value: value[:20],
+)
+def test_a_bad_condition_is_refused_with_its_cause(text, cause):
+    with pytest.raises(StudyError, match=cause):
+        parse_condition(text)
+
+
+@pytest.mark.parametrize("text", ["age", "notes", "notes = 1", "age = 'old'"])
+def test_a_column_of_the_wrong_kind_is_named(text):
+    with pytest.raises(ColumnMismatch, match=text.split()[0]):
+        parse_condition(text).evaluate(COLUMNS)

@@ -1,0 +1,61 @@
+import msgspec
+import pytest
+
+from fedeffect.study.check import Offer, check_columns, check_sites
+from fedeffect.study.model import Coverage, StudyError
+from fedeffect.study.parse import parse_study, read_study
+
+STUDY = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["Age", "payer"]}
+CATALOG = {
+    "drug": [Offer("number")],
+    "died": [Offer("number")],
+    "age": [Offer("number"), Offer("blank")],
+    "payer": [Offer("text", ("medicare", "private"))],
+}
+
+
+def test_a_file_saved_by_notepad_is_read(tmp_path):
+    path = tmp_path / "study.toml"
+    text = 'treatment = "drug"\noutcome = "died"\noutcome_type = "binary"\ncovariates = ["Age", "payer"]\n'
+    path.write_text(text, encoding="utf-8-sig", newline="\r\n")
+    assert read_study(path) == parse_study(STUDY)
+
+
+def test_a_parsed_study_parses_to_itself():
+    study = parse_study(STUDY | {"coverage": {"wait_s": 5}, "subgroups": {"old": "age > 80"}})
+    assert parse_study(msgspec.to_builtins(study)) == study
+    assert (
+        study.question() == parse_study(STUDY | {"title": "x", "subgroups": {"old": "age > 80"}}).question()
+    )
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({"modifers": ["age"]}, "'modifers'. Did you mean 'modifiers'"),
+        ({"coverage": {"min_sites_share": 0.5}}, "Did you mean 'min_site_share'"),
+        ({"outcome_type": "binray"}, "Did you mean 'binary'"),
+        ({"covariates": "age"}, "Expected `array`, got `str` - at `covariates`"),
+        ({"covariates": ["age", "AGE"]}, "'age' twice"),
+        ({"covariates": ["age", "drug"]}, "defines the treatment"),
+        ({"covariates": ["patient_id"]}, "identifies patients"),
+        ({"modifiers": ["agee"]}, "Did you mean 'age'"),
+        ({"features": 5000}, "4,096"),
+        ({"outcome_type": "survival"}, "follow_up"),
+        ({"coverage": {"min_site_share": 80}}, "from 0 to 1"),
+        ({"subgroups": {f"s{i}": "age > 1" for i in range(33)}}, "0 to 32"),
+        ({"proxies": {"treatment": ["age"], "outcome": ["w"]}}, "both a proxy and a covariate"),
+        ({"cohort": "agee > 1"}, "column 'agee'. Did you mean 'age'"),
+        ({"cohort": "payer = 'Medicar'"}, "Did you mean 'medicare'"),
+        ({"cohort": "payer = 1"}, "holds text"),
+        ({"outcome": "payer", "outcome_type": "continuous", "covariates": []}, "needs numbers"),
+    ],
+)
+def test_a_bad_study_is_refused_with_its_cause(change, cause):
+    with pytest.raises(StudyError, match=cause):
+        check_columns(parse_study(STUDY | change), CATALOG)
+
+
+def test_a_misspelt_required_site_is_named():
+    with pytest.raises(StudyError, match="Did you mean 'st_marys'"):
+        check_sites(Coverage(required=("st_mary",)), ["county", "st_marys"])
