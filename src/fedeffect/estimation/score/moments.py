@@ -1,0 +1,119 @@
+"""Sums of scores, and the means and variances that follow from them.
+
+Every estimand is a ratio: each row has a weight w and some scores G, and the estimate is sum G / sum w.
+The weight is 1 for everyone, a flag for a subgroup, the treatment for the treated, and so on. So the
+variance is written once, and pooling sites is adding their sums.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import reduce
+from operator import add
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.exact.maths import total
+
+Floats = NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class Moments:
+    """With u = (w, G...) summed within each patient: `totals` = sum u and `products` = sum u u'."""
+
+    totals: Floats
+    products: Floats
+
+    def __add__(self, other: "Moments") -> "Moments":
+        return Moments(self.totals + other.totals, self.products + other.products)
+
+    @property
+    def weight(self) -> float:
+        return float(self.totals[0])
+
+    @property
+    def means(self) -> Floats:
+        return self.totals[1:] / self.totals[0]
+
+    @property
+    def covariance(self) -> Floats:
+        """Of `means`, clustered by patient: sum (G - mean w)(G - mean w)' / (sum w)^2."""
+        mean, products = self.means, self.products
+        cross = mean[:, None] * products[0, 1:]
+        centred = products[1:, 1:] - cross - cross.T + mean[:, None] * mean * products[0, 0]
+        return centred / (self.weight * self.weight)
+
+
+@dataclass(frozen=True)
+class Effect:
+    """One treated-against-control comparison, on the outcome's own scale. Arms run (control, treated).
+
+    `expected` is a floor under each arm's sum of squares. For a risk it is what the models predict, plus
+    one event's worth, because the observed sum is too small in just those samples that miss the events
+    of the heavily weighted patients. `fourth` is roughly the sum of the scores' fourth powers, which
+    says how well the variance is known. `bias` holds signed sums that estimate the models' remaining bias.
+    """
+
+    rows: int
+    moments: Moments
+    expected: Floats
+    fourth: float
+    bias: Floats
+
+    def __add__(self, other: "Effect") -> "Effect":
+        return Effect(
+            self.rows + other.rows,
+            self.moments + other.moments,
+            self.expected + other.expected,
+            self.fourth + other.fourth,
+            self.bias + other.bias,
+        )
+
+    @property
+    def weight(self) -> float:
+        """Nothing below can be computed unless this is positive."""
+        return self.moments.weight
+
+    @property
+    def arms(self) -> Floats:
+        return self.moments.means
+
+    @property
+    def arm_covariance(self) -> Floats:
+        observed = self.moments.covariance
+        floor = self.expected / (self.weight * self.weight)
+        return observed + np.diag(np.maximum(floor - np.diag(observed), 0.0))
+
+    @property
+    def estimate(self) -> float:
+        return float(self.arms[1] - self.arms[0])
+
+    @property
+    def variance(self) -> float:
+        """Never zero: a difference varies at least as much as both arms' floors together."""
+        arms = self.arm_covariance
+        floor = (self.expected[0] + self.expected[1]) / (self.weight * self.weight)
+        return float(max(arms[0, 0] + arms[1, 1] - 2 * arms[0, 1], floor))
+
+    @property
+    def standard_error(self) -> float:
+        return math.sqrt(self.variance)
+
+    @property
+    def degrees_of_freedom(self) -> float:
+        """Satterthwaite's, for a t interval: 2 (sum d^2)^2 / (sum d^4 - (sum d^2)^2 / n), at least 4."""
+        squares = self.variance * self.weight * self.weight
+        excess = max(self.fourth / (squares * squares) - 1 / self.rows, 2 / self.rows)
+        return max(2 / excess, 4.0)
+
+    @property
+    def allowance(self) -> float:
+        """What to add to each side of an interval for the bias that the models leave."""
+        return float(total(np.abs(self.bias))) / self.weight
+
+
+def pooled(effects: Sequence[Effect]) -> Effect:
+    """The effect over all these sites' patients. Give them in a fixed order: the sums are floats."""
+    return reduce(add, effects)
