@@ -1,1 +1,29 @@
-"""Synthetic hospitals with known effects."""
+"""Synthetic hospital networks with known effects. Nothing here knows how effects are estimated.
+
+world = make_world("meridian", scale=0.01, seed=1)
+truth = write(world, Path("network"))        # tables, study.toml and truth.json
+site = sample(world, "hospital_07")          # one site in memory, with each row's truth
+others = truths(world, world.other_studies)  # further studies on the same tables
+"""
+
+from fedeffect.synth.model import World
+from fedeffect.synth.scenarios import SCENARIOS, Scenario, make_world
+from fedeffect.synth.study import Study
+from fedeffect.synth.tables import Sample, sample, truths, write
+from fedeffect.synth.truth import RowTruth, SiteTruth, Sums, Truth
+
+__all__ = [
+    "SCENARIOS",
+    "RowTruth",
+    "Sample",
+    "Scenario",
+    "SiteTruth",
+    "Study",
+    "Sums",
+    "Truth",
+    "World",
+    "make_world",
+    "sample",
+    "truths",
+    "write",
+]

@@ -1,0 +1,126 @@
+"""Turning a world into tables and truths, a chunk at a time: in files, or in memory."""
+
+from __future__ import annotations
+
+import json
+import operator
+import os
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, fields
+from functools import reduce
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedeffect.synth.model import Rows, Site, World
+from fedeffect.synth.study import Study
+from fedeffect.synth.truth import RowTruth, SiteTruth, Truth, chunk_truth, row_truth
+
+T = TypeVar("T")
+
+# Each worker holds one chunk of every variable, so this bounds memory on a machine with many cores.
+MAX_WORKERS = 8
+
+
+@dataclass(frozen=True)
+class Sample:
+    """A whole site in memory: its table, and each row's truth in the table's order."""
+
+    table: pa.Table
+    rows: RowTruth
+    truth: Truth
+
+
+def sample(world: World, site: str, study: Study | None = None) -> Sample:
+    """The same rows that ``write`` gives this site."""
+    study = study or world.study
+    tables, hidden, truths = [], [], []
+    for rows in world.chunks(world.site(site)):
+        tables.append(_table(rows))
+        hidden.append(row_truth(rows, study))
+        truths.append(chunk_truth(rows, study))
+    joined = (np.concatenate([getattr(part, item.name) for part in hidden]) for item in fields(RowTruth))
+    return Sample(pa.concat_tables(tables), RowTruth(*joined), Truth(study, {site: _total(truths)}))
+
+
+def write(
+    world: World,
+    folder: Path,
+    *,
+    sites: Iterable[str] | None = None,
+    workers: int | None = None,
+    progress: Callable[[int], object] = lambda rows: None,
+) -> Truth:
+    """Write SITE.parquet for each site, study.toml, and truth.json for the sites written.
+
+    ``progress`` is told how many rows each chunk added, from the workers' threads.
+    """
+    chosen = _chosen(world, sites)
+    folder.mkdir(parents=True, exist_ok=True)
+    truths = _each_site(lambda site: _write_site(world, site, folder, progress), chosen, workers)
+    truth = Truth(world.study, truths)
+    (folder / "study.toml").write_text(world.study.toml(), encoding="utf-8")
+    document = {**truth.document(), "marks": dict(world.marks)}
+    (folder / "truth.json").write_text(json.dumps(document, indent=2) + "\n", encoding="utf-8")
+    return truth
+
+
+def truths(
+    world: World, studies: Sequence[Study], *, sites: Iterable[str] | None = None, workers: int | None = None
+) -> list[Truth]:
+    """The truth of any studies on this world's tables, in one pass that writes nothing."""
+
+    def of_site(site: Site) -> list[SiteTruth]:
+        chunks = ([chunk_truth(rows, study) for study in studies] for rows in world.chunks(site))
+        return reduce(lambda so_far, chunk: list(map(operator.add, so_far, chunk)), chunks)
+
+    parts = _each_site(of_site, _chosen(world, sites), workers)
+    return [Truth(study, {name: part[i] for name, part in parts.items()}) for i, study in enumerate(studies)]
+
+
+def _chosen(world: World, names: Iterable[str] | None) -> Sequence[Site]:
+    return world.sites if names is None else [world.site(name) for name in names]
+
+
+def _each_site(work: Callable[[Site], T], sites: Sequence[Site], workers: int | None) -> dict[str, T]:
+    """Threads suffice, as NumPy and Arrow release the interpreter's lock."""
+    with ThreadPoolExecutor(workers or min(os.cpu_count() or 1, MAX_WORKERS)) as pool:
+        return dict(zip((site.name for site in sites), pool.map(work, sites), strict=True))
+
+
+def _total(truths: Iterable[SiteTruth]) -> SiteTruth:
+    return reduce(operator.add, truths)
+
+
+def _write_site(world: World, site: Site, folder: Path, progress: Callable[[int], object]) -> SiteTruth:
+    """The table takes its name only when whole, so an interrupted run leaves no short one."""
+    partial = folder / f".{site.name}.partial"
+    truths = []
+    with pq.ParquetWriter(
+        partial,
+        _table(Rows(world, site, 0, 1)).schema,
+        compression="zstd",
+        use_dictionary=[name for name in world.columns if name != "patient_id"],
+        column_encoding={"patient_id": "DELTA_BINARY_PACKED"},
+    ) as writer:
+        for rows in world.chunks(site):
+            writer.write_table(_table(rows))
+            truths.append(chunk_truth(rows, world.study))
+            progress(rows.size)
+    partial.replace(folder / f"{site.name}.parquet")
+    return _total(truths)
+
+
+def _table(rows: Rows) -> pa.Table:
+    return pa.table({name: _column(rows, name) for name in rows.world.columns})
+
+
+def _column(rows: Rows, name: str) -> pa.Array:
+    values = rows.recorded(name)
+    if name in rows.world.levels:
+        return pa.array(rows.world.levels[name]).take(pa.array(values, mask=values < 0))
+    return pa.array(values, from_pandas=True)  # NaN becomes a blank.
