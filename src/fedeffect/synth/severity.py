@@ -86,7 +86,7 @@ def pockets(rows: Rows) -> Array:
     for _ in range(10):
         chosen, centre = random.choice(len(measures), 3, replace=False), random.normal(0, 0.8, (3, 1))
         total += np.exp(-np.square(measures[chosen] - centre).sum(axis=0))
-    return 2 * (total - 0.7) + 0.3 * linear(rows)
+    return 1.3 * (total - 1.2) + 0.3 * linear(rows)
 
 
 def warning_score(rows: Rows) -> Array:
