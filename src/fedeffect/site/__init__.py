@@ -1,1 +1,13 @@
-"""The node that runs inside a hospital."""
+"""A hospital's node: it keeps the table, computes summaries, and lets out only what its policy allows.
+
+A task's path is `node` (the network), `scheduler`, `responder` (the rows), then `gate` (the only way out).
+"""
+
+from pathlib import Path
+
+
+def serve(home: Path) -> None:
+    """Run a site until SIGTERM or SIGINT. A fault in its home or table raises a ValueError at once."""
+    from fedeffect.site import node  # reading a policy or a log should not load the estimator
+
+    node.serve(home)

@@ -1,34 +1,26 @@
 """A hospital's `policy.toml`: what may leave, which columns a study may use, and what the node may spend.
 
-Only the hospital can change it. Nothing in a request can relax it, and a column that it does not list is denied.
+Only the hospital can change it. No request can relax it, and a column that it does not list is denied.
 """
 
-import tomllib
-from collections.abc import Iterator
-from difflib import get_close_matches
 from pathlib import Path
-from typing import Annotated, Any, Literal, get_args
+from typing import Annotated, TypeVar, get_args
 
 import msgspec
-import tomli_w
 from msgspec import Meta
 
-IDENTIFIER = "patient_id"
+from fedeffect.study import strict
+from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.roles import Role
+from fedeffect.study.table import fold
+from fedeffect.wire.home import write_toml
+
+T = TypeVar("T")
+
 EVERY_COLUMN = "*"
 MAX_DIFFERENCE = 100
 """The most patients by which the differencing check can tell two sets apart; see `sketch.BUCKETS`."""
 
-Role = Literal[
-    "cohort",
-    "treatment",
-    "outcome",
-    "covariate",
-    "modifier",
-    "subgroup",
-    "negative_control",
-    "proxy",
-    "follow_up",
-]
 ROLES: tuple[Role, ...] = get_args(Role)
 Positive = Annotated[int, Meta(ge=1)]
 
@@ -65,8 +57,13 @@ class Columns(_Section, frozen=True):
     follow_up: tuple[str, ...] = ()
     never: tuple[str, ...] = ()
 
+    def __post_init__(self) -> None:
+        for key in self.__struct_fields__:
+            msgspec.structs.force_setattr(self, key, tuple(map(fold, getattr(self, key))))
+
     def roles(self, column: str) -> tuple[Role, ...]:
         """The roles in which a study may use this column. The identifier has none, whatever is listed."""
+        column = fold(column)
         if column == IDENTIFIER or column in self.never:
             return ()
         listed = {column, EVERY_COLUMN}
@@ -138,33 +135,19 @@ def open_policy() -> Policy:
 
 
 def read_policy(path: Path) -> Policy:
-    try:
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-    except OSError as error:
-        raise PolicyError(f"Cannot read the policy {path}: {error.strerror}.") from error
-    except ValueError as error:
-        raise PolicyError(f"The policy {path} is not valid TOML: {error}.") from error
-    if unknown := list(_unknown_keys(document, Policy)):
-        raise PolicyError(f"The policy {path} has {'; '.join(unknown)}")
-    try:
-        policy = msgspec.convert(document, Policy)
-    except msgspec.ValidationError as error:
-        raise PolicyError(f"The policy {path} has a bad value: {error}.") from error
+    policy = read_settings(path, Policy, PolicyError)
     if IDENTIFIER in policy.columns.named() and IDENTIFIER not in policy.columns.never:
-        raise PolicyError(f"The policy {path} lists {IDENTIFIER}, which no study may use. Remove it.")
+        raise PolicyError(f"{path} lists {IDENTIFIER}, which no study may use. Remove it.")
     return policy
 
 
 def write_policy(path: Path, policy: Policy) -> None:
-    path.write_text(tomli_w.dumps(msgspec.to_builtins(policy)), encoding="utf-8")
+    write_toml(path, policy)
 
 
-def _unknown_keys(table: dict[str, Any], section: type[_Section]) -> Iterator[str]:
-    fields = {field.name: field.default for field in msgspec.structs.fields(section)}
-    for key, value in table.items():
-        if key not in fields:
-            nearest = get_close_matches(key, fields, n=1)
-            hint = f"Did you mean {nearest[0]!r}?" if nearest else f"The keys are {', '.join(fields)}."
-            yield f"an unknown key {key!r}. {hint}"
-        elif isinstance(inner := fields[key], _Section) and isinstance(value, dict):
-            yield from _unknown_keys(value, type(inner))
+def read_settings(path: Path, model: type[T], error: type[Exception]) -> T:
+    document = strict.read_toml(path, error)
+    try:
+        return strict.convert(document, model, ValueError)
+    except ValueError as cause:
+        raise error(f"{path}: {cause}") from None

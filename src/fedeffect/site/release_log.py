@@ -4,7 +4,6 @@ A line is on disk before its message is sent, so the log may list a message that
 omits one that did.
 """
 
-import hashlib
 import os
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -13,10 +12,13 @@ from typing import Literal
 
 import msgspec
 
+from fedeffect.exact.message import sha256
+from fedeffect.wire.api import Task
+
 FORMAT = 1
 _TAIL_BYTES = 1 << 16
 
-Kind = Literal["registration", "poll", "summary", "refusal"]
+Kind = Literal["registration", "poll", "summary", "refusal", "withdrawal"]
 
 
 class LogBroken(ValueError):
@@ -34,7 +36,7 @@ class Entry(msgspec.Struct, frozen=True, kw_only=True):
     bytes: int
     sha256: str
     note: str
-    """A summary's step, a refusal's reason, or the whole text of any other message."""
+    """A summary's step, a refusal's reason, or a few words on any other message."""
     previous: str
     """SHA-256 of the line before; empty for the first."""
 
@@ -46,31 +48,22 @@ class ReleaseLog:
         self._file = os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600)
         last, self._size = _last_whole_line(self._file)
         self._number = _parse(last, f"The last line of {path}").number if last else 0
-        self._previous = _hash(last) if last else ""
+        self._previous = sha256(last) if last else ""
         folder = os.open(path.parent, os.O_RDONLY)
         os.fsync(folder)
         os.close(folder)
 
-    def append(
-        self,
-        kind: Kind,
-        body: bytes,
-        note: str,
-        *,
-        study: str | None = None,
-        round: int | None = None,
-        analyst: str | None = None,
-    ) -> None:
+    def append(self, kind: Kind, body: bytes, note: str, task: Task | None = None) -> None:
         """Return only once the entry would survive a power cut. If this raises, do not send the body."""
         entry = Entry(
             number=self._number + 1,
             time=datetime.now(UTC).isoformat(timespec="seconds"),
             kind=kind,
-            study=study,
-            round=round,
-            analyst=analyst,
+            study=task.study if task else None,
+            round=task.round if task else None,
+            analyst=task.owner if task else None,
             bytes=len(body),
-            sha256=_hash(body),
+            sha256=sha256(body),
             note=note,
             previous=self._previous,
         )
@@ -81,7 +74,7 @@ class ReleaseLog:
         with os.fdopen(self._file, "ab", closefd=False) as file:
             file.write(line)
         os.fsync(self._file)
-        self._number, self._previous, self._size = entry.number, _hash(line), self._size + len(line)
+        self._number, self._previous, self._size = entry.number, sha256(line), self._size + len(line)
 
     def close(self) -> None:
         os.close(self._file)
@@ -101,7 +94,7 @@ def read_log(path: Path) -> Iterator[Entry]:
                 raise LogBroken(
                     f"Line {number} of {path} does not follow the line before: the log was edited."
                 )
-            previous = _hash(line)
+            previous = sha256(line)
             yield entry
 
 
@@ -123,7 +116,3 @@ def _parse(line: bytes, where: str) -> Entry:
         return msgspec.json.decode(line, type=Entry)
     except ValueError as error:
         raise LogBroken(f"{where} is damaged ({error}). Keep a copy, and restore the log.") from error
-
-
-def _hash(data: bytes) -> str:
-    return hashlib.sha256(data).hexdigest()

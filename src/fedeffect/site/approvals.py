@@ -1,0 +1,63 @@
+"""Studies that wait for the hospital's own decision."""
+
+from datetime import UTC, datetime
+from typing import Literal
+
+import msgspec
+
+from fedeffect.exact.message import canonical_json
+from fedeffect.site.database import Database
+from fedeffect.study.model import Question
+from fedeffect.wire.api import Task
+
+Decision = Literal["approved", "rejected"]
+
+
+class HeldStudy(msgspec.Struct, frozen=True):
+    study: str
+    analyst: str
+    title: str
+    since: str
+    question: Question
+
+
+class Approvals:
+    """A decision covers the question that the hospital was shown. Another under the same id waits afresh."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    def ask(self, task: Task, question: Question) -> Decision | None:
+        names = (task.study, canonical_json(question).decode())
+        since = datetime.now(UTC).isoformat(timespec="seconds")
+        self._database.change(
+            "INSERT OR IGNORE INTO approvals VALUES (?, ?, ?, ?, ?, NULL)",
+            *names,
+            task.owner,
+            task.title,
+            since,
+        )
+        return self._database.value("SELECT decision FROM approvals WHERE study = ? AND question = ?", *names)
+
+    def held(self) -> list[HeldStudy]:
+        rows = self._database.rows(
+            "SELECT study, analyst, title, since, question FROM approvals "
+            "WHERE decision IS NULL ORDER BY rowid"
+        )
+        return [
+            HeldStudy(study, analyst, title, since, msgspec.json.decode(question, type=Question))
+            for study, analyst, title, since, question in rows
+        ]
+
+    def waiting(self) -> set[str]:
+        return {
+            study for (study,) in self._database.rows("SELECT study FROM approvals WHERE decision IS NULL")
+        }
+
+    def decide(self, study: str, decision: Decision) -> bool:
+        """False if the study is not waiting."""
+        statement = "UPDATE approvals SET decision = ? WHERE study = ? AND decision IS NULL"
+        return self._database.change(statement, decision, study) > 0
+
+    def forget_undecided(self, study: str) -> None:
+        self._database.change("DELETE FROM approvals WHERE study = ? AND decision IS NULL", study)

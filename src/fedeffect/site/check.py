@@ -1,0 +1,107 @@
+"""Tells a hospital what is wrong with its table and policy before it joins. Nothing here leaves the site."""
+
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from fedeffect.site.home import SiteHome
+from fedeffect.site.policy import Policy, PolicyError
+from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.site.tables.source import TableError
+from fedeffect.site.workspaces import threads
+from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.spelling import unknown
+from fedeffect.study.table import Labels, Table
+from fedeffect.wire.home import HomeError
+
+SAMPLE_ROWS = 200_000
+"""Any prefix of a table is a uniform sample of it."""
+
+_CODES_FOR_MISSING = (-9999, -999, -99, 99, 999, 9999, 99999)
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """An `error` stops the site from taking part; a `warning` may spoil or expose its part."""
+
+    severity: Literal["error", "warning", "note"]
+    column: str | None
+    message: str
+
+
+def check_table(path: Path) -> list[Finding]:
+    """Reads the source afresh into a scratch folder, so it is safe beside a running node."""
+    home = SiteHome(path)
+    try:
+        source, policy = home.settings().source, home.policy()
+        home.data.mkdir(mode=0o700, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix="check-", dir=home.data) as scratch:
+            table = Snapshots(Path(scratch), source, threads(policy.resources)).current()
+            return [*(Finding("note", None, note) for note in table.notes), *findings(table, policy)]
+    except (HomeError, PolicyError, TableError) as error:
+        return [Finding("error", None, str(error))]
+
+
+def findings(table: Table, policy: Policy) -> Iterator[Finding]:
+    allowed = [column for column in sorted(table.kinds) if policy.columns.roles(column)]
+    size = (
+        f"The table has {table.rows:,} rows and {len(table.kinds)} columns; the policy allows {len(allowed)}."
+    )
+    yield Finding("note", None, size)
+    if table.rows < 2 * policy.release.min_cell:
+        yield Finding(
+            "error", None, f"A study needs at least {policy.release.min_cell} patients in each arm."
+        )
+    roles = {role for column in allowed for role in policy.columns.roles(column)}
+    for role in ("treatment", "outcome", "covariate"):
+        if role not in roles:
+            remedy = "List one under [columns] in policy.toml."
+            yield Finding("error", None, f"No column is allowed as a study's {role}. {remedy}")
+    for column in sorted(policy.columns.named() - {*table.kinds, IDENTIFIER}):
+        yield Finding("warning", column, f"In policy.toml: {unknown('column', column, table.kinds)}")
+    for column in allowed:
+        values = table.read(column, 0, SAMPLE_ROWS)
+        if table.kinds[column] == "blank":
+            problem: str | None = "It is blank in every row."
+        elif isinstance(values, Labels):
+            problem = _text_problem(values)
+        else:
+            problem = _number_problem(values[~np.isnan(values)])
+        if problem:
+            yield Finding("warning", column, problem)
+
+
+def _text_problem(values: Labels) -> str | None:
+    counts = np.bincount(values.codes[values.codes >= 0], minlength=len(values.levels))
+    numeric = pc.match_substring_regex(pa.array(values.levels, pa.string()), r"^[-+]?\d+([.,]\d+)?$")
+    if counts[numeric.to_numpy(zero_copy_only=False)].sum() > 0.9 * counts.sum():
+        return (
+            "It is nearly all numbers, but is read as text, so studies will treat it as categories. "
+            "If it is a measurement, remove entries such as '<5' or 'pending', or declare them blank."
+        )
+    if np.count_nonzero(counts) > max(50, counts.sum() / 2):
+        return "Most rows have a value of their own, like a name or a note. Do not allow it in policy.toml."
+    return "It has one value only." if len(values.levels) == 1 else None
+
+
+def _number_problem(values: NDArray[np.float64]) -> str | None:
+    distinct = np.unique(values)
+    if len(distinct) > 1000 and len(distinct) == len(values) and np.all(distinct == np.rint(distinct)):
+        return (
+            "Every row has a whole number of its own, like a record number. Do not allow it in policy.toml."
+        )
+    if distinct.tolist() == [1, 2]:
+        return "It is coded 1 and 2. If it is a flag, map it to 0 and 1 in site.toml."
+    if len(distinct) > 2:
+        for end, others in ((distinct[0], distinct[1:]), (distinct[-1], distinct[:-1])):
+            if end in _CODES_FOR_MISSING and np.abs(others - end).min() > np.ptp(others):
+                return (
+                    f"It holds {end:g}, far from all its other values. If that means unknown, make it blank."
+                )
+    return "It has one value only." if len(distinct) == 1 else None

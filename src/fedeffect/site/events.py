@@ -1,0 +1,47 @@
+"""What a site tells its own operator: JSON lines on standard error, and Prometheus metrics on loopback."""
+
+import sys
+import traceback
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, start_http_server
+
+
+class Events:
+    def __init__(self, site: str) -> None:
+        self._site = site
+        self._registry = registry = CollectorRegistry()
+        self._count = Counter("fedeffect_site_events", "Lines logged.", ["event"], registry=registry)
+        self.sent_bytes = Counter(
+            "fedeffect_site_sent_bytes", "Bytes delivered.", ["kind"], registry=registry
+        )
+        self.busy_seconds = Counter("fedeffect_site_busy_seconds", "Time computing.", registry=registry)
+        self.tasks = Gauge("fedeffect_site_tasks", "Tasks in hand.", ["state"], registry=registry)
+        self.last_contact = Gauge(
+            "fedeffect_site_last_contact_seconds", "Unix time of the last answered poll.", registry=registry
+        )
+
+    def serve_metrics(self, port: int) -> None:
+        ProcessCollector(registry=self._registry)
+        start_http_server(port, "127.0.0.1", self._registry)
+
+    def log(self, event: str, **fields: object) -> None:
+        self._count.labels(event).inc()
+        time = datetime.now(UTC).isoformat(timespec="milliseconds")
+        line = msgspec.json.encode({"time": time, "site": self._site, "event": event, **fields})
+        try:
+            sys.stderr.write(line.decode() + "\n")
+            sys.stderr.flush()
+        except OSError:
+            self._count.labels("line_lost").inc()  # a full log disk must not stop the node
+
+
+def fault(error: BaseException) -> dict[str, object]:
+    """An unexpected exception's type and place. Its message may quote a patient's value, so is left out."""
+    frames = traceback.extract_tb(error.__traceback__)
+    return {
+        "error": type(error).__name__,
+        "at": [f"{Path(frame.filename).name}:{frame.lineno} {frame.name}" for frame in frames],
+    }

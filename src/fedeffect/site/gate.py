@@ -1,0 +1,181 @@
+"""The one way out of a site.
+
+`Gate.release` checks a message, writes it to the release log, and only then makes the `Parcel` that the
+node can send. An answer that fails a check comes out as a refusal, never as a blanked summary.
+"""
+
+import re
+import threading
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from fedeffect import estimation
+from fedeffect.estimation.protocol import BadSummary, Draft
+from fedeffect.exact.message import Message, canonical_json
+from fedeffect.site.database import Database
+from fedeffect.site.history import Clearance, History
+from fedeffect.site.outbox import Outbox
+from fedeffect.site.policy import Policy, Release
+from fedeffect.site.release_log import Kind, ReleaseLog
+from fedeffect.study.model import Question
+from fedeffect.study.roles import uses
+from fedeffect.wire import api
+
+REASON_LENGTH = 600
+_COUNT_DIGITS = 13
+_NUMBER = re.compile(r"\d+")
+
+
+@dataclass(frozen=True)
+class Answer:
+    """A summary that a site proposes to send. `key` names all that it was computed from.
+
+    With no draft, it proposes the summary that passed the gate under this key before.
+    """
+
+    task: api.Task
+    pin: str
+    request: Message
+    clearance: Clearance
+    key: str
+    draft: Draft | None
+
+
+@dataclass(frozen=True)
+class Refusal:
+    task: api.Task
+    pin: str | None
+    status: Literal["declined", "not_estimable"]
+    reason: str
+    question: Question | None = None
+    cohort_rows: int | None = None
+
+
+@dataclass(frozen=True)
+class Withdrawal:
+    pass
+
+
+@dataclass(frozen=True)
+class Parcel:
+    """A call that is in the release log. Sending it again sends the same bytes."""
+
+    kind: Kind
+    route: api.Route
+    body: bytes
+    note: str
+    task: api.Task | None = None
+    query: Mapping[str, str | None] = field(default_factory=dict)
+
+
+Outgoing = Answer | Refusal | api.Registration | api.Poll | Withdrawal
+
+
+class Gate:
+    def __init__(self, site: str, log: ReleaseLog, database: Database) -> None:
+        self._site, self._log = site, log
+        self._outbox, self._history = Outbox(database), History(database)
+        self._writing = threading.Lock()
+
+    def release(self, outgoing: Outgoing, policy: Policy) -> Parcel:
+        """If this raises, as on a full disk, there is nothing to send."""
+        if isinstance(outgoing, Answer):
+            outgoing = self._objection(outgoing, policy) or outgoing
+        parcel = self._pack(outgoing, policy)
+        key = None
+        if isinstance(outgoing, Answer):
+            self._history.record(outgoing.clearance)
+            key = outgoing.key
+        self._outbox.keep(parcel.body, key)
+        with self._writing:
+            self._log.append(parcel.kind, parcel.body, parcel.note, parcel.task)
+        return parcel
+
+    def _objection(self, answer: Answer, policy: Policy) -> Refusal | None:
+        question = estimation.question_of(answer.request)
+        reason = denied_use(question, policy)
+        if answer.draft and not reason:
+            reason = _broken_limit(answer.draft, policy.release) or self._wrong_shape(answer, answer.draft)
+        return Refusal(answer.task, answer.pin, "declined", reason, question) if reason else None
+
+    def _wrong_shape(self, answer: Answer, draft: Draft) -> str | None:
+        try:
+            estimation.check_summary(answer.request, self._site, draft.summary)
+            if len(draft.summary.encode()) == estimation.summary_bytes(answer.request, self._site):
+                return None
+        except BadSummary:
+            pass  # its message may quote the summary
+        return "The summary did not have the fixed shape that the request sets, so the site kept it."
+
+    def _pack(self, outgoing: Outgoing, policy: Policy) -> Parcel:
+        match outgoing:
+            case Answer(task=task, pin=pin, draft=draft):
+                body = draft.summary.encode() if draft else self._outbox.answer(outgoing.key)
+                if body is None:
+                    raise FileNotFoundError("the stored answer was dropped")
+                return Parcel("summary", api.SUMMARY, body, task.step, task, {"pin": pin})
+            case Refusal(task=task, pin=pin, cohort_rows=rows):
+                reason = _safe_reason(outgoing, policy.release)
+                rows = None if rows is None else _coarse(rows, policy.release)
+                body = _padded(api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows), rows)
+                return Parcel("refusal", api.REFUSE, body, reason, task, {"pin": pin})
+            case api.Registration():
+                offer = _offer(outgoing, policy)
+                note = f"about {offer.rows} rows, {len(offer.columns)} columns"
+                return Parcel("registration", api.REGISTER, _padded(offer, offer.rows), note)
+            case api.Poll():
+                note = f"{len(outgoing.activity)} tasks in hand"
+                return Parcel("poll", api.POLL, msgspec.json.encode(outgoing), note)
+            case Withdrawal():
+                return Parcel("withdrawal", api.WITHDRAW, b"", "left the network")
+
+
+def denied_use(question: Question, policy: Policy) -> str | None:
+    """Why the policy does not allow the question's columns, if it does not."""
+    for role, column in uses(question):
+        if role not in policy.columns.roles(column):
+            return f"The site's policy does not allow the column {column!r} in the role {role!r}."
+    return None
+
+
+def _broken_limit(draft: Draft, release: Release) -> str | None:
+    """The same sentence whatever broke it, since naming the cell would say which one is small."""
+    for counts in map(np.asarray, draft.cells.values()):
+        if not np.all((counts == 0) | (counts >= release.min_cell)):
+            return f"A sum would have covered fewer than {release.min_cell} patients."
+    if any(part.entries * release.rows_per_entry > part.behind for part in draft.parts):
+        return "The summary would have held too many numbers for the rows behind it."
+    return None
+
+
+def _safe_reason(refusal: Refusal, release: Release) -> str:
+    """A reason may only hold numbers that the analyst wrote, or that the policy sets."""
+    public = f"0 1 {release.min_cell} {canonical_json(refusal.question).decode()}"
+    if set(_NUMBER.findall(refusal.reason)) <= set(_NUMBER.findall(public)):
+        return refusal.reason[:REASON_LENGTH]
+    return "The site cannot contribute, for a reason that it may not release."
+
+
+def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
+    """A column that no study may use is not even named."""
+    columns = tuple(
+        msgspec.structs.replace(column, roles=roles)
+        for column in registration.columns
+        if (roles := policy.columns.roles(column.name))
+    )
+    rows = max(_coarse(registration.rows, policy.release), min(registration.rows, 1))
+    return msgspec.structs.replace(registration, rows=rows, columns=columns)
+
+
+def _coarse(count: int, release: Release) -> int:
+    """Rounded down, so that subtracting an exact cohort size does not count the few who were left out."""
+    return count - count % release.min_cell
+
+
+def _padded(message: api.Wire, count: int | None) -> bytes:
+    """JSON whose length does not depend on the count in it."""
+    return msgspec.json.encode(message) + b" " * (_COUNT_DIGITS - len(msgspec.json.encode(count)))

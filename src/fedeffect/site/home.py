@@ -1,0 +1,66 @@
+"""Where a site keeps its settings and its state."""
+
+import secrets
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from fedeffect.site.policy import Policy, read_policy, read_settings, write_policy
+from fedeffect.site.tables.source import Source
+from fedeffect.wire.home import Home, HomeError, write_file, write_toml
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """`site.toml`. Metrics are served on loopback, and only if a port is given."""
+
+    source: Source
+    metrics_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
+
+
+class SiteHome(Home):
+    @property
+    def settings_file(self) -> Path:
+        return self.path / "site.toml"
+
+    @property
+    def policy_file(self) -> Path:
+        return self.path / "policy.toml"
+
+    @property
+    def withdrawn_file(self) -> Path:
+        """Outside `data`, so that losing that folder cannot put a hospital back in the network."""
+        return self.path / "withdrawn"
+
+    @property
+    def log_file(self) -> Path:
+        return self.data / "release-log.jsonl"
+
+    @property
+    def database_file(self) -> Path:
+        return self.data / "site.sqlite"
+
+    @property
+    def snapshots_folder(self) -> Path:
+        return self.data / "snapshots"
+
+    @property
+    def work_folder(self) -> Path:
+        return self.data / "work"
+
+    def settings(self) -> Settings:
+        return read_settings(self.settings_file, Settings, HomeError)
+
+    def policy(self) -> Policy:
+        return read_policy(self.policy_file)
+
+    def configure(self, source: Source, policy: Policy) -> None:
+        write_toml(self.settings_file, Settings(source))
+        write_policy(self.policy_file, policy)
+
+    def pin_secret(self) -> bytes:
+        """Kept with the keys, so that pins can still be recognised after `data` is lost."""
+        path = self.keys / "pin-secret"
+        if not path.exists():
+            write_file(path, secrets.token_bytes(32))
+        return path.read_bytes()

@@ -1,0 +1,52 @@
+"""A site's end of the network. It only dials out, and only sends what the gate has packed."""
+
+import fcntl
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+from typing import Any
+
+from fedeffect.exact.message import sha256
+from fedeffect.site.database import Database
+from fedeffect.site.gate import Gate, Parcel
+from fedeffect.site.home import SiteHome
+from fedeffect.site.release_log import ReleaseLog
+from fedeffect.wire import api
+from fedeffect.wire.dial import Dialler, Unreachable
+from fedeffect.wire.home import HomeError
+
+
+class AlreadyRunning(HomeError):
+    """Another process has this site's release log open."""
+
+
+@contextmanager
+def open_gate(home: SiteHome) -> Iterator[tuple[Gate, Database]]:
+    identity = home.credential().identity
+    if identity.role != "site":
+        raise HomeError(f"{home.path} is the home of the {identity.role} {identity.name!r}, not of a site")
+    home.data.mkdir(mode=0o700, exist_ok=True)
+    with ExitStack() as stack:
+        lock = stack.enter_context((home.data / "lock").open("w"))
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise AlreadyRunning(f"a site is already running in {home.path}") from None
+        log = stack.enter_context(closing(ReleaseLog(home.log_file)))
+        database = stack.enter_context(closing(Database(home.database_file)))
+        yield Gate(identity.name, log, database), database
+
+
+class Link:
+    def __init__(self, site: str, dialler: Dialler) -> None:
+        self._site, self._dialler = site, dialler
+
+    async def send(self, parcel: Parcel) -> Any:
+        task = parcel.task
+        parts: dict[str, Any] = {"study": task.study, "round": task.round} if task else {"site": self._site}
+        return await self._dialler.call(parcel.route, parcel.body, parcel.query, **parts)
+
+    async def request(self, task: api.Task) -> bytes:
+        body = await self._dialler.fetch(api.REQUEST, study=task.study, round=task.round)
+        if sha256(body) != task.request:
+            raise Unreachable("the request does not have the hash that its task names")
+        return body

@@ -1,0 +1,154 @@
+"""Turns a request into an answer or a refusal. All of a site's work on patients' rows starts here.
+
+It runs on one thread, one task at a time. That bounds memory however many studies wait, and means that
+no study can slip between another's differencing check and the record of what it released.
+"""
+
+import sqlite3
+from collections.abc import Callable, Iterable
+from importlib.metadata import version
+
+from fedeffect import estimation
+from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
+from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.site import differencing
+from fedeffect.site.approvals import Approvals
+from fedeffect.site.database import Database
+from fedeffect.site.events import Events, fault
+from fedeffect.site.gate import Answer, Refusal, denied_use
+from fedeffect.site.history import Clearance, History
+from fedeffect.site.home import SiteHome
+from fedeffect.site.outbox import Outbox
+from fedeffect.site.pins import PinLost, Pins
+from fedeffect.site.policy import Policy, Release
+from fedeffect.site.row_sets import definition, row_sets
+from fedeffect.site.tables.snapshots import Snapshot, Snapshots
+from fedeffect.site.tables.source import TableError
+from fedeffect.site.workspaces import MB, Abandoned, Workspaces, threads
+from fedeffect.study.model import Question, StudyError
+from fedeffect.study.roles import conditions, measures
+from fedeffect.study.table import Table, fold
+from fedeffect.wire import api
+
+PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
+"""A full disk, or a table caught while it is being copied: worth another try before declining."""
+
+_RELEASE = version("fedeffect")
+_OUTBOX_SHARE = 10
+
+
+class Held(Exception):
+    """The study waits for the hospital's approval."""
+
+
+class TooFew(NotEstimable):
+    def __init__(self, reason: str, cohort_rows: int) -> None:
+        super().__init__(reason)
+        self.cohort_rows = cohort_rows
+
+
+class Responder:
+    def __init__(self, home: SiteHome, site: str, database: Database, events: Events) -> None:
+        self._site, self._events = site, events
+        self._snapshots = Snapshots(
+            home.snapshots_folder, home.settings().source, threads(home.policy().resources)
+        )
+        self.pins = Pins(database, self._snapshots, home.pin_secret())
+        self.approvals = Approvals(database)
+        self._history, self._outbox = History(database), Outbox(database)
+        self._workspaces = Workspaces(home.work_folder)
+
+    def registration(self) -> api.Registration:
+        """Reads the table again if it has changed. The gate trims this to what the policy allows."""
+        table = self._snapshots.current()
+        columns = tuple(api.Column(name=name, kind=kind) for name, kind in sorted(table.kinds.items()))
+        return api.Registration(rows=table.rows, columns=columns, extract_date=table.extract_date)
+
+    def respond(
+        self, task: api.Task, body: bytes, policy: Policy, wanted: Callable[[], bool]
+    ) -> Answer | Refusal:
+        """Raises only `Held`, `Abandoned` or a passing fault. No unexpected exception's text is released."""
+        question, pin = None, task.pin
+        try:
+            request = Message.decode(body)
+            question = estimation.question_of(request)
+            if reason := denied_use(question, policy) or self._rejection(task, question, policy):
+                return Refusal(task, pin, "declined", reason, question)
+            table = self.pins.snapshot(task)
+            pin = self.pins.token(task.study, table.version)
+            workspace = self._workspaces.lend(task.study, table.version, policy.resources, wanted)
+            clearance = self._clearance(question, table, policy.release, workspace)
+            limits = Limits(
+                min_cell=policy.release.min_cell,
+                rows_per_entry=policy.release.rows_per_entry,
+                withheld_subgroups=clearance.withheld,
+            )
+            key = sha256(canonical_json([_RELEASE, self._site, task.request, clearance.key]))
+            stored = self._outbox.answer(key) is not None
+            draft = None if stored else estimation.answer(request, self._site, table, limits, workspace)
+            return Answer(task, pin, request, clearance, key, draft)
+        except (Held, Abandoned, *PASSING_FAULTS):
+            raise
+        except (NotEstimable, StudyError) as error:
+            rows = error.cohort_rows if isinstance(error, TooFew) else None
+            return Refusal(task, pin, "not_estimable", str(error), question, rows)
+        except differencing.TooClose as error:
+            reason = str(error)
+        except PinLost:
+            reason = (
+                "The site no longer has the version of its table that this study began on. Submit it again."
+            )
+        except MemoryError:
+            reason = "The study needs more memory than the site allows."
+        except Exception as error:
+            self._events.log("fault", study=task.study, round=task.round, **fault(error))
+            reason = "The site met an unexpected fault, which its own log locates."
+        return Refusal(task, pin, "declined", reason, question)
+
+    def forget(self, studies: Iterable[str]) -> None:
+        for study in studies:
+            self._workspaces.drop(study)
+            self.approvals.forget_undecided(study)
+            self.pins.drop(study)
+
+    def make_room(self, policy: Policy) -> None:
+        limit_bytes = policy.resources.disk_mb * MB
+        self._outbox.shrink(limit_bytes // _OUTBOX_SHARE)
+        self._workspaces.shrink(limit_bytes - limit_bytes // _OUTBOX_SHARE)
+
+    def drop_old_tables(self, *, keep_current: bool = True) -> None:
+        """Delete each version of the table that no study is pinned to, and all that was derived from it."""
+        versions = {*self.pins.versions(), *([self._snapshots.current().version] if keep_current else [])}
+        self._workspaces.keep_versions(versions)
+        self._snapshots.prune(versions)
+
+    def _rejection(self, task: api.Task, question: Question, policy: Policy) -> str | None:
+        if not policy.approval.holds(task.owner):
+            return None
+        decision = self.approvals.ask(task, question)
+        if decision is None:
+            raise Held
+        return "The hospital reviewed this study and declined it." if decision == "rejected" else None
+
+    def _clearance(
+        self, question: Question, table: Snapshot, release: Release, workspace: Workspace
+    ) -> Clearance:
+        key = sha256(canonical_json([definition(question), table.version, release]))
+        if earlier := self._history.clearance(key):
+            return earlier
+        _require_columns(question, table)
+        sets = row_sets(question, table, workspace.checkpoint)
+        control, treated, both = sets.cohort.parts
+        few = f"fewer than {release.min_cell}"
+        if both.patients < release.min_cell:
+            raise TooFew(f"The site has no eligible patients, or {few}.", 0)
+        if min(control.patients, treated.patients) < release.min_cell:
+            raise TooFew(f"The site has only one arm, or {few} patients in an arm.", both.rows)
+        return differencing.clear(key, sets, self._history, release)
+
+
+def _require_columns(question: Question, table: Table) -> None:
+    uses = [(role, column) for role, condition in conditions(question) for column in condition.columns()]
+    for role, column in (*uses, *measures(question)):
+        if role not in ("subgroup", "negative_control") and fold(column) not in table.kinds:
+            raise NotEstimable(f"The site's table has no column {column!r}.")

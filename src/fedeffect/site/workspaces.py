@@ -1,0 +1,84 @@
+"""The folders, threads and memory that a site lends to computations, within the hospital's limits.
+
+Working files hold patients' rows in encoded form. They live under the version of the table that they came
+from, so they cannot be read for another version, and are deleted with it.
+"""
+
+import mmap
+import os
+import shutil
+from collections.abc import Callable, Collection
+from pathlib import Path
+
+from fedeffect.estimation.protocol import Workspace
+from fedeffect.exact.message import sha256
+from fedeffect.site.policy import Resources
+
+MB = 1 << 20
+_SHARED = "shared"
+_MEMORY = Path("/proc/self/statm")
+
+
+class Abandoned(Exception):
+    """Nobody wants this answer any more."""
+
+
+def threads(resources: Resources) -> int:
+    available = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+    return min(resources.cores, available or 1)
+
+
+class Workspaces:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        folder.mkdir(exist_ok=True)
+
+    def lend(self, study: str, version: str, resources: Resources, wanted: Callable[[], bool]) -> Workspace:
+        def checkpoint() -> None:
+            if not wanted():
+                raise Abandoned
+            if _private_bytes() > resources.memory_mb * MB:
+                raise MemoryError
+
+        own, shared = self._folder / version / _name(study), self._folder / version / _SHARED
+        for folder in (own, shared):
+            folder.mkdir(parents=True, exist_ok=True)
+        own.touch()
+        return Workspace(own, shared, threads(resources), checkpoint)
+
+    def drop(self, study: str) -> None:
+        for folder in self._folder.glob(f"*/{_name(study)}"):
+            shutil.rmtree(folder)
+
+    def keep_versions(self, versions: Collection[str]) -> None:
+        for folder in self._folder.iterdir():
+            if folder.name not in versions:
+                shutil.rmtree(folder)
+
+    def shrink(self, limit_bytes: int) -> None:
+        """Delete the least recently used folders, shared ones last. Also leave the disk half its room."""
+        sizes = {folder: _bytes_under(folder) for folder in self._folder.glob("*/*")}
+        used = sum(sizes.values())
+        limit_bytes = min(limit_bytes, (used + shutil.disk_usage(self._folder).free) // 2)
+        for folder in sorted(sizes, key=lambda folder: (folder.name == _SHARED, folder.stat().st_mtime)):
+            if used <= limit_bytes:
+                return
+            shutil.rmtree(folder)
+            used -= sizes[folder]
+
+
+def _name(study: str) -> str:
+    """A study's id comes from outside the hospital, so it is never used as a path."""
+    return sha256(study.encode())[:24]
+
+
+def _bytes_under(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.rglob("*"))
+
+
+def _private_bytes() -> int:
+    """Resident memory that the system cannot reclaim, so without mapped files. Known on Linux only."""
+    if not _MEMORY.exists():
+        return 0
+    _, resident, shared, *_ = map(int, _MEMORY.read_text().split())
+    return (resident - shared) * mmap.PAGESIZE

@@ -1,0 +1,68 @@
+from fedeffect.site.scheduler import LATE_WAIT_S, Scheduler
+from fedeffect.wire.api import Task
+
+
+def task(study, owner="ann", **parts):
+    return Task(study=study, round=0, step="profile", request=study, owner=owner, **parts)
+
+
+def finish(scheduler, seconds, now=0.0):
+    job = scheduler.take(now)
+    scheduler.charge(job, seconds)
+    job.state, job.not_before = "answered", float("inf")
+    return job.task
+
+
+def test_one_study_does_not_wait_behind_another_analysts_hundred():
+    scheduler, hundred = Scheduler(), [task(f"a{i}") for i in range(100)]
+    scheduler.update(hundred, 0)
+    assert [finish(scheduler, 5).study for _ in range(3)] == ["a0", "a1", "a2"]
+    scheduler.update([*hundred, task("b", "bob")], 0)
+    assert finish(scheduler, 5).study == "b"
+
+
+def test_analysts_share_time_and_not_turns():
+    scheduler, seconds, spent = Scheduler(), {"ann": 10, "bob": 1}, {"ann": 0, "bob": 0}
+    scheduler.update([task(f"{owner}{i}", owner) for owner in seconds for i in range(100)], 0)
+    for _ in range(88):
+        job = scheduler.take(0)
+        scheduler.charge(job, seconds[job.task.owner])
+        spent[job.task.owner] += seconds[job.task.owner]
+    assert abs(spent["ann"] - spent["bob"]) <= 10
+
+
+def test_time_away_earns_no_credit():
+    scheduler, first = Scheduler(), [task(f"a{i}") for i in range(60)]
+    scheduler.update(first, 0)
+    for _ in range(50):
+        finish(scheduler, 1)
+    scheduler.update([*first, *(task(f"b{i}", "bob") for i in range(60))], 0)
+    assert [finish(scheduler, 1).owner for _ in range(10)].count("bob") == 5
+
+
+def test_late_tasks_give_way_but_not_for_ever():
+    scheduler = Scheduler()
+    scheduler.update([task("late", late=True), task("a"), task("b")], 0)
+    assert finish(scheduler, 1).study == "a"
+    assert finish(scheduler, 1, now=LATE_WAIT_S).study == "late"
+
+
+def test_a_task_that_leaves_the_list_is_stopped():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    job = scheduler.take(0)
+    scheduler.update([task("a")], 1)
+    assert job.wanted
+    assert scheduler.take(1) is None
+    scheduler.update([], 2)
+    assert not job.wanted
+
+
+def test_an_answer_goes_again_only_if_a_later_poll_still_lists_it():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    scheduler.put_back(scheduler.take(0), "answered", 5)
+    scheduler.update([task("a")], 4)
+    assert scheduler.take(100) is None
+    scheduler.update([task("a")], 6)
+    assert scheduler.take(100).task.study == "a"
