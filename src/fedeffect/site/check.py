@@ -39,7 +39,7 @@ def check_table(path: Path) -> list[Finding]:
     """Reads the source afresh into a scratch folder, so it is safe beside a running node."""
     home = SiteHome(path)
     try:
-        source, policy = home.settings().source, home.policy()
+        source, policy = home.source(), home.policy()
         home.data.mkdir(mode=0o700, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix="check-", dir=home.data) as scratch:
             table = Snapshots(Path(scratch), source, threads(policy.resources)).current()

@@ -51,6 +51,11 @@ class SiteHome(Home):
     def settings(self) -> Settings:
         return read_settings(self.settings_file, Settings, HomeError)
 
+    def source(self) -> Source:
+        """A relative path starts from the home, wherever the node was started."""
+        source = self.settings().source
+        return msgspec.structs.replace(source, path=source.path and str(self.path.absolute() / source.path))
+
     def policy(self) -> Policy:
         return read_policy(self.policy_file)
 

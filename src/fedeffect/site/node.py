@@ -18,7 +18,7 @@ from fedeffect.site.events import Events
 from fedeffect.site.gate import Gate, Outgoing, Parcel, Refusal, Withdrawal
 from fedeffect.site.home import SiteHome
 from fedeffect.site.link import Link, open_gate
-from fedeffect.site.policy import PolicyError
+from fedeffect.site.policy import Policy, PolicyError
 from fedeffect.site.responder import PASSING_FAULTS, Held, Responder
 from fedeffect.site.scheduler import Job, Scheduler
 from fedeffect.site.workspaces import Abandoned
@@ -60,7 +60,7 @@ class Node:
         self.events = Events(self._site)
         self._responder = Responder(home, self._site, database, self.events)
         self._scheduler = Scheduler()
-        self._offer = (self._responder.registration(), home.policy())
+        self._offer = self._read_offer()
         self._told: object = None
         self._cursor = ""
         self._last_poll: tuple[api.Poll, Parcel] | None = None
@@ -226,10 +226,15 @@ class Node:
         finished = set(self._finished)
         await self._on_worker(lambda: self._responder.forget(finished))
         self._finished -= finished
-        withdrawn = self._home.withdrawn_file.exists()
-        if not withdrawn:
-            self._offer = await self._on_worker(lambda: (self._responder.registration(), self._home.policy()))
-        await self._on_worker(lambda: self._responder.drop_old_tables(keep_current=not withdrawn))
+        if self._home.withdrawn_file.exists():
+            await self._on_worker(self._responder.drop_all_tables)
+        else:
+            self._offer = await self._on_worker(self._read_offer)
+            await self._on_worker(self._responder.drop_old_tables)
+
+    def _read_offer(self) -> tuple[api.Registration, Policy]:
+        policy = self._home.policy()
+        return self._responder.registration(policy), policy
 
     async def _on_worker(self, call: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._worker, call)

@@ -4,15 +4,19 @@ It runs on one thread, one task at a time. That bounds memory however many studi
 no study can slip between another's differencing check and the record of what it released.
 """
 
+import shutil
 import sqlite3
 from collections.abc import Callable, Iterable
 from importlib.metadata import version
+
+from msgspec.structs import asdict
 
 from fedeffect import estimation
 from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.site import differencing
 from fedeffect.site.approvals import Approvals
+from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.gate import Answer, Refusal, denied_use
@@ -50,19 +54,23 @@ class TooFew(NotEstimable):
 class Responder:
     def __init__(self, home: SiteHome, site: str, database: Database, events: Events) -> None:
         self._site, self._events = site, events
-        self._snapshots = Snapshots(
-            home.snapshots_folder, home.settings().source, threads(home.policy().resources)
-        )
+        self._home = home
+        self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
+        self._offers: dict[tuple[str, int], tuple[api.Column, ...]] = {}
         self.pins = Pins(database, self._snapshots, home.pin_secret())
         self.approvals = Approvals(database)
         self._history, self._outbox = History(database), Outbox(database)
         self._workspaces = Workspaces(home.work_folder)
 
-    def registration(self) -> api.Registration:
+    def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
-        table = self._snapshots.current()
-        columns = tuple(api.Column(name=name, kind=kind) for name, kind in sorted(table.kinds.items()))
-        return api.Registration(rows=table.rows, columns=columns, extract_date=table.extract_date)
+        table, min_cell = self._snapshots.current(), policy.release.min_cell
+        key = (table.version, min_cell)
+        if key not in self._offers:
+            offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
+            self._offers = {key: tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())}
+        date = table.extract_date.isoformat()
+        return api.Registration(rows=table.rows, columns=self._offers[key], extract_date=date)
 
     def respond(
         self, task: api.Task, body: bytes, policy: Policy, wanted: Callable[[], bool]
@@ -116,11 +124,16 @@ class Responder:
         self._outbox.shrink(limit_bytes // _OUTBOX_SHARE)
         self._workspaces.shrink(limit_bytes - limit_bytes // _OUTBOX_SHARE)
 
-    def drop_old_tables(self, *, keep_current: bool = True) -> None:
+    def drop_old_tables(self) -> None:
         """Delete each version of the table that no study is pinned to, and all that was derived from it."""
-        versions = {*self.pins.versions(), *([self._snapshots.current().version] if keep_current else [])}
+        versions = {*self.pins.versions(), self._snapshots.current().version}
         self._workspaces.keep_versions(versions)
         self._snapshots.prune(versions)
+
+    def drop_all_tables(self) -> None:
+        self._workspaces.keep_versions(())
+        for path in self._home.snapshots_folder.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
 
     def _rejection(self, task: api.Task, question: Question, policy: Policy) -> str | None:
         if not policy.approval.holds(task.owner):
