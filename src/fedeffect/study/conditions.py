@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.study.model import StudyError
-from fedeffect.study.table import Kind, Labels, Values
+from fedeffect.study.table import Kind, Labels, Values, to_precision
 
 Mask = NDArray[np.bool_]
 Constant = float | str
@@ -82,7 +82,7 @@ class Test(Condition):
                     f"values other than 0 and 1. Write a condition, such as {self.column} = 1"
                 )
         else:
-            holds = self._compare(values, tuple(map(float, self.constants)))
+            holds = self._compare(values, tuple(to_precision([float(c) for c in self.constants]).tolist()))
         return Truth(holds & known, known)
 
     def check_kind(self, kind: Kind) -> None:

@@ -5,12 +5,13 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.exact.random import Keys, mix
-from fedeffect.study.keys import cell_hashes, number_hashes, separate_twins, text_hashes
+from fedeffect.exact.random import Keys
+from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes
 from fedeffect.study.model import IDENTIFIER
-from fedeffect.study.table import Kind, Labels, Values, fold
+from fedeffect.study.table import Kind, Labels, Values, fold, to_precision
 
 
 @dataclass(frozen=True, eq=False)
@@ -21,10 +22,16 @@ class MemoryTable:
     @classmethod
     def of(cls, columns: Mapping[str, ArrayLike | Labels]) -> "MemoryTable":
         """Blanks are NaN among numbers, and None or an empty string in text."""
-        values = {fold(name): _values(column) for name, column in columns.items()}
-        identifiers = values.pop(IDENTIFIER, None)
-        content = np.sum([cell_hashes(name, _hashes(column)) for name, column in values.items()], axis=0)
-        keys = separate_twins(content) if identifiers is None else mix(_hashes(identifiers))
+        given = {fold(name): column for name, column in columns.items()}
+        identifiers = given.pop(IDENTIFIER, None)
+        values = {name: _values(column) for name, column in given.items()}
+        rows = len(next(iter(values.values())))
+        content = content_hashes(((name, _widened(column)) for name, column in values.items()), rows)
+        if identifiers is None:
+            keys, by_content = np.empty_like(content), np.argsort(content)
+            keys[by_content] = separate_twins(content[by_content])
+        else:
+            keys = text_hashes(fold_texts(pa.array(identifiers)))
         order = np.lexsort((content, keys))
         return cls(keys[order], {name: column[order] for name, column in values.items()})
 
@@ -40,8 +47,11 @@ class MemoryTable:
         return self.row_keys[start:stop]
 
     def read(self, column: str, start: int, stop: int) -> Values:
-        values = self.columns[fold(column)][start:stop]
-        return values if isinstance(values, Labels) else values.astype(np.float64)
+        return _widened(self.columns[fold(column)][start:stop])
+
+
+def _widened(values: NDArray[Any] | Labels) -> Values:
+    return values if isinstance(values, Labels) else values.astype(np.float64)
 
 
 def _values(column: ArrayLike | Labels) -> NDArray[Any] | Labels:
@@ -51,7 +61,7 @@ def _values(column: ArrayLike | Labels) -> NDArray[Any] | Labels:
     if array.dtype.kind in "biu":
         return array
     if array.dtype.kind == "f":
-        return np.where(np.isfinite(array), array, np.nan)
+        return to_precision(array)
     cells = array.tolist()
     folded = {cell: fold(cell or "") for cell in set(cells)}
     levels = tuple(sorted(set(folded.values()) - {""}))
@@ -68,9 +78,3 @@ def _kind(column: NDArray[Any] | Labels) -> Kind:
         if column.dtype.kind == "f" and np.isnan(column[:1]).all() and np.isnan(column).all()
         else "number"
     )
-
-
-def _hashes(column: NDArray[Any] | Labels) -> Keys:
-    if isinstance(column, Labels):
-        return text_hashes([*column.levels, ""])[column.codes]
-    return number_hashes(column)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Literal, Protocol
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.random import Keys
 
@@ -38,7 +38,22 @@ Values = NDArray[np.float64] | Labels
 
 def fold(text: str) -> str:
     """The form in which names and text values are compared: letter case and outer spaces don't count."""
-    return text.strip().lower()
+    return "".join(letter.lower()[0] for letter in text.strip())  # letter by letter, as Arrow does it
+
+
+def to_precision(numbers: ArrayLike) -> NDArray[np.floating]:
+    """Numbers as tables hold them: in single precision below 2**24, as given above it, and never infinite.
+
+    So 1.1 is one number whether it comes from a CSV file, a 32-bit or 64-bit column, or a condition, and
+    whole numbers stay exact.
+    """
+    given = np.asarray(numbers)
+    with np.errstate(over="ignore"):
+        single = given.astype(np.float32) + np.float32(0)
+    large = np.abs(single) >= 2**24
+    if not large.any():
+        return single
+    return np.where(np.isinf(given), np.nan, np.where(large, given.astype(np.float64), single))
 
 
 class Table(Protocol):

@@ -1,0 +1,1 @@
+"""Reads a hospital's data, in any of its forms, into snapshots."""

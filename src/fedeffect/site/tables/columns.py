@@ -1,0 +1,48 @@
+"""A snapshot's columns on disk: one flat file each, in the narrowest type that holds its values."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.study.table import Kind, Labels, Values
+
+
+class Column(Struct, frozen=True):
+    """Numbers in an int8 file have -1 for a blank, as text codes do."""
+
+    file: str
+    dtype: str
+    kind: Kind = "number"
+    levels: tuple[str, ...] = ()
+
+    def load(self, folder: Path, start: int, stop: int) -> NDArray[Any]:
+        stored = np.empty(max(stop - start, 0), self.dtype)
+        with (folder / self.file).open("rb", buffering=0) as file:
+            if os.preadv(file.fileno(), [stored.data], start * stored.itemsize) != stored.nbytes:
+                raise OSError(f"{folder / self.file} is cut short")
+        return stored
+
+    def read(self, folder: Path, start: int, stop: int) -> Values:
+        stored = self.load(folder, start, stop)
+        if self.kind == "text":
+            return Labels(stored.astype(np.int32), self.levels)
+        return widen(stored, np.dtype(np.float64))
+
+
+def widen(numbers: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    wide = numbers.astype(dtype, copy=False)
+    if numbers.dtype.kind == "i" and dtype.kind == "f" and numbers.min(initial=0) < 0:
+        wide[numbers < 0] = np.nan
+    return wide
+
+
+def write_at(path: Path, pieces: list[tuple[int, NDArray[Any]]]) -> None:
+    """Write each array at its row."""
+    with path.open("r+b") as file:
+        for row, values in pieces:
+            file.seek(row * values.itemsize)
+            file.write(values.data)

@@ -1,0 +1,96 @@
+"""Reads a CSV file as cells of text, past any title and empty rows."""
+
+import csv
+import io
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.csv
+
+from fedeffect.site.tables.source import Source, TableError
+
+_SEPARATORS = ",;\t|"
+_SAMPLE_LINES = 200
+
+
+def read_cells(path: Path, source: Source) -> Iterator[Any]:
+    lines = _first_lines(path, source)
+    separator = source.separator or max(_SEPARATORS, key=lambda each: _usual_width(lines, each))
+    skipped, header = _find_header(path, lines, separator, source.skip_lines)
+    ragged: list[Any] = []
+
+    def on_ragged_row(row: Any) -> str:
+        if not row.text.strip(f"{separator} \t"):
+            return "skip"
+        ragged.append(row)
+        return "error"
+
+    names = [str(position) for position in range(len(header))]
+    yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
+    try:
+        for batch in pyarrow.csv.open_csv(
+            path,
+            pyarrow.csv.ReadOptions(
+                use_threads=False,
+                block_size=1 << 22,
+                skip_rows=skipped,
+                column_names=names,
+                encoding=source.encoding,
+            ),
+            pyarrow.csv.ParseOptions(
+                delimiter=separator, newlines_in_values=True, invalid_row_handler=on_ragged_row
+            ),
+            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
+        ):
+            yield batch.rename_columns(header)
+    except (pa.ArrowInvalid, UnicodeError) as error:
+        if ragged:
+            raise TableError(
+                f"Row {ragged[0].number} of {path} has {ragged[0].actual_columns} cells, but the header "
+                f"has {len(header)}. Look for a footer, a cut line or an unquoted {separator!r}, "
+                "or set `separator` or `skip_lines`."
+            ) from None
+        if "Empty CSV" not in str(error):
+            raise _not_text(path, source) if "UTF" in str(error).upper() else error from None
+
+
+def _not_text(path: Path, source: Source) -> TableError:
+    return TableError(
+        f"{path} is not {source.encoding} text. Save it as UTF-8, "
+        'or set `encoding`, such as "cp1252" or "utf-16".'
+    )
+
+
+def _first_lines(path: Path, source: Source) -> list[str]:
+    encoding = "utf-8-sig" if source.encoding == "utf-8" else source.encoding
+    try:
+        with io.TextIOWrapper(pa.input_stream(path), encoding, newline="") as text:
+            return list(itertools.islice(text, _SAMPLE_LINES + (source.skip_lines or 0)))
+    except (UnicodeError, LookupError):
+        raise _not_text(path, source) from None
+
+
+def _usual_width(lines: list[str], separator: str) -> int:
+    widths = Counter(len(row) for row in csv.reader(lines, delimiter=separator) if "".join(row).strip())
+    return max(widths, key=lambda width: (widths[width], width), default=0)
+
+
+def _find_header(
+    path: Path, lines: list[str], separator: str, skip_lines: int | None
+) -> tuple[int, list[str]]:
+    """The header and the line that it ends on. It is the first row that names most of the columns."""
+    start = skip_lines or 0
+    rows = list(csv.reader(lines[start:], delimiter=separator))
+    width = max((sum(bool(cell.strip()) for cell in row) for row in rows), default=0)
+    reader = csv.reader(lines[start:], delimiter=separator)
+    for row in reader:
+        names = [cell.strip() for cell in row if cell.strip()]
+        if names and (skip_lines is not None or 2 * len(names) > width):
+            if skip_lines is None and all(name.lstrip("-").replace(".", "", 1).isdigit() for name in names):
+                break
+            return start + reader.line_num, row
+    raise TableError(f"{path} has no header row of column names. Add one, or set `skip_lines`.")

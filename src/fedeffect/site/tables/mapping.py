@@ -1,0 +1,134 @@
+"""Gives a source's batches the network's names, codes and units, as plain numbers and folded text."""
+
+import functools
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedeffect.site.tables.inference import Tally, to_numbers
+from fedeffect.site.tables.readers import is_text, read_batches
+from fedeffect.site.tables.source import Source, TableError
+from fedeffect.study.keys import fold_texts
+from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.spelling import unknown
+from fedeffect.study.table import fold
+
+_SAVED_INDEXES = ("", "__index_level_0__", "unnamed: 0")
+
+
+class MappedSource:
+    def __init__(self, source: Source) -> None:
+        self._source = source
+        self._blanks = pa.array(["", *map(fold, source.missing)])
+        self._text = {IDENTIFIER, *map(fold, source.text)}
+        self._codes = {fold(name): codes for name, codes in source.codes.items()}
+        self._scale = {fold(name): factor for name, factor in source.scale.items()}
+        self._written_numbers: set[str] = set()
+        self.problems: dict[str, str] = {}
+        """Why a column cannot be used, with no patient's value. The other columns still can be."""
+
+    def batches(self) -> Iterator[dict[str, Any]]:
+        """Columns by name, without the rows that are wholly blank."""
+        if is_text(self._source):
+            self._infer_numbers()
+        for columns in self._named_batches():
+            cleaned = {name: self._clean(name, cells) for name, cells in columns.items()}
+            if all(cells.null_count for cells in cleaned.values()):
+                filled = functools.reduce(pc.or_, (cells.is_valid() for cells in cleaned.values()))
+                cleaned = {name: cells.filter(filled) for name, cells in cleaned.items()}
+            yield cleaned
+
+    def _named_batches(self) -> Iterator[dict[str, Any]]:
+        names: Mapping[str, int] = {}
+        schema = None
+        for batch in read_batches(self._source):
+            if batch.schema != schema:
+                schema, earlier, names = batch.schema, names, self._positions(batch.schema.names)
+                if earlier and (differing := earlier.keys() ^ names.keys()):
+                    raise TableError(f"Column {min(differing)!r} is in only some of the table's files.")
+            yield {name: batch.column(position) for name, position in names.items()}
+
+    def _positions(self, header: list[str]) -> dict[str, int]:
+        own = [fold(name) for name in header]
+        for name, count in Counter(own).items():
+            if count > 1 and name not in _SAVED_INDEXES:
+                raise TableError(f"The table has two columns named {name!r}.")
+        renamed = {fold(ours): fold(theirs) for ours, theirs in self._source.columns.items()}
+        for theirs in set(renamed.values()) - set(own):
+            raise TableError(unknown("column in [columns]", theirs, own))
+        dropped = {*_SAVED_INDEXES, *renamed.values()}
+        positions = {name: position for position, name in enumerate(own) if name not in dropped}
+        positions |= {ours: own.index(theirs) for ours, theirs in renamed.items()}
+        for name in {*self._text, *self._codes, *self._scale} - {IDENTIFIER, *positions}:
+            raise TableError(unknown("column in the source's settings", name, positions))
+        if not positions.keys() - {IDENTIFIER}:
+            raise TableError("The table has no columns to study.")
+        return positions
+
+    def _infer_numbers(self) -> None:
+        tallies: dict[str, Tally] = {}
+        for columns in self._named_batches():
+            for name in columns.keys() - self._text - self._codes.keys():
+                tallies.setdefault(name, Tally(self._source.decimal)).add(self._folded(columns[name]))
+        self._written_numbers = {name for name, tally in tallies.items() if tally.is_numbers}
+        self.problems = {name: doubt for name, tally in tallies.items() if (doubt := tally.doubt())}
+
+    def _clean(self, name: str, cells: Any) -> Any:
+        if pa.types.is_nested(cells.type) or isinstance(cells.type, pa.BaseExtensionType):
+            if name == IDENTIFIER and not pa.types.is_nested(cells.type):
+                return _bytes_as_text(cells.storage)
+            self.problems[name] = "holds neither numbers nor text"
+            return pa.nulls(len(cells))
+        if name in self._codes:
+            cells = self._recoded(name, self._folded(cells))
+        elif name in self._written_numbers:
+            cells = to_numbers(self._folded(cells), self._source.decimal)
+        elif name in self._text:
+            return self._folded(cells)
+        elif pa.types.is_dictionary(cells.type) and _is_number(cells.type.value_type):
+            cells = cells.dictionary_decode()
+        elif pa.types.is_dictionary(cells.type):
+            levels = self._folded(cells.dictionary)
+            cells = pa.DictionaryArray.from_arrays(cells.indices, levels, safe=False)
+        elif not _is_number(cells.type):
+            cells = self._folded(cells)
+        if name in self._scale:
+            if not _is_number(cells.type):
+                raise TableError(f"Column {name!r} holds text, so it cannot have a `scale`.")
+            cells = pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
+        return cells
+
+    def _folded(self, cells: Any) -> Any:
+        if pa.types.is_integer(cells.type):
+            return cells.cast(pa.string())
+        is_bytes = cells.type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(cells.type)
+        texts = _bytes_as_text(cells) if is_bytes else fold_texts(cells)
+        return pc.if_else(pc.is_in(texts, self._blanks), None, texts)
+
+    def _recoded(self, name: str, cells: Any) -> Any:
+        codes = self._codes[name]
+        position = pc.index_in(cells, pa.array([fold(theirs) for theirs in codes], pa.string()))
+        if position.null_count > cells.null_count:
+            self.problems[name] = f"has values that [codes.{name}] does not list"
+        ours = [code if code != "" else None for code in codes.values()]
+        if any(isinstance(code, str) for code in ours):
+            ours = [f"{code:g}" if isinstance(code, float) else code and fold(code) for code in ours]
+        return pa.array(ours).take(position)
+
+
+def _is_number(kind: Any) -> bool:
+    tests = (
+        pa.types.is_integer,
+        pa.types.is_floating,
+        pa.types.is_boolean,
+        pa.types.is_decimal,
+        pa.types.is_null,
+    )
+    return any(test(kind) for test in tests)
+
+
+def _bytes_as_text(cells: Any) -> Any:
+    return pa.array([cell and cell.hex() for cell in cells.cast(pa.binary()).to_pylist()], pa.string())

@@ -1,0 +1,151 @@
+"""Streams each kind of source as Arrow batches, through that format's own library."""
+
+import importlib
+from collections.abc import Iterator
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedeffect.site.tables import delimited
+from fedeffect.site.tables.source import PARQUET_SUFFIXES, TEXT_SUFFIXES, Source, TableError
+from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.table import fold
+
+_BATCH_CELLS = 3_000_000
+_MAX_BATCH_ROWS = 65_536
+_STATISTICAL_READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
+
+
+def read_batches(source: Source) -> Iterator[Any]:
+    """At least one batch, so that an empty table still has its columns."""
+    if source.postgres is not None:
+        return _query(source.postgres, source.query or "")
+    path = _existing(source)
+    if path.is_dir():
+        return _parquet_folder(path)
+    if path.name.lower().endswith(PARQUET_SUFFIXES):
+        return _parquet(path)
+    if is_text(source):
+        return delimited.read_cells(path, source)
+    if path.suffix.lower() in _STATISTICAL_READERS:
+        return _statistical(path, source)
+    raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")
+
+
+def is_text(source: Source) -> bool:
+    """Whether the source's cells all come as text, with no types of their own."""
+    return (source.path or "").lower().endswith(TEXT_SUFFIXES)
+
+
+def signature(source: Source) -> object:
+    """A value that changes whenever the source's rows may have."""
+    if source.postgres is not None:
+        rows = (source.query or "").strip().rstrip(";")
+        checksum = f"SELECT count(*), sum(hashtextextended(q::text, 0))::text AS hash FROM ({rows}\n) q"
+        return [batch.to_pylist() for batch in _query(source.postgres, checksum)]
+    states = ((file.name, file.stat()) for file in files(source))
+    return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
+
+
+def files(source: Source) -> list[Path]:
+    if source.postgres is not None:
+        return []
+    path = _existing(source)
+    return sorted(file for file in path.rglob("*") if file.is_file()) if path.is_dir() else [path]
+
+
+def _existing(source: Source) -> Path:
+    if source.path is None:
+        raise TableError("The source needs either `path`, or both `postgres` and `query`.")
+    if not Path(source.path).exists():
+        raise TableError(f"{source.path} does not exist.")
+    return Path(source.path)
+
+
+def _batch_rows(columns: int) -> int:
+    return min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(columns, 1))
+
+
+def _empty(schema: Any) -> Any:
+    return pa.RecordBatch.from_arrays([pa.array([], field.type) for field in schema], schema=schema)
+
+
+def _parquet(path: Path) -> Iterator[Any]:
+    schema = pq.read_schema(path)
+    texts = (pa.string(), pa.large_string())
+    labels = [field.name for field in schema if field.type in texts and fold(field.name) != IDENTIFIER]
+    # By default the reader holds about the whole file in memory.
+    with pq.ParquetFile(path, pre_buffer=False, buffer_size=1 << 16, read_dictionary=labels) as file:
+        yield _empty(schema)
+        yield from file.iter_batches(_batch_rows(len(schema)), use_threads=False)
+
+
+def _parquet_folder(folder: Path) -> Iterator[Any]:
+    import pyarrow.dataset as ds
+
+    fragments = list(ds.dataset(folder, format="parquet", partitioning="hive").get_fragments())
+    if not fragments:
+        raise TableError(f"{folder} holds no Parquet file.")
+    for fragment in fragments:
+        partition = ds.get_partition_keys(fragment.partition_expression)
+        for batch in _parquet(Path(fragment.path)):
+            for name in sorted(partition.keys() - set(batch.schema.names)):
+                batch = batch.append_column(name, pa.repeat(partition[name], len(batch)))
+            yield batch
+
+
+def _statistical(path: Path, source: Source) -> Iterator[Any]:
+    pyreadstat = _optional("pyreadstat", "sas")
+    read = getattr(pyreadstat, _STATISTICAL_READERS[path.suffix.lower()])
+    options = {"output_format": "dict", "encoding": None if source.encoding == "utf-8" else source.encoding}
+    try:
+        _, metadata = read(path, metadataonly=True, **options)
+        # Cells arrive as Python objects, which take ten times the memory of Arrow's.
+        rows, offset = _batch_rows(4 * metadata.number_columns), 0
+        while True:
+            cells, _ = read(path, row_offset=offset, row_limit=rows, **options)
+            batch = pa.record_batch(
+                {name: pa.array(column, from_pandas=True) for name, column in cells.items()}
+            )
+            yield batch
+            offset += rows
+            if len(batch) < rows or offset == metadata.number_rows:
+                return
+    except (pyreadstat.ReadstatError, pyreadstat.PyreadstatError) as error:
+        raise TableError(f"Cannot read {path}: {error}.") from None
+
+
+def _query(address: str, query: str) -> Iterator[Any]:
+    driver = _optional("adbc_driver_postgresql.dbapi", "postgres")
+    try:
+        with driver.connect(address) as connection, connection.cursor() as cursor:
+            cursor.execute("SET TRANSACTION READ ONLY")
+            cursor.execute(query.strip().rstrip(";"))
+            reader = cursor.fetch_record_batch()
+            yield _with_numerics(_empty(reader.schema))
+            yield from map(_with_numerics, reader)
+    except driver.Error as error:
+        raise TableError(f"The PostgreSQL query failed: {error}") from None
+
+
+def _with_numerics(batch: Any) -> Any:
+    """The driver hands over NUMERIC columns as text."""
+    for index, field in enumerate(batch.schema):
+        if getattr(field.type, "type_name", None) == "numeric":
+            digits = batch.column(index).storage
+            batch = batch.set_column(
+                index, field.name, digits if fold(field.name) == IDENTIFIER else digits.cast(pa.float64())
+            )
+    return batch
+
+
+def _optional(module: str, extra: str) -> ModuleType:
+    try:
+        return importlib.import_module(module)
+    except ImportError:
+        raise TableError(
+            f"This source needs fedeffect's `{extra}` extra: pip install '.[{extra}]'."
+        ) from None

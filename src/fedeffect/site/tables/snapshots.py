@@ -1,0 +1,132 @@
+"""Private, unchanging copies of a hospital's table, so that a study sees one version from start to end."""
+
+import datetime
+import shutil
+import tempfile
+import threading
+from collections.abc import Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.exact.random import Keys
+from fedeffect.site.tables.ingest import Manifest, content_version, ingest
+from fedeffect.site.tables.ordering import KEYS
+from fedeffect.site.tables.readers import signature
+from fedeffect.site.tables.source import Source, TableError
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.spelling import unknown
+from fedeffect.study.table import Kind, Values, fold
+
+_MANIFEST = "manifest.json"
+_ATTEMPTS = 3
+
+
+class Snapshot:
+    """A Table on disk. Its `version` is a hash of the rows, and must never leave the site."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.version = folder.name
+        self.manifest = msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=Manifest)
+        self.rows = self.manifest.rows
+        self.problems = self.manifest.problems
+        self.notes = (*self.problems.values(), *self.manifest.notes)
+        self.extract_date: datetime.date = self.manifest.extract_date
+        usable = {name: column.kind for name, column in self.manifest.columns.items()}
+        self.kinds: Mapping[str, Kind] = usable | dict.fromkeys(self.problems, "blank")
+
+    def keys(self, start: int, stop: int) -> Keys:
+        return KEYS.load(self.folder, start, min(stop, self.rows))
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        name = fold(column)
+        if name not in self.manifest.columns:
+            raise ColumnMismatch(self.problems.get(name) or unknown("column", name, ()))
+        return self.manifest.columns[name].read(self.folder, start, min(stop, self.rows))
+
+
+class Snapshots:
+    """A site's snapshots. They can be rebuilt, so they are not synced, but checked on first use instead."""
+
+    def __init__(self, folder: Path, source: Source, threads: int = 1) -> None:
+        self._folder, self._source, self._threads = folder, source, threads
+        self._checked: dict[str, Snapshot] = {}
+        self._latest: tuple[str, str] | None = None
+        self._building = threading.Lock()
+        folder.mkdir(parents=True, exist_ok=True, mode=0o700)
+
+    def current(self) -> Snapshot:
+        """The source's rows as they are now. Reads the source again only if it has changed."""
+        with self._building:
+            state = self._state()
+            known = self._latest[1] if self._latest and self._latest[0] == state else self._recorded(state)
+            snapshot = known and self.open(known)
+            if not snapshot:
+                state, snapshot = self._build(state)
+                (self._folder / f"{state}.state").write_text(snapshot.version)
+            self._latest = state, snapshot.version
+            return snapshot
+
+    def open(self, version: str) -> Snapshot | None:
+        """None if that version is gone or damaged."""
+        folder = self._folder / version
+        if version in self._checked and folder.exists():
+            return self._checked[version]
+        try:
+            snapshot = Snapshot(folder)
+            with ThreadPoolExecutor(self._threads) as pool:
+                intact = content_version(folder, snapshot.manifest, pool) == version
+        except (OSError, msgspec.DecodeError):
+            return None
+        return self._checked.setdefault(version, snapshot) if intact else None
+
+    def prune(self, keep: Collection[str]) -> None:
+        """Delete every snapshot but these and the latest. While one is being built, do nothing."""
+        if self._latest is None or not self._building.acquire(blocking=False):
+            return
+        try:
+            kept = {*keep, f"{self._latest[0]}.state", self._latest[1]}
+            for path in self._folder.iterdir():
+                if path.name not in kept:
+                    self._checked.pop(path.name, None)
+                    shutil.rmtree(path) if path.is_dir() else path.unlink()
+        finally:
+            self._building.release()
+
+    def _state(self) -> str:
+        try:
+            return sha256(canonical_json([self._source, signature(self._source)]))
+        except OSError as error:
+            raise TableError(f"Cannot read {self._source.path}: {error.strerror}.") from None
+
+    def _recorded(self, state: str) -> str | None:
+        record = self._folder / f"{state}.state"
+        return record.read_text().strip("\0") if record.exists() else None
+
+    def _build(self, state: str) -> tuple[str, Snapshot]:
+        for _ in range(_ATTEMPTS):
+            with (
+                tempfile.TemporaryDirectory(dir=self._folder) as scratch,
+                ThreadPoolExecutor(self._threads) as pool,
+            ):
+                folder = Path(scratch) / "snapshot"
+                folder.mkdir()
+                manifest = ingest(self._source, folder, pool)
+                before, state = state, self._state()
+                if state == before or self._source.postgres:  # one query sees one version
+                    return before, self._keep(folder, manifest, content_version(folder, manifest, pool))
+        raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
+
+    def _keep(self, folder: Path, manifest: Manifest, version: str) -> Snapshot:
+        (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
+        target = self._folder / version
+        if self.open(version):
+            (folder / _MANIFEST).replace(target / _MANIFEST)
+        else:
+            shutil.rmtree(target, ignore_errors=True)
+            folder.rename(target)
+        self._checked[version] = Snapshot(target)
+        return self._checked[version]

@@ -1,0 +1,80 @@
+"""Where a hospital's table is, and how its names and codes map to the network's."""
+
+import datetime
+from pathlib import Path
+
+from msgspec import Struct, field, structs
+
+from fedeffect.study.strict import convert, read_toml
+
+TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
+PARQUET_SUFFIXES = (".parquet", ".pq")
+STATISTICAL_SUFFIXES = (".sas7bdat", ".xpt", ".dta")
+SETTINGS_SUFFIX = ".source.toml"
+
+
+class TableError(ValueError):
+    """A table that cannot be read. The message is for the hospital's operator, and must not be released."""
+
+
+class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Either `path`, or `postgres` with `query`. Every setting but `columns` uses the network's names."""
+
+    path: str | None = None
+    postgres: str | None = None
+    query: str | None = None
+    extract_date: datetime.date | None = None
+
+    encoding: str = "utf-8"
+    separator: str | None = None
+    decimal: str = "."
+    skip_lines: int | None = None
+    missing: tuple[str, ...] = ("", "NA", "N/A", "#N/A", "NaN", "NULL", ".")
+    text: tuple[str, ...] = ()
+
+    columns: dict[str, str] = field(default_factory=dict)
+    """The network's name for a column, to the hospital's."""
+    codes: dict[str, dict[str, str | float]] = field(default_factory=dict)
+    """For each column, the hospital's code to the network's."""
+    scale: dict[str, float] = field(default_factory=dict)
+    """For each column, the factor that converts it to the network's units."""
+
+    def __post_init__(self) -> None:
+        if (self.postgres is None) != (self.query is None) or (self.path and self.postgres):
+            raise ValueError("Give either `path`, or both `postgres` and `query`")
+        if self.decimal not in (".", ","):
+            raise ValueError('`decimal` must be "." or ","')
+        if self.separator is not None and len(self.separator.encode()) != 1:
+            raise ValueError("`separator` must be one ASCII character")
+
+
+def find_sources(folder: Path) -> dict[str, Source]:
+    """One source for each table in a folder, by site name, with any settings from NAME.source.toml."""
+    if not folder.is_dir():
+        raise TableError(f"{folder} is not a folder.")
+    paths: dict[str, Path] = {}
+    for path in sorted(folder.absolute().iterdir()):
+        if name := _site_name(path):
+            if name in paths:
+                raise TableError(f"Site {name!r} has two tables: {paths[name].name} and {path.name}.")
+            paths[name] = path
+    sources = {name: Source(path=str(path)) for name, path in paths.items()}
+    for settings in folder.absolute().glob(f"*{SETTINGS_SUFFIX}"):
+        name = settings.name.removesuffix(SETTINGS_SUFFIX)
+        source = convert(read_toml(settings, TableError), Source, TableError)
+        table = settings.parent / source.path if source.path else paths.get(name)
+        if table is None and source.postgres is None:
+            raise TableError(f"{settings} has no table beside it, and names no `path` or `postgres`.")
+        sources[name] = source if source.postgres else structs.replace(source, path=str(table))
+    if not sources:
+        raise TableError(f"{folder} holds no Parquet, CSV, SAS or Stata table.")
+    return dict(sorted(sources.items()))
+
+
+def _site_name(path: Path) -> str | None:
+    if path.name.startswith((".", "_", "~$")):
+        return None
+    for suffix in (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES):
+        if path.name.lower().endswith(suffix):
+            return path.name[: -len(suffix)]
+    return path.name if path.is_dir() and any(path.rglob("*.parquet")) else None

@@ -1,0 +1,187 @@
+import gzip
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from fedeffect.site.tables import ordering
+from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.site.tables.source import Source, TableError, find_sources
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.table import Labels, read_columns, spans
+
+
+def patients(rows=300, identifiers=True):
+    random = np.random.default_rng(1)
+    columns = {
+        "age": random.integers(18, 100, rows),
+        "creatinine": np.where(random.random(rows) < 0.2, np.nan, random.gamma(2, 0.6, rows).round(1)),
+        "cost": np.where(np.arange(rows) < rows - 5, 3, 123_456_789),
+        "payer": random.choice(["medicare", "self, pay", "private", ""], rows),
+        "died": random.random(rows) < 0.3,
+    }
+    return ({"patient_id": random.integers(0, rows, rows)} if identifiers else {}) | columns
+
+
+def snapshot_of(path, **settings):
+    return Snapshots(path.parent / "snapshots", Source(path=str(path), **settings), threads=2).current()
+
+
+def write_parquet(path, columns, **options):
+    pq.write_table(pa.table(columns), path, **options)
+    return path
+
+
+def csv_text(separator=","):
+    sink = pa.BufferOutputStream()
+    pyarrow.csv.write_csv(pa.table(patients()), sink, pyarrow.csv.WriteOptions(delimiter=separator))
+    return sink.getvalue().to_pybytes().decode()
+
+
+@pytest.fixture
+def clean(tmp_path):
+    return snapshot_of(write_parquet(tmp_path / "clean.parquet", patients()))
+
+
+@pytest.mark.parametrize("identifiers", [True, False])
+@pytest.mark.parametrize("rows", [0, 1, 70_000])
+def test_the_order_on_disk_is_the_order_in_memory(tmp_path, monkeypatch, identifiers, rows):
+    monkeypatch.setattr(ordering, "RUN_ROWS", 9000)
+    columns = patients(rows, identifiers)
+    shuffled = {name: values[np.random.default_rng(2).permutation(rows)] for name, values in columns.items()}
+    snapshot = snapshot_of(write_parquet(tmp_path / "t.parquet", shuffled, row_group_size=5000))
+    memory = MemoryTable.of(columns)
+    assert np.array_equal(snapshot.keys(0, rows + 9), memory.keys(0, rows))
+    assert identifiers or len(set(memory.row_keys)) == rows
+    for name in memory.kinds if rows else ():
+        ours, theirs = snapshot.read(name, 0, rows), memory.read(name, 0, rows)
+        if isinstance(ours, Labels):
+            assert ours.levels == theirs.levels
+            ours, theirs = ours.codes, theirs.codes
+        np.testing.assert_array_equal(ours, theirs)
+
+
+def test_spans_never_split_a_patient(clean):
+    keys = clean.keys(0, clean.rows)
+    assert all(keys[start - 1] != keys[start] for start, _ in spans(clean, 7))
+    assert sum(stop - start for start, stop in spans(clean, 7)) == clean.rows
+
+
+SAVED_FORMS = {
+    "plain": csv_text,
+    "semicolons": lambda: csv_text(";"),
+    "tabs": lambda: csv_text("\t"),
+    "windows": lambda: "\ufeff" + csv_text().replace("\n", "\r\n"),
+    "capitals": lambda: csv_text().upper(),
+    "spaces": lambda: csv_text("|").replace('"', "").replace("|", " | "),
+    "na": lambda: csv_text().replace("nan", "NA").replace('""', "N/A"),
+    "empty rows": lambda: csv_text().replace("\n", "\n\n,,,,,\n  \n", 9),
+    "title": lambda: "Extract of 3 May, final\n\n" + csv_text(),
+    "padded title": lambda: "Extract,,,,,\n,,,,,\n" + csv_text(),
+    "saved index": lambda: "".join(f"{i or ''},{row}\n" for i, row in enumerate(csv_text().splitlines())),
+}
+
+
+@pytest.mark.parametrize("form", SAVED_FORMS)
+def test_a_file_as_people_save_it_gives_the_same_rows(tmp_path, clean, form):
+    (tmp_path / "t.csv").write_bytes(SAVED_FORMS[form]().encode())
+    assert snapshot_of(tmp_path / "t.csv").version == clean.version
+
+
+def test_other_containers_give_the_same_rows(tmp_path, clean):
+    (tmp_path / "t.csv.gz").write_bytes(gzip.compress(csv_text().encode()))
+    pq.write_to_dataset(pa.table(patients()), tmp_path / "parts", partition_cols=["age"])
+    single = patients() | {"creatinine": patients()["creatinine"].astype(np.float32)}
+    write_parquet(tmp_path / "single.parquet", dict(reversed(single.items())))
+    for name in ("t.csv.gz", "parts", "single.parquet"):
+        assert snapshot_of(tmp_path / name).version == clean.version
+
+
+@pytest.mark.parametrize(("name", "writer"), [("t.dta", "write_dta"), ("t.xpt", "write_xport")])
+def test_sas_and_stata_files_give_the_same_rows(tmp_path, clean, name, writer):
+    pandas, pyreadstat = pytest.importorskip("pandas"), pytest.importorskip("pyreadstat")
+    getattr(pyreadstat, writer)(pandas.DataFrame(patients()).astype({"died": int}), tmp_path / name)
+    assert snapshot_of(tmp_path / name).version == clean.version
+
+
+def test_a_threshold_means_the_same_in_single_precision(tmp_path):
+    snapshot = snapshot_of(write_parquet(tmp_path / "t.parquet", {"lab": np.float32([1.1, 1.2, np.inf])}))
+    truth = parse_condition("lab > 1.1").evaluate(read_columns(snapshot, ["lab"], 0, 3))
+    assert (truth.holds.sum(), truth.known.sum()) == (1, 2)
+    assert "infinite" in snapshot.notes[0]
+
+
+def test_a_hospital_maps_its_own_names_codes_and_units(tmp_path, clean):
+    theirs = patients()
+    theirs |= {"Alter": theirs.pop("age") * 12, "died": np.where(theirs["died"], "Ja", "Nein")}
+    settings = {
+        "columns": {"age": "alter"},
+        "scale": {"age": 1 / 12},
+        "codes": {"died": {"ja": 1.0, "nein": 0.0}},
+    }
+    assert snapshot_of(write_parquet(tmp_path / "t.parquet", theirs), **settings).version == clean.version
+
+
+def test_decimal_commas_get_a_message_and_then_work(tmp_path, clean):
+    (tmp_path / "t.csv").write_text(csv_text(";").replace(".", ","))
+    with pytest.raises(ColumnMismatch, match=r"'creatinine'.*`decimal"):
+        snapshot_of(tmp_path / "t.csv").read("creatinine", 0, 1)
+    assert snapshot_of(tmp_path / "t.csv", decimal=",").version == clean.version
+
+
+def test_a_stray_word_among_numbers_spoils_only_its_column(tmp_path):
+    (tmp_path / "t.csv").write_text(csv_text() + "1,secret,1,1,private,true\n")
+    snapshot = snapshot_of(tmp_path / "t.csv")
+    assert list(snapshot.problems) == ["age"]
+    assert "secret" not in snapshot.problems["age"]
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "cause"),
+    [
+        ("t.csv", b"a,b,c\n1,2,3\n4,5,6\n7,8\n", "Row 4 .* has 2 cells"),
+        ("t.csv", b"a,A\n1,2\n", "two columns named 'a'"),
+        ("t.csv", b"1,2\n3,4\n", "no header"),
+        ("t.csv", b"", "no header"),
+        ("t.csv", b"a,b\n1,\xe9\n", "`encoding`"),
+        ("t.csv", b"a,b\n" + b"1,x\n" * 9000 + b"1,\xe9\n", "`encoding`"),
+        ("t.csv", b"patient_id,b\n1,2\n,3\n", "blank in data row 2"),
+        ("t.parquet", b"not parquet", "Cannot read"),
+        ("t.xlsx", b"", "does not end in"),
+    ],
+    ids=lambda value: str(value)[:16],
+)
+def test_an_unreadable_table_is_refused_with_its_cause(tmp_path, name, content, cause):
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(TableError, match=cause):
+        snapshot_of(tmp_path / name)
+
+
+def test_a_replaced_table_leaves_the_pinned_version_until_it_is_pruned(tmp_path):
+    path = write_parquet(tmp_path / "t.parquet", patients())
+    snapshots = Snapshots(tmp_path / "snapshots", Source(path=str(path)))
+    old = snapshots.current()
+    write_parquet(path, patients(200))
+    assert (snapshots.current().rows, snapshots.open(old.version).rows) == (200, 300)
+    snapshots.prune([])
+    assert snapshots.open(old.version) is None
+    assert snapshots.current().rows == 200
+
+
+def test_a_damaged_snapshot_is_rebuilt(tmp_path, clean):
+    ages = clean.read("age", 0, clean.rows)
+    (clean.folder / clean.manifest.columns["age"].file).write_bytes(bytes(clean.rows))
+    np.testing.assert_array_equal(snapshot_of(tmp_path / "clean.parquet").read("age", 0, clean.rows), ages)
+
+
+def test_sites_are_named_after_their_tables(tmp_path):
+    for name in ("county.csv", "St_Marys.PARQUET", "study.toml", "._county.csv"):
+        (tmp_path / name).touch()
+    (tmp_path / "county.source.toml").write_text('decimal = ","')
+    sources = find_sources(tmp_path)
+    assert list(sources) == ["St_Marys", "county"]
+    assert sources["county"] == Source(path=str(tmp_path / "county.csv"), decimal=",")
