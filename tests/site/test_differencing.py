@@ -10,7 +10,7 @@ from fedeffect.site.differencing import TooClose, clear
 from fedeffect.site.history import RECENT, History
 from fedeffect.site.policy import Release
 from fedeffect.site.row_sets import row_sets
-from fedeffect.site.sketch import Rows
+from fedeffect.site.sketch import Block
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import FollowUp, Question
 
@@ -55,7 +55,7 @@ def test_sketches_never_look_further_apart_than_their_sets(seed, changed):
     keys = np.repeat(people, random.integers(1, 5, size=500))
     first = random.random(len(keys)) < 0.5
     second = first ^ np.isin(keys, people[:changed])
-    a, b = (Rows.of(keys).by_arm(member).treated for member in (first, second))
+    a, b = (arms.both for arms in Block(keys, keys % 3 == 0).sketches([first, second]))
     assert np.count_nonzero(a.weights != b.weights) <= changed
     assert abs(a.size - b.size) <= changed + 1e-9
     assert (a.name == b.name) == (changed == 0)

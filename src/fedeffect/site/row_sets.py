@@ -1,20 +1,17 @@
 """Sketches, in one pass over a table, every set of patients that a study's summaries will sum over."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.site.sketch import Arms, Rows
+from fedeffect.site.sketch import Arms, Block
+from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.roles import Role, conditions, measures
 from fedeffect.study.table import Table, Values, fold, read_columns, spans
-
-Floats = NDArray[np.float64]
-_MISSING = np.inf
 
 
 @dataclass(frozen=True)
@@ -40,59 +37,52 @@ def definition(question: Question) -> str:
 
 
 def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = lambda: None) -> RowSets:
-    columns = {column for _, condition in conditions(question) for column in condition.columns()}
-    columns |= {column for _, column in measures(question)}
-    absent = {column for column in columns if fold(column) not in table.kinds}
-    cohort, subgroups = Arms(), dict.fromkeys(question.subgroups, Arms())
-    outcomes: dict[int, Outcome] = {}
+    flags, numbers = _flags(question), list(measures(question))
+    totals = [Arms()] * (1 + len(question.subgroups) + 2 * len(flags) + len(numbers))
     for start, stop in spans(table):
         checkpoint()
-        values = read_columns(table, columns - absent, start, stop)
-        values |= dict.fromkeys(absent, np.full(stop - start, np.nan))
-        eligible, treated = _assignment(question, values)
-        rows = Rows.of(table.keys(start, stop))
-        everyone = _sketch(rows, treated, eligible)
-        cohort += everyone
-        for name, text in question.subgroups.items():
-            subgroups[name] += _sketch(rows, treated, eligible & parse_condition(text).evaluate(values).holds)
-        for index, (role, names, readings) in enumerate(_outcomes(question, values)):
-            block = tuple(_sketch(rows, treated, eligible & (each != 0), each) for each in readings)
-            if before := outcomes.get(index):
-                block = tuple(old + new for old, new in zip(before.readings, block, strict=True))
-            outcomes[index] = Outcome(role, tuple(map(fold, names)), block)
-    return RowSets(cohort, subgroups, tuple(outcomes.values()))
+        block = _sketch_block(question, table, start, stop)
+        totals = [total + more for total, more in zip(totals, block, strict=True)]
+    each = iter(totals)
+    cohort, subgroups = next(each), {name: next(each) for name in question.subgroups}
+    outcomes = []
+    for role, condition in flags:
+        events, blanks = next(each), next(each)
+        readings = (events + blanks.as_blanks(), cohort - events - blanks + blanks.as_blanks())
+        outcomes.append(Outcome(role, tuple(map(fold, condition.columns())), readings))
+    outcomes += [Outcome(role, (fold(column),), (next(each),)) for role, column in numbers]
+    return RowSets(cohort, subgroups, tuple(outcomes))
 
 
-def _sketch(
-    rows: Rows, treated: NDArray[np.bool_], member: NDArray[np.bool_], values: Floats | None = None
-) -> Arms:
-    members = np.flatnonzero(member)
-    return rows[members].by_arm(treated[members], None if values is None else values[members])
+def _flags(question: Question) -> list[tuple[Role, Condition]]:
+    return [pair for pair in conditions(question) if pair[0] in ("outcome", "negative_control", "follow_up")]
 
 
-def _assignment(
-    question: Question, values: Mapping[str, Values]
-) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+def _sketch_block(question: Question, table: Table, start: int, stop: int) -> list[Arms]:
+    """The cohort; each subgroup; each flag's events, then its blanks; each measure."""
+    numbers = [column for _, column in measures(question)]
+    columns = {*numbers, *(column for _, condition in conditions(question) for column in condition.columns())}
+    absent = {column for column in columns if fold(column) not in table.kinds}
+    blank = np.full(stop - start, np.nan)
+    values = read_columns(table, columns - absent, start, stop) | dict.fromkeys(absent, blank)
+    measured = {name: v if isinstance(v := values[name], np.ndarray) else blank for name in numbers}
+
+    eligible, treated = _assignment(question, values)
+    members = [parse_condition(text).evaluate(values).holds for text in question.subgroups.values()]
+    for role, condition in _flags(question):
+        holds, known = condition.evaluate(values)
+        if question.follow_up and role != "negative_control":
+            holds = holds & (measured[question.follow_up.time] <= question.follow_up.horizon)
+        members += (holds, ~known)
+    block = Block(table.keys(start, stop), treated)
+    return [
+        *block.sketches([eligible, *(member & eligible for member in members)]),
+        *(block.sketch_values(eligible, measured[name]) for name in numbers),
+    ]
+
+
+def _assignment(question: Question, values: Mapping[str, Values]) -> tuple[Mask, Mask]:
     treated, eligible = parse_condition(question.treatment).evaluate(values)
     if question.cohort is not None:
         eligible = eligible & parse_condition(question.cohort).evaluate(values).holds
     return eligible, treated
-
-
-def _outcomes(
-    question: Question, values: Mapping[str, Values]
-) -> Iterator[tuple[Role, tuple[str, ...], tuple[Floats, ...]]]:
-    for role, column in measures(question):
-        numbers = values[column]
-        if isinstance(numbers, np.ndarray):
-            yield role, (column,), (np.where(np.isnan(numbers), _MISSING, numbers),)
-    for role, condition in conditions(question):
-        if role in ("outcome", "negative_control", "follow_up"):
-            holds, known = condition.evaluate(values)
-            if question.follow_up and role != "negative_control":
-                time = values[question.follow_up.time]
-                holds = (
-                    holds & (time <= question.follow_up.horizon) if isinstance(time, np.ndarray) else holds
-                )
-            readings = (np.where(known, holds, _MISSING), np.where(known, ~holds, _MISSING))
-            yield role, condition.columns(), readings

@@ -7,17 +7,23 @@ error is on the safe side: a collision makes two sets look closer, never further
 """
 
 import hashlib
+from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import reduce
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.random import Keys, hash64, mix
+from fedeffect.study.conditions import Mask
 
 BUCKETS = 512
 """Sets exactly 11 patients apart look closer one time in eight; sets 13 apart, under one time in 500."""
 
+BLANK_FACTOR = 3
+
 _SALT = hash64("sketch")
+_SETS_A_PASS = 5
 
 
 @dataclass(frozen=True, eq=False)
@@ -68,6 +74,10 @@ class Arms:
     def __sub__(self, other: "Arms") -> "Arms":
         return Arms(self.control - other.control, self.treated - other.treated)
 
+    def as_blanks(self) -> "Arms":
+        """The same rows, weighted as `Block.sketch_values` weights a blank."""
+        return Arms(*(Sketch(s.weights * BLANK_FACTOR, s.size, s.rows) for s in (self.control, self.treated)))
+
     @property
     def both(self) -> Sketch:
         return self.control + self.treated
@@ -77,34 +87,50 @@ class Arms:
         return self.control, self.treated, self.both
 
 
-@dataclass(frozen=True)
-class Rows:
-    """The bucket, weight and share of a patient of each row in a block that holds whole patients."""
+class Block:
+    """Sketches sets of rows in a block that holds whole patients."""
 
-    bucket: NDArray[np.intp]
-    weight: NDArray[np.uint64]
-    share: NDArray[np.float64]
+    def __init__(self, keys: Keys, treated: Mask) -> None:
+        self._treated = treated
+        self._slot = (keys & np.uint64(BUCKETS - 1)).view(np.int64) + treated * BUCKETS
+        self._share = None
+        if np.any(repeats := keys[1:] == keys[:-1]):
+            starts = np.flatnonzero(np.r_[True, ~repeats])
+            lengths = np.diff(starts, append=len(keys))
+            keys = keys + (np.arange(len(keys)) - np.repeat(starts, lengths)).astype(np.uint64)
+            self._share = np.repeat(1 / lengths, lengths)
+        self._weight = (mix(keys, _SALT).view(np.int64) >> 40) | 1  # centred, and never 0
 
-    @classmethod
-    def of(cls, keys: Keys) -> "Rows":
-        starts = np.flatnonzero(np.r_[True, keys[1:] != keys[:-1]])
-        lengths = np.diff(starts, append=len(keys))
-        visit = (np.arange(len(keys)) - np.repeat(starts, lengths)).astype(np.uint64)
-        bucket = (keys % np.uint64(BUCKETS)).astype(np.intp)
-        return cls(bucket, mix(keys + visit, _SALT), np.repeat(1 / lengths, lengths))
+    def sketches(self, members: Sequence[Mask]) -> list[Arms]:
+        """Several sets share each pass: rows are totalled by the combination of sets that they are in."""
+        found = []
+        for first in range(0, len(members), _SETS_A_PASS):
+            group = members[first : first + _SETS_A_PASS]
+            combination = reduce(np.add, (m.view(np.uint8) * np.uint8(1 << i) for i, m in enumerate(group)))
+            totals = np.zeros((1 << len(group), 2 * BUCKETS), np.int64)
+            np.add.at(totals.reshape(-1), self._slot + combination * np.int64(2 * BUCKETS), self._weight)
+            for i, member in enumerate(group):
+                having = np.arange(len(totals)) >> i & 1 == 1
+                found.append(self._arms(totals[having].sum(axis=0), member))
+        return found
 
-    def __getitem__(self, rows: NDArray[np.intp]) -> "Rows":
-        return Rows(self.bucket[rows], self.weight[rows], self.share[rows])
+    def sketch_values(self, member: Mask, values: NDArray[np.float64]) -> Arms:
+        """A row's weight depends on its value too, so a changed value is a changed patient.
 
-    def by_arm(self, treated: NDArray[np.bool_], values: NDArray[np.float64] | None = None) -> "Arms":
-        """With `values`, a row's weight depends on its value too, so a changed value is a changed patient."""
-        weight = self.weight if values is None else mix(self.weight ^ mix(values.view(np.uint64)))
-        centred_and_odd = (weight.view(np.int64) >> 40) | 1
+        The factor is 0 for 0, 1 for 1 and `BLANK_FACTOR` for a blank, so that flags and numbers compare.
+        """
+        member = member & (values != 0)
+        factor = np.where(values == 1, 1, (mix(values.view(np.uint64), _SALT).view(np.int64) >> 44) | 1)
         totals = np.zeros(2 * BUCKETS, np.int64)
-        arm = treated.astype(np.intp)
-        np.add.at(totals, arm * BUCKETS + self.bucket, centred_and_odd)
-        size, rows = float(self.share @ treated), int(np.count_nonzero(treated))
-        return Arms(
-            Sketch(totals[:BUCKETS], float(self.share.sum()) - size, len(arm) - rows),
-            Sketch(totals[BUCKETS:], size, rows),
+        np.add.at(
+            totals, self._slot, self._weight * np.where(np.isnan(values), BLANK_FACTOR, factor) * member
         )
+        return self._arms(totals, member)
+
+    def _arms(self, totals: NDArray[np.int64], member: Mask) -> Arms:
+        def sketch(weights: NDArray[np.int64], rows: Mask) -> Sketch:
+            count = int(np.count_nonzero(rows))
+            return Sketch(weights, count if self._share is None else float(self._share @ rows), count)
+
+        control, treated = member & ~self._treated, member & self._treated
+        return Arms(sketch(totals[:BUCKETS], control), sketch(totals[BUCKETS:], treated))

@@ -1,0 +1,116 @@
+"""What the differencing check costs: in time at a large site with a long past, and in ordinary studies lost.
+
+python -m benchmarks.differencing [--rows N] [--studies N] [--ist ../shared/data/ist/ist.csv.gz]
+"""
+
+import argparse
+import resource
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow.compute as pc
+from pyarrow import csv
+
+from fedeffect.site.database import Database
+from fedeffect.site.differencing import TooClose, clear
+from fedeffect.site.history import Clearance, History, Released
+from fedeffect.site.policy import Release
+from fedeffect.site.row_sets import RowSets, row_sets
+from fedeffect.site.sketch import BUCKETS, Sketch
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.model import Question
+
+HEPARIN, ASPIRIN = "RXHEP <> 'N'", "RXASP = 'Y'"
+RECURRENCE, KNOWN = "ISC14 = 1 OR NK14 = 1", "OCCODE BETWEEN 1 AND 4"
+SUBGROUPS = {"af": "RATRIAL = 'Y'", "no_af": "RATRIAL = 'N'", "old": "AGE >= 75", "young": "AGE < 75"}
+IST_COLUMNS = ["RXHEP", "RXASP", "ISC14", "NK14", "ID14", "H14", "TRAN14", "OCCODE", "RATRIAL", "AGE"]
+SETS_A_STUDY = 36
+"""A cohort, five subgroups and an outcome, none of them ever asked for again."""
+
+
+def question(treatment: str, outcome: str, **parts: object) -> Question:
+    return Question(treatment=treatment, outcome=outcome, outcome_type="binary", covariates=(), **parts)
+
+
+IST_STUDIES = {
+    "heparin, recurrence": question(HEPARIN, RECURRENCE, subgroups=SUBGROUPS),
+    "heparin, haemorrhage": question(HEPARIN, "H14", subgroups=SUBGROUPS),
+    "heparin, death": question(HEPARIN, "ID14"),
+    "heparin, other bleed": question(HEPARIN, "TRAN14"),
+    "aspirin, recurrence": question(ASPIRIN, RECURRENCE),
+    "heparin, dependent": question(HEPARIN, "OCCODE IN (1, 2)", cohort=KNOWN),
+    "aspirin, dependent": question(ASPIRIN, "OCCODE IN (1, 2)", cohort=KNOWN),
+}
+
+
+def ist_sites(path: Path) -> Iterator[list[RowSets]]:
+    """For each country, the sets of each of `IST_STUDIES`."""
+    trial = csv.read_csv(path, convert_options=csv.ConvertOptions(include_columns=[*IST_COLUMNS, "COUNTRY"]))
+    for country in pc.unique(trial["COUNTRY"]):
+        rows = trial.filter(pc.equal(trial["COUNTRY"], country))
+        columns = {name: rows[name].to_numpy() for name in IST_COLUMNS}
+        table = MemoryTable.of(columns | {"patient_id": np.arange(len(rows))})
+        yield [row_sets(study, table) for study in IST_STUDIES.values()]
+
+
+def large_enough(sets: RowSets) -> bool:
+    return min(sets.cohort.control.rows, sets.cohort.treated.rows) >= Release().min_cell
+
+
+def ist_in_turn(path: Path) -> None:
+    tally: dict[str, Counter[str]] = {name: Counter() for name in IST_STUDIES}
+    for studies in ist_sites(path):
+        history = History(Database(Path(":memory:")))
+        for name, sets in zip(IST_STUDIES, studies, strict=True):
+            if not large_enough(sets):
+                continue
+            tally[name]["sites large enough"] += 1
+            try:
+                clearance = clear(name, sets, history, Release())
+            except TooClose:
+                tally[name].update({"declined": 1, "patients lost": sets.cohort.both.rows})
+                continue
+            history.record(clearance)
+            small = clear(name, sets, history, Release(min_difference=1)).withheld
+            tally[name].update({f"withheld {subgroup}": 1 for subgroup in clearance.withheld - small})
+    for name, counts in tally.items():
+        print(f"{name:22} {dict(counts)}")
+
+
+def long_past(rows: int, studies: int, folder: Path) -> None:
+    random = np.random.default_rng(0)
+    flags = {name: random.integers(2, size=rows, dtype=np.int8) for name in ("drug", "died", *"abcde")}
+    keys = np.sort(random.integers(2**63, size=rows, dtype=np.uint64))
+    study = question("drug", "died", subgroups={name: name for name in "abcde"})
+    history = History(Database(folder / "site.sqlite"))
+    for batch in range(0, studies, 500):
+        weights = random.integers(-(2**30), 2**30, (500 * SETS_A_STUDY, BUCKETS))
+        past = [Sketch(each, random.uniform(0, rows / 2), 0) for each in weights]
+        history.record(Clearance(str(batch), frozenset(), tuple(map(Released, past)), tuple(past[:200])))
+    began = time.perf_counter()
+    sets = row_sets(study, MemoryTable(keys, flags))
+    sketched = time.perf_counter()
+    history.record(clear("new", sets, history, Release()))
+    print(
+        f"{rows:,} rows, {studies:,} past studies: sketching {sketched - began:.2f} s, "
+        f"comparing and recording {time.perf_counter() - sketched:.2f} s, "
+        f"history {(folder / 'site.sqlite').stat().st_size / 1e6:.0f} MB, "
+        f"peak memory with the table {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e3:.0f} MB"
+    )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=8_000_000)
+    parser.add_argument("--studies", type=int, default=50_000)
+    parser.add_argument("--ist", type=Path)
+    options = parser.parse_args()
+    if options.ist:
+        ist_in_turn(options.ist)
+    else:
+        with tempfile.TemporaryDirectory() as scratch:
+            long_past(options.rows, options.studies, Path(scratch))
