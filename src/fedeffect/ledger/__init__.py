@@ -1,8 +1,10 @@
 """Write-once records and content-addressed files, durable on a majority of replicas."""
 
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
-from fedeffect.ledger.embedded import initialise, open_ledger
+from fedeffect.ledger.etcd import find_etcd
+from fedeffect.ledger.folder import back_up, initialise, restore
 from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError, MissingFile, Status, Unavailable, View
+from fedeffect.ledger.node import open_ledger
 
 __all__ = [
     "Credentials",
@@ -15,6 +17,9 @@ __all__ = [
     "Status",
     "Unavailable",
     "View",
+    "back_up",
+    "find_etcd",
     "initialise",
     "open_ledger",
+    "restore",
 ]

@@ -114,4 +114,7 @@ class Ledger(Protocol):
         A file is needed if a record or `keep` names it. Pass the files of open rounds as `keep`.
         """
 
+    async def ready(self) -> None:
+        """Waits, however long it takes, until this replica has caught up and hears a majority."""
+
     def status(self) -> Status: ...

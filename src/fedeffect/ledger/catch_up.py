@@ -1,0 +1,91 @@
+"""Brings a sealed store to an epoch's first records, with their files, before it may count."""
+
+from collections.abc import Callable, Collection, Sequence
+
+from fedeffect.ledger.copies import AT_ONCE, Absent, Copies
+from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.record import BUCKETS, RELEASE, Record
+from fedeffect.ledger.seams import Disk, Request
+from fedeffect.ledger.store import Store
+from fedeffect.ledger.tasks import for_each, pages
+from fedeffect.ledger.term import fetch
+
+BUCKETS_A_PAGE = 16
+
+
+class Sums(Request[bytes], frozen=True):
+    """Sixteen bytes for each bucket, so that catching up costs what differs and not what is stored."""
+
+    nonce: str
+
+
+class Index(Request[dict[str, bytes]], frozen=True):
+    """The key and fingerprint of each record in these buckets."""
+
+    nonce: str
+    buckets: tuple[int, ...]
+
+
+class CatchUp:
+    """One attempt. The donors are the epoch's sources, or any one member that has installed it."""
+
+    def __init__(
+        self, nonce: str, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies
+    ) -> None:
+        self._nonce, self._donors = nonce, donors
+        self._mesh, self._store, self._disk, self._copies = mesh, store, disk, copies
+        self._drop: list[str] = []
+        self._add: list[bytes] = []
+        self._lost: list[str] = []
+
+    async def run(self, headway: Callable[[], None]) -> None:
+        await self._copies.spare()
+        theirs = await self._mesh.ask_all(self._donors, Sums(self._nonce))
+        ours = await self._disk(self._store.first_sums, self._nonce)
+        headway()
+        for buckets in pages(_differing(ours, theirs.values()), BUCKETS_A_PAGE):
+            await self._copy_buckets(buckets)
+        await self._copy_files([d for d in self._copies.wanted if self._store.rows.pinned(d)])
+        await self._copies.files.flush()
+        if self._lost:  # a donor that has restarted since may have denied a file that it once held
+            await self._mesh.ask_all(self._donors, Sums(self._nonce))
+        await self._disk(self._store.install, self._nonce, self._drop, self._add)
+        self._copies.wanted.update(dict.fromkeys(self._lost))
+
+    async def _copy_buckets(self, buckets: tuple[int, ...]) -> None:
+        indexes = await self._mesh.ask_all(self._donors, Index(self._nonce, buckets))
+        have = await self._disk(self._store.first_index, self._nonce, buckets)
+        want = {key: fingerprint for index in indexes.values() for key, fingerprint in index.items()}
+        drop = [key for key in have if want.get(key) != have[key]]
+        add = {key: fingerprint for key, fingerprint in want.items() if have.get(key) != fingerprint}
+        self._drop += drop
+        self._add += add.values()
+
+        records = {r.key: r for r in await self._disk(self._store.staged, add.values())}
+        for donor, index in indexes.items():
+            keys = [key for key in add if key not in records and index.get(key) == add[key]]
+            async for page in fetch(self._mesh, donor, self._nonce, keys):
+                await self._disk(self._store.stage, page)
+                records.update((record.key, record) for record in page)
+        revived = (self._store.rows.record(key[1:]) for key in drop if key.startswith(RELEASE))
+        needing: list[Record] = [*records.values(), *filter(None, revived)]
+        await self._copy_files([d for r in needing for d in r.needs(released=RELEASE + r.key in want)])
+
+    async def _copy_files(self, digests: Sequence[str]) -> None:
+        await for_each(await self._copies.files.lacking(digests), self._copy_file, AT_ONCE)
+
+    async def _copy_file(self, digest: str) -> None:
+        """A file that every donor denies has been released or destroyed. Waiting would not bring it back."""
+        try:
+            await self._copies.download(digest, self._donors)
+        except Absent as absent:
+            if any(donor not in absent.denied_by for donor in self._donors):
+                raise Unavailable(f"cannot fetch the file {digest}") from None
+            self._lost.append(digest)
+
+
+def _differing(ours: bytes, theirs: Collection[bytes]) -> list[int]:
+    unlike = [sums for sums in theirs if sums != ours]
+    spans = (slice(16 * bucket, 16 * bucket + 16) for bucket in range(BUCKETS if unlike else 0))
+    return [bucket for bucket, span in enumerate(spans) if any(sums[span] != ours[span] for sums in unlike)]

@@ -1,0 +1,183 @@
+"""Content-addressed files in a folder."""
+
+import asyncio
+import errno
+import hashlib
+import os
+import secrets
+import shutil
+from collections.abc import AsyncIterable, Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Lock
+from typing import BinaryIO, TypeVar
+
+from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.record import DIGEST
+from fedeffect.ledger.seams import SHELVES
+
+T = TypeVar("T")
+
+RESERVE_BYTES = 8 << 20
+WRITE_BYTES = 1 << 20
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+
+def sync_path(path: Path) -> None:
+    """A new name is durable only once its folder has been synced too."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def path_of(folder: Path, digest: str) -> Path:
+    return folder / digest[0] / digest
+
+
+def digest_of(path: Path) -> str | None:
+    try:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest()
+    except FileNotFoundError:
+        return None
+
+
+def make_shelves(folder: Path) -> None:
+    for shelf in SHELVES:
+        (folder / shelf).mkdir(parents=True, exist_ok=True)
+    sync_path(folder)
+
+
+class _Draft:
+    """A file on its way in. It gets its name only once all its content is on the disk."""
+
+    def __init__(self, folder: Path) -> None:
+        self.path = folder / secrets.token_hex(12)
+        self._file: BinaryIO | None = None
+        self._hash = hashlib.sha256()
+
+    def write(self, content: bytes | bytearray) -> None:
+        self._file = self._file or self.path.open("wb")
+        self._hash.update(content)
+        self._file.write(content)
+        self._file.flush()
+
+    def finish(self, content: bytes | bytearray) -> str:
+        self.write(content)
+        assert self._file is not None
+        os.fsync(self._file.fileno())
+        return self._hash.hexdigest()
+
+    def discard(self) -> None:
+        self.path.unlink(missing_ok=True)
+        if self._file:
+            self._file.close()
+
+
+class FileFolder:
+    """Implements `Files`. Its own threads keep a slow disk away from the event loop and from other work."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._drafts = folder, folder / "incoming"
+        shutil.rmtree(self._drafts, ignore_errors=True)
+        self._drafts.mkdir(parents=True)
+        make_shelves(folder)
+        self._threads = ThreadPoolExecutor(16, "ledger-files")
+        self._unsynced = set(SHELVES)  # an earlier run may have died between a rename and its sync
+        self._naming, self._flushing = Lock(), Lock()
+
+    def close(self) -> None:
+        self._threads.shutdown()
+
+    async def _run(self, work: Callable[..., T], *arguments: object) -> T:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._threads, work, *arguments)
+        except OSError as error:
+            kind = DiskFull if error.errno in _NO_ROOM else Unavailable
+            raise kind(f"a coordinator's disk failed: {error.strerror}") from error
+
+    def path(self, digest: str) -> Path:
+        return path_of(self._folder, digest)
+
+    def check_room(self) -> None:
+        if shutil.disk_usage(self._folder).free < RESERVE_BYTES:
+            raise DiskFull("a coordinator's disk is full")
+
+    async def put(self, content: bytes | AsyncIterable[bytes]) -> str:
+        draft = _Draft(self._drafts)
+        try:
+            if isinstance(content, bytes):
+                return await self._run(self._shelve, draft, content)
+            buffer = bytearray()
+            async for chunk in content:
+                buffer += chunk
+                if len(buffer) >= WRITE_BYTES:
+                    await self._run(draft.write, buffer)
+                    buffer = bytearray()
+            return await self._run(self._shelve, draft, buffer)
+        finally:
+            self._threads.submit(draft.discard)
+
+    def _shelve(self, draft: _Draft, rest: bytes | bytearray) -> str:
+        digest = draft.finish(rest)
+        with self._naming:
+            draft.path.replace(self.path(digest))
+            self._unsynced.add(digest[0])
+        return digest
+
+    async def flush(self) -> None:
+        await self._run(self._flush)
+
+    def _flush(self) -> None:
+        """One sync a shelf serves every file that arrived since the last."""
+        with self._flushing:
+            with self._naming:
+                shelves, self._unsynced = self._unsynced, set()
+            try:
+                for shelf in shelves:
+                    sync_path(self._folder / shelf)
+            except OSError:
+                with self._naming:
+                    self._unsynced |= shelves
+                raise
+
+    async def lacking(self, digests: Collection[str]) -> list[str]:
+        if not digests:
+            return []
+        return await self._run(lambda: [d for d in dict.fromkeys(digests) if not self.path(d).exists()])
+
+    async def verify(self, digest: str) -> bool:
+        return await self._run(self._check, digest, lambda path: digest_of(path) == digest or None) or False
+
+    async def read(self, digest: str) -> bytes | None:
+        def sound_content(path: Path) -> bytes | None:
+            content = path.read_bytes()
+            return content if hashlib.sha256(content).hexdigest() == digest else None
+
+        return await self._run(self._check, digest, sound_content)
+
+    def _check(self, digest: str, examine: Callable[[Path], T | None]) -> T | None:
+        """Deletes a file that fails, unless a sound copy took its place while we looked."""
+        path = self.path(digest)
+        try:
+            inode = path.stat().st_ino
+            if (result := examine(path)) is None:
+                with self._naming:
+                    if path.stat().st_ino == inode:
+                        path.unlink()
+        except FileNotFoundError:
+            return None
+        return result
+
+    async def shelf(self, shelf: str) -> list[str]:
+        names = await self._run(os.listdir, self._folder / shelf)
+        return [name for name in names if DIGEST.fullmatch(name)]
+
+    async def remove(self, digests: Collection[str]) -> None:
+        def unlink() -> None:
+            for digest in digests:
+                self.path(digest).unlink(missing_ok=True)
+
+        await self._run(unlink)

@@ -1,0 +1,138 @@
+"""A replica's data folder: creating it, opening it, backing it up and restoring it."""
+
+import fcntl
+import os
+import secrets
+import shutil
+import sqlite3
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from fedeffect.ledger.files import digest_of, make_shelves, path_of, sync_path
+from fedeffect.ledger.interface import LedgerError
+from fedeffect.ledger.rows import FORMAT, SCHEMA, Damaged
+from fedeffect.ledger.seams import SHELVES
+from fedeffect.ledger.store import Store
+from fedeffect.ledger.tasks import log
+
+RECORDS, FILES = "records.db", "files"
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[None]:
+    """Two runs on one disk would count as two witnesses."""
+    folder.mkdir(parents=True, exist_ok=True)
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise LedgerError(f"another coordinator is running on {folder}") from None
+        yield
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def _store(folder: Path) -> Iterator[Store]:
+    with ExitStack() as stack:
+        writer, reader = (
+            stack.enter_context(closing(sqlite3.connect(folder / RECORDS, check_same_thread=False)))
+            for _ in range(2)
+        )
+        writer.executescript("pragma journal_mode = wal; pragma synchronous = full")
+        if writer.execute("select count(*) from sqlite_schema").fetchone() == (0,):
+            writer.executescript(SCHEMA)
+        if (version := writer.execute("pragma user_version").fetchone()[0]) != FORMAT:
+            raise LedgerError(f"{folder} has format {version}, and this version reads format {FORMAT}")
+        if writer.execute("pragma integrity_check(1)").fetchone() != ("ok",):
+            raise Damaged
+        for synced in (folder, folder.absolute().parent):
+            sync_path(synced)
+        yield Store(writer, reader, secrets.token_hex(12))
+
+
+def _is_damage(error: Exception) -> bool:
+    passing = {sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN}
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in {*passing, sqlite3.SQLITE_READONLY}
+
+
+@contextmanager
+def open_store(folder: Path, *, replicated: bool) -> Iterator[Store]:
+    """A damaged store is put aside, and its replica carries on as one with an empty disk."""
+    with ExitStack() as stack:
+        try:
+            store = stack.enter_context(_store(folder))
+        except (Damaged, sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            if not _is_damage(error):
+                raise LedgerError(f"the records in {folder} cannot be opened: {error}") from error
+            if not replicated:
+                raise LedgerError(f"the records in {folder} are damaged; restore a backup") from error
+            aside = folder / f"damaged-{secrets.token_hex(4)}"
+            log.error("the records in %s are damaged; moving them to %s", folder, aside)
+            aside.mkdir()
+            for path in sorted(folder.glob(f"{RECORDS}*")):  # the log, moved first, would roll it back
+                path.rename(aside / path.name)
+            store = stack.enter_context(_store(folder))
+        if not (replicated or store.installed):
+            raise LedgerError(f"{folder} holds no ledger; put the data folder back, or restore a backup")
+        yield store
+
+
+def initialise(folder: Path) -> None:
+    """Makes the store of a new network's replica. Call it once, when the network is created.
+
+    The mark that it leaves is inside the data folder, so a folder that is emptied cannot start afresh.
+    A machine that replaces a dead one needs no such mark: it starts blank, and copies from the others.
+    """
+    with locked(folder), _store(folder) as store:
+        if store.sealed:
+            raise LedgerError(f"{folder} already holds a ledger")
+        store.found()
+
+
+def back_up(folder: Path, destination: Path) -> int:
+    """Copies a replica, running or not, to a new folder. Checks every hash, and counts the files."""
+    if not (folder / RECORDS).exists():
+        raise LedgerError(f"{folder} holds no ledger")
+    if destination.exists() and any(destination.iterdir()):
+        raise LedgerError(f"{destination} is not empty; name a new folder")
+    destination.absolute().parent.mkdir(parents=True, exist_ok=True)
+    with TemporaryDirectory(dir=destination.absolute().parent) as scratch:
+        (draft := Path(scratch) / "ledger").mkdir()
+        try:
+            with closing(sqlite3.connect(folder / RECORDS)) as source:
+                source.execute("vacuum into ?", [str(draft / RECORDS)])
+            sync_path(draft / RECORDS)
+            with _store(draft) as store:
+                if not store.installed:
+                    raise LedgerError(f"{folder} has not caught up yet; use another coordinator's")
+                count = _copy_files(store, folder / FILES, draft / FILES)
+        except (Damaged, sqlite3.DatabaseError) as error:
+            raise LedgerError(f"the records in {folder} cannot be copied: {error}") from error
+        sync_path(draft)
+        draft.rename(destination)
+    sync_path(destination.absolute().parent)
+    return count
+
+
+def _copy_files(store: Store, source: Path, destination: Path) -> int:
+    make_shelves(destination)
+    count = 0
+    for shelf in SHELVES:
+        for digest in store.rows.pins(shelf):
+            original, copy = path_of(source, digest), path_of(destination, digest)
+            if not original.exists() or digest_of(shutil.copyfile(original, copy)) != digest:
+                raise LedgerError(f"{original} is missing or damaged; try again, or use another copy")
+            sync_path(copy)
+            count += 1
+        sync_path(destination / shelf)
+    return count
+
+
+def restore(backup: Path, folder: Path) -> int:
+    """Fills a stopped replica's empty data folder. To its peers it is then a replica with an old disk."""
+    with locked(folder):
+        return back_up(backup, folder)

@@ -1,0 +1,188 @@
+"""Watches the other replicas, agrees on new epochs with them, and takes this replica into each."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedeffect.ledger import epoch as rules
+from fedeffect.ledger.epoch import Card, Epoch, Standing
+from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.seams import Disk, Request
+from fedeffect.ledger.store import Store
+from fedeffect.ledger.tasks import log
+
+BEAT_S = 0.1
+SILENCE_S = 1.0
+TURN_S = 0.25
+"""Replicas that want a new epoch take turns this far apart, so that they seldom compete."""
+READMIT_S = 3.0
+"""A replica that keeps restarting may interrupt a working epoch only this often."""
+
+
+class Greet(Request[Card], frozen=True):
+    pass
+
+
+class Seal(Request[Standing], frozen=True):
+    epoch: Epoch
+
+
+class Begin(Request[None], frozen=True):
+    """The epoch is agreed. Cards say so too; this is only quicker."""
+
+    epoch: Epoch
+
+
+class Membership:
+    def __init__(
+        self, mesh: Mesh, store: Store, disk: Disk, serve: Callable[[Epoch], Awaitable[None]]
+    ) -> None:
+        self._mesh, self._store, self._disk, self._serve = mesh, store, disk, serve
+        self._clock = asyncio.get_running_loop().time
+        self.heard: dict[str, Card] = {}
+        self.epoch: Epoch | None = None
+        self.able = False
+        self._proposing = False
+        self._latest: Epoch | None = None
+        self._part: asyncio.Task[None] | None = None
+        self._admitted_at: dict[str, float] = {}
+        mesh.serve(Greet, self._greet)
+        mesh.serve(Seal, self._seal)
+        mesh.serve(Begin, self._begin)
+
+    def start(self) -> None:
+        for name in self._mesh.others:
+            self._mesh.tasks.spawn(self._listen(name))
+        self._mesh.tasks.spawn(self._watch())
+
+    # Cards
+
+    def alive(self) -> bool:
+        allies = sum(card.able and card.epoch == self.epoch for card in self.heard.values())
+        return self.able and allies + 1 >= self._mesh.majority
+
+    def card(self) -> Card:
+        standing, position = self._store.standing(), self._store.rows.position()
+        return Card(standing, self.epoch, self.able, self.alive(), self._proposing, (*self.heard,), position)
+
+    async def _greet(self, _: Greet) -> Card:
+        if self._store.damaged:
+            raise Unavailable("damaged")
+        return self.card()
+
+    async def _listen(self, name: str) -> None:
+        while True:
+            try:
+                self.heard[name] = card = await self._mesh.ask(name, Greet(), SILENCE_S)
+                if card.epoch:
+                    await self._begin(Begin(card.epoch))
+            except Unavailable:
+                self.heard.pop(name, None)
+            await asyncio.sleep(BEAT_S)
+
+    # Proposing
+
+    def _wants_epoch(self, cards: dict[str, Card]) -> bool:
+        """Only a replica that is working may disturb an epoch that works, and only to admit another."""
+        if not rules.enough([card.standing for card in cards.values()], len(self._mesh.names)):
+            return False
+        if any(card.proposing for card in cards.values()):
+            return False
+        if not (self.epoch and self.alive()):
+            return not any(card.alive for card in cards.values())
+        due = (
+            self._admitted_at.get(name, -READMIT_S) + READMIT_S for name in rules.outsiders(self.epoch, cards)
+        )
+        return any(at <= self._clock() for at in due) and not rules.would_drop_a_member(self.epoch, cards)
+
+    async def _watch(self) -> None:
+        calm_at = self._clock()
+        while True:
+            with suppress(Unavailable):
+                cards = {self._mesh.name: await self._greet(Greet()), **self.heard}
+                if not self._wants_epoch(cards):
+                    calm_at = self._clock()
+                elif self._clock() - calm_at >= self._turn(cards):
+                    try:
+                        await self._propose(cards)
+                    finally:
+                        await asyncio.sleep(TURN_S * self._mesh.random.uniform(1, 2))
+                        calm_at = self._clock()
+            await asyncio.sleep(BEAT_S)
+
+    def _turn(self, cards: dict[str, Card]) -> float:
+        order = sorted(
+            cards, key=lambda name: (not cards[name].alive, not cards[name].standing.trusted, name)
+        )
+        return TURN_S * (order.index(self._mesh.name) + 0.6 * (len(order) > 1))
+
+    async def _propose(self, cards: dict[str, Card]) -> None:
+        mesh = self._mesh
+        number = 1 + max(card.standing.sealed for card in cards.values())
+        epoch = Epoch(number, mesh.token(), {name: cards[name].standing.ticket for name in sorted(cards)})
+        self._proposing = True
+        try:
+            witnesses = await mesh.gather(
+                epoch.members,
+                lambda name: mesh.ask(name, Seal(epoch)),
+                lambda sealed: rules.enough(sealed.values(), len(mesh.names)),
+            )
+            await self._confirm(epoch, witnesses)
+            agreed = Begin(replace(epoch, sources=rules.sources_among(witnesses)))
+            await mesh.quorum(epoch.members, lambda name: mesh.ask(name, agreed))
+        finally:
+            self._proposing = False
+
+    async def _confirm(self, epoch: Epoch, witnesses: dict[str, Standing]) -> None:
+        """Shows that all were sealed at one moment: none lost its seal, with its disk, before the last."""
+        await self._mesh.ask_all(witnesses, Seal(epoch))
+
+    # Taking part
+
+    async def _seal(self, request: Seal) -> Standing:
+        """Shielded, since the store's fence must never move without our part in the old epoch ending."""
+        if request.epoch.nonce == self._store.nonce:
+            return self._store.standing()
+        return await asyncio.shield(self._mesh.tasks.spawn(self._move_fence(request.epoch)))
+
+    async def _move_fence(self, epoch: Epoch) -> Standing:
+        ticket = epoch.members.get(self._mesh.name)
+        standing = await self._disk(self._store.seal, epoch.number, epoch.nonce, ticket)
+        if self._part and self._latest and self._latest.number < epoch.number:
+            self._part.cancel()
+            self.epoch, self.able = None, False
+        return standing
+
+    async def _begin(self, request: Begin) -> None:
+        epoch, store = request.epoch, self._store
+        if self._latest and self._latest.number >= epoch.number:
+            return
+        if epoch.nonce != store.nonce and not rules.may_join(epoch, self._mesh.name, store.standing()):
+            return
+        if self._latest:
+            known = self._latest.members
+            newcomers = [name for name, ticket in epoch.members.items() if known.get(name) != ticket]
+            self._admitted_at.update(dict.fromkeys(newcomers, self._clock()))
+        if self._part:
+            self._part.cancel()
+        self._latest, self.epoch, self.able = epoch, epoch, True
+        self._part = self._mesh.tasks.spawn(self._take_part(epoch))
+
+    async def _take_part(self, epoch: Epoch) -> None:
+        log.info("joining epoch %d with %s", epoch.number, ", ".join(epoch.members))
+        try:
+            while self._store.nonce != epoch.nonce and self._store.sealed < epoch.number:
+                try:
+                    await self._seal(Seal(epoch))
+                except Unavailable:  # a full disk: a new epoch would not help, so stay in this one
+                    self.able = False
+                    await asyncio.sleep(TURN_S)
+            await self._serve(epoch)
+        except Unavailable as error:
+            log.warning("leaving epoch %d: %s", epoch.number, error)
+        finally:
+            if self.epoch is epoch:
+                self.epoch, self.able = None, False

@@ -1,0 +1,149 @@
+"""The replicas' own port: HTTP over mutual TLS."""
+
+import hashlib
+import ssl
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
+from functools import cache
+from typing import Any, TypeVar, get_args
+
+import aiohttp
+from aiohttp import web
+from msgspec import DecodeError, msgpack
+
+from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
+from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.seams import Files, Request
+
+T = TypeVar("T")
+
+PROTOCOL = 1
+MAX_MESSAGE_BYTES = 16 << 20
+STALL_S = 3.0
+
+
+def tls_context(credentials: Credentials, purpose: ssl.Purpose) -> ssl.SSLContext:
+    context = ssl.create_default_context(purpose, cafile=credentials.authority)
+    context.load_cert_chain(credentials.certificate, credentials.key)
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    return context
+
+
+def address(host: str, port: int) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+def _prefix(config: LedgerConfig, name: str) -> str:
+    """Replicas that disagree on who votes, or reach the wrong one, must not count each other."""
+    terms = msgpack.encode([name, sorted(peer.name for peer in config.peers), config.arbiter])
+    return f"/ledger/{PROTOCOL}/{hashlib.sha256(terms).hexdigest()[:16]}"
+
+
+@cache
+def _reply_decoder(kind: type) -> msgpack.Decoder[Any]:
+    return msgpack.Decoder(get_args(vars(kind)["__orig_bases__"][0])[0])
+
+
+@contextmanager
+def _reaching(peer: str) -> Iterator[None]:
+    try:
+        yield
+    except (aiohttp.ClientError, OSError, DecodeError) as error:
+        raise Unavailable(f"{peer} cannot be reached: {error or 'timed out'}") from error
+
+
+async def _check(peer: str, response: aiohttp.ClientResponse) -> None:
+    if response.status == web.HTTPNotFound.status_code:
+        raise Unavailable(f"{peer} has another name, arbiter, version or list of coordinators")
+    if not response.ok:
+        kind = DiskFull if response.status == web.HTTPInsufficientStorage.status_code else Unavailable
+        raise kind(f"{peer}: {await response.text()}")
+
+
+class HttpTransport:
+    """Implements `Transport`."""
+
+    def __init__(self, config: LedgerConfig, files: Files, session: aiohttp.ClientSession | None) -> None:
+        self._files, self._session = files, session
+        self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
+
+    async def call(self, peer: str, request: Request[T]) -> T:
+        assert self._session is not None
+        url = f"{self._urls[peer]}/{type(request).__name__}"
+        with _reaching(peer):
+            async with self._session.post(url, data=msgpack.encode(request)) as response:
+                await _check(peer, response)
+                return _reply_decoder(type(request)).decode(await response.read())
+
+    async def copy_file(self, peer: str, digest: str) -> bool:
+        assert self._session is not None
+        timeout = aiohttp.ClientTimeout(sock_connect=STALL_S, sock_read=STALL_S)
+        with _reaching(peer):
+            async with self._session.get(f"{self._urls[peer]}/files/{digest}", timeout=timeout) as response:
+                if response.status == web.HTTPGone.status_code:
+                    return False
+                await _check(peer, response)
+                if await self._files.put(response.content.iter_any()) != digest:
+                    raise Unavailable(f"{peer}'s copy of {digest} changed on its way")
+                return True
+
+
+@asynccontextmanager
+async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTransport]:
+    if config.credentials is None:
+        yield HttpTransport(config, files, None)
+        return
+    context = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
+    connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=64)
+    async with aiohttp.ClientSession(connector=connector) as session:
+        yield HttpTransport(config, files, session)
+
+
+@asynccontextmanager
+async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: Files) -> AsyncIterator[None]:
+    assert config.credentials is not None
+    decoders = {kind.__name__: msgpack.Decoder(kind) for kind in mesh.handlers}
+
+    async def answer(request: web.Request) -> web.StreamResponse:
+        if (decoder := decoders.get(request.match_info["kind"])) is None:
+            raise web.HTTPNotFound
+        with _refusing():
+            return web.Response(body=msgpack.encode(await mesh.answer(decoder.decode(await request.read()))))
+
+    async def send_file(request: web.Request) -> web.StreamResponse:
+        with _refusing():
+            if not await files.verify(digest := request.match_info["digest"]):
+                raise web.HTTPGone
+        return web.FileResponse(files.path(digest))
+
+    app = web.Application(client_max_size=MAX_MESSAGE_BYTES)
+    app.router.add_post(_prefix(config, own.name) + "/{kind}", answer)
+    app.router.add_get(_prefix(config, own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        host, context = (
+            config.listen_host or own.host,
+            tls_context(config.credentials, ssl.Purpose.CLIENT_AUTH),
+        )
+        try:
+            await web.TCPSite(runner, host, own.port, ssl_context=context).start()
+        except OSError as error:
+            raise LedgerError(f"the ledger cannot listen on {host}:{own.port}: {error.strerror}") from error
+        yield
+    finally:
+        await runner.cleanup()
+
+
+@contextmanager
+def _refusing() -> Iterator[None]:
+    try:
+        yield
+    except DiskFull as error:
+        raise web.HTTPInsufficientStorage(text=str(error)) from None
+    except (Unavailable, ConnectionError) as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from None
+    except DecodeError as error:
+        raise web.HTTPBadRequest(text=str(error)) from None

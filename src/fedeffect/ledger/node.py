@@ -1,0 +1,67 @@
+"""Puts a replica together with real disks and sockets."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, asynccontextmanager, closing
+from random import SystemRandom
+from typing import Any, TypeVar
+
+from fedeffect.ledger.config import LedgerConfig, Peer
+from fedeffect.ledger.etcd import EtcdArbiter
+from fedeffect.ledger.files import FileFolder
+from fedeffect.ledger.folder import FILES, locked, open_store
+from fedeffect.ledger.interface import Ledger, LedgerError
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.network import dial, listen
+from fedeffect.ledger.paxos import PaxosArbiter
+from fedeffect.ledger.replica import Replica
+from fedeffect.ledger.term import Arbiter, SoleArbiter
+
+T = TypeVar("T")
+
+
+class _DiskThread(ThreadPoolExecutor):
+    async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
+        return await asyncio.wrap_future(self.submit(work, *arguments))
+
+
+def _own_address(config: LedgerConfig) -> Peer | None:
+    """None for the embedded replica."""
+    if len(config.peers) <= 1:
+        return None
+    by_name = {peer.name: peer for peer in config.peers}
+    if len(by_name) != len(config.peers):
+        raise LedgerError("two coordinators have the same name")
+    if config.name not in by_name:
+        raise LedgerError(f"{config.name} is not among the coordinators ({', '.join(by_name)})")
+    if config.credentials is None:
+        raise LedgerError("replicated coordinators need certificates")
+    return by_name[config.name]
+
+
+def _arbiter(config: LedgerConfig, mesh: Mesh) -> Arbiter:
+    if not mesh.others:
+        return SoleArbiter()
+    return EtcdArbiter(config, mesh) if config.arbiter == "etcd" else PaxosArbiter(mesh)
+
+
+@asynccontextmanager
+async def open_ledger(config: LedgerConfig) -> AsyncIterator[Ledger]:
+    """Runs this replica until the block ends. With peers, it may not be serving yet: see `ready`."""
+    own = _own_address(config)
+    async with AsyncExitStack() as stack:
+        stack.enter_context(locked(config.folder))
+        files = stack.enter_context(closing(FileFolder(config.folder / FILES)))
+        store = stack.enter_context(open_store(config.folder, replicated=own is not None))
+        disk = stack.enter_context(_DiskThread(1, "ledger-store"))
+        names = sorted(peer.name for peer in config.peers) if own else [config.name]
+        mesh = Mesh(config.name, names, await stack.enter_async_context(dial(config, files)), SystemRandom())
+        stack.push_async_callback(mesh.tasks.close)
+        replica = Replica(mesh, store, disk, files, _arbiter(config, mesh))
+        await replica.start()
+        if own:
+            await stack.enter_async_context(listen(config, own, mesh, files))
+        else:
+            await replica.ready()
+        yield replica

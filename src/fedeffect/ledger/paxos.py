@@ -1,0 +1,79 @@
+"""The arbiter as single-decree Paxos. Votes stay in memory, since a restart leaves the epoch."""
+
+import asyncio
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.record import Record
+from fedeffect.ledger.seams import Request
+from fedeffect.ledger.term import Term
+
+Ballot = tuple[int, str]
+
+ATTEMPTS = 8
+TIDY_EVERY = 256
+
+
+class Vote(Struct, frozen=True):
+    promised: Ballot = (0, "")
+    accepted: Ballot = (0, "")
+    record: Record | None = None
+    decided: bool = False
+
+
+class Canvass(Request[Vote], frozen=True):
+    """Prepare if there is no record; otherwise accept."""
+
+    nonce: str
+    key: str
+    ballot: Ballot
+    record: Record | None
+
+
+class PaxosArbiter:
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh = mesh
+        self._term: Term | None = None
+        self._votes: dict[str, Vote] = {}
+        mesh.serve(Canvass, self._vote)
+
+    async def run(self, term: Term) -> None:
+        self._term, self._votes = term, {}
+
+    async def _vote(self, request: Canvass) -> Vote:
+        term = self._term
+        if term is None or term.nonce != request.nonce:
+            raise Unavailable("not voting in this epoch")
+        if record := term.held(request.key):
+            return Vote(record=record, decided=True)
+        if request.key not in self._votes and len(self._votes) % TIDY_EVERY == TIDY_EVERY - 1:
+            self._votes = {key: vote for key, vote in self._votes.items() if not term.held(key)}
+        vote = self._votes.get(request.key, Vote())
+        if request.ballot >= vote.promised:
+            accepted = Vote(request.ballot, request.ballot, request.record)
+            vote = accepted if request.record else replace(vote, promised=request.ballot)
+        self._votes[request.key] = vote
+        return vote
+
+    async def _canvass(self, term: Term, request: Canvass) -> list[Vote]:
+        return await term.quorum(lambda name: self._mesh.ask(name, request))
+
+    async def decide(self, term: Term, record: Record) -> Record:
+        number = 0
+        for attempt in range(ATTEMPTS):
+            ballot = (number + 1, self._mesh.token())
+            votes = await self._canvass(term, Canvass(term.nonce, record.key, ballot, None))
+            if all(vote.promised == ballot for vote in votes):
+                proposal = max(votes, key=lambda vote: vote.accepted).record or record
+                votes = await self._canvass(term, Canvass(term.nonce, record.key, ballot, proposal))
+                if all(vote.accepted == ballot for vote in votes):
+                    return proposal
+            for vote in votes:
+                if vote.decided and vote.record:
+                    return vote.record
+            number = max(vote.promised[0] for vote in votes)
+            await asyncio.sleep(self._mesh.random.uniform(0, 0.004 * 2**attempt))
+        raise Unavailable(f"too many replicas are creating {record.key} at once")

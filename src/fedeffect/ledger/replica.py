@@ -1,0 +1,227 @@
+"""One replica of the ledger. It touches the outside only through the seams."""
+
+import asyncio
+from collections.abc import AsyncIterable, Awaitable, Callable, Collection
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from fedeffect.ledger import epoch as rules
+from fedeffect.ledger.catch_up import CatchUp, Index, Sums
+from fedeffect.ledger.copies import AT_ONCE, Copies, Hold
+from fedeffect.ledger.epoch import Epoch
+from fedeffect.ledger.interface import DiskFull, Status, Unavailable, View
+from fedeffect.ledger.membership import BEAT_S, TURN_S, Membership
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
+from fedeffect.ledger.rows import Damaged, Snapshot
+from fedeffect.ledger.seams import SHELVES, Disk, Files
+from fedeffect.ledger.store import Store
+from fedeffect.ledger.tasks import for_each, log
+from fedeffect.ledger.term import Arbiter, Fetch, Put, Tail, Term
+
+T = TypeVar("T")
+
+GRACE_S = 1.0
+"""Callers wait through a change of epoch. Once service has stopped for this long, they are refused."""
+PATIENCE_S = 4.0
+RETRY_S = 0.02
+
+
+class Replica:
+    """Implements `Ledger`, whose docstrings say what each method promises."""
+
+    def __init__(self, mesh: Mesh, store: Store, disk: Disk, files: Files, arbiter: Arbiter) -> None:
+        self.mesh, self.store, self._disk, self._arbiter = mesh, store, disk, arbiter
+        self.membership = Membership(mesh, store, disk, self._serve)
+        self.copies = Copies(mesh, files, store.rows, lambda: list(self.membership.heard))
+        self._clock = asyncio.get_running_loop().time
+        self._term: Term | None = None
+        self._served_at = -float("inf")
+        self._news = asyncio.Event()
+        mesh.serve(Sums, lambda ask: disk(store.first_sums, ask.nonce))
+        mesh.serve(Index, lambda ask: disk(store.first_index, ask.nonce, ask.buckets))
+        mesh.serve(Fetch, self._fetch)
+        mesh.serve(Tail, self._tail)
+        mesh.serve(Put, lambda ask: self._current(ask.nonce).accept(ask.records))
+        mesh.serve(Hold, lambda ask: self.copies.hold(self._current(ask.nonce), ask))
+
+    async def start(self) -> None:
+        for shelf in SHELVES:
+            await self.copies.survey(shelf)
+        self.membership.start()
+        for work in (self._follow(), self.copies.replenish_forever(), self.copies.scrub_forever()):
+            self.mesh.tasks.spawn(work)
+
+    # Epochs
+
+    async def _serve(self, epoch: Epoch) -> None:
+        await self._catch_up(epoch)
+        self.copies.note_install()
+        self._term = Term(epoch, self.mesh, self.store, self._disk, self._note_stored)
+        self._news.set()
+        log.info("caught up in epoch %d", epoch.number)
+        await self._arbiter.run(self._term)
+        await asyncio.Future()
+
+    async def _catch_up(self, epoch: Epoch) -> None:
+        def headway() -> None:
+            if self.membership.epoch is epoch:
+                self.membership.able = True
+
+        while True:
+            self.store.check_sealed(epoch.nonce)
+            installed = [name for name, card in self.membership.heard.items() if card.caught_up_in(epoch)]
+            donors = [self.mesh.random.choice(installed)] if installed else epoch.sources
+            try:
+                await CatchUp(epoch.nonce, donors, self.mesh, self.store, self._disk, self.copies).run(
+                    headway
+                )
+                return headway()
+            except Unavailable as error:
+                log.info("catching up in epoch %d: %s", epoch.number, error)
+                self.membership.able = False
+                await asyncio.sleep(TURN_S if isinstance(error, DiskFull) else BEAT_S)
+
+    def _current(self, nonce: str | None = None) -> Term:
+        if self._term is None or nonce not in (None, self._term.nonce):
+            raise Unavailable(f"{self.mesh.name} is not serving in this epoch")
+        self._term.check()
+        return self._term
+
+    async def _fetch(self, request: Fetch) -> list[Record]:
+        records = self.store.rows.some_records(request.keys)
+        self.store.check_sealed(request.nonce)
+        return records
+
+    async def _tail(self, request: Tail) -> list[tuple[int, str]]:
+        return self._current(request.nonce).tail(request.after)
+
+    def _note_stored(self, records: list[Record]) -> None:
+        if records:
+            self._news.set()
+            self.copies.note_records(records)
+
+    async def _follow(self) -> None:
+        """Fetches the records that a majority stored without us, so that no replica stays behind."""
+        while True:
+            if self._serving():
+                self._served_at = self._clock()
+                assert self._term is not None
+                for name, card in self.membership.heard.items():
+                    if card.caught_up_in(self._term.epoch) and card.position > self._term.cursors[name]:
+                        self._term.pull_soon(name)
+            await asyncio.sleep(BEAT_S)
+
+    def _serving(self) -> tuple[str, ...]:
+        epoch = self.membership.epoch
+        if epoch is None or self._term is None or self._term.epoch is not epoch or self.store.damaged:
+            return ()
+        allies = [name for name, card in self.membership.heard.items() if card.caught_up_in(epoch)]
+        return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= self.mesh.majority else ()
+
+    def status(self) -> Status:
+        serving = self._serving()
+        reason = None if serving else self._trouble()
+        return Status(self.mesh.name, self.mesh.names, serving, self.store.installed, reason)
+
+    def _trouble(self) -> str:
+        heard, names = self.membership.heard, self.mesh.names
+        silent = ", ".join(name for name in self.mesh.others if name not in heard)
+        standings = [self.store.standing(), *(card.standing for card in heard.values())]
+        if self.store.damaged:
+            return str(Damaged())
+        if len(standings) < self.mesh.majority:
+            return f"no majority of coordinators answers; waiting for {silent}"
+        if self.membership.alive() or rules.enough(standings, len(names)):
+            return "catching up with the other coordinators"
+        if silent:
+            return f"a majority has restarted, and a restarted disk may be old; waiting for {silent}"
+        return "most coordinators' data folders are empty; put them back, or restore a backup"
+
+    async def ready(self) -> None:
+        while not self._serving():
+            await asyncio.sleep(RETRY_S)
+
+    async def _patiently(self, attempt: Callable[[Term], Awaitable[T]]) -> T:
+        deadline = self._clock() + PATIENCE_S
+        while True:
+            if not self._serving() and self._clock() - self._served_at > GRACE_S:
+                raise Unavailable(self._trouble())
+            try:
+                return await attempt(self._current())
+            except DiskFull:
+                raise
+            except Unavailable:
+                if self._clock() > deadline:
+                    raise
+            await asyncio.sleep(RETRY_S)
+
+    # Records
+
+    async def create(
+        self, key: str, value: bytes, files: Collection[str] = (), working_files: Collection[str] = ()
+    ) -> bytes:
+        record = check_record(Record(key, value, (*sorted(set(files)),), (*sorted(set(working_files)),)))
+        return (await self._patiently(partial(self._create, record))).value
+
+    async def _create(self, proposal: Record, term: Term) -> Record:
+        record = term.held(proposal.key)
+        if record is None:
+            if not proposal.key.startswith(RELEASE):  # a release is how space comes back
+                self.copies.files.check_room()
+            if proposal.needs():
+                await self._spread(proposal, term)
+            record = await self._arbiter.decide(term, proposal)
+        await term.put([record])
+        return record
+
+    async def _spread(self, record: Record, term: Term) -> None:
+        """Files reach a majority before the record is even proposed, so no reader ever waits for them."""
+        request = Hold(term.nonce, self.mesh.name, record.key, record.needs())
+        await for_each(await self.copies.files.lacking(request.digests), self.copies.demand, AT_ONCE)
+
+        async def hold(name: str) -> None:
+            while not await self.mesh.ask(name, request) and not term.held(record.key):
+                pass
+
+        await term.quorum(hold)
+
+    async def release(self, key: str) -> None:
+        if await self.get(key) is None:
+            raise KeyError(key)
+        await self._patiently(partial(self._create, Record(RELEASE + key, b"")))
+
+    async def view(self) -> View:
+        return Snapshot(self.store.rows, await self._patiently(lambda term: term.settle()))
+
+    async def view_after(self, position: int) -> View:
+        while True:
+            while self.store.rows.position() <= position:
+                self._news.clear()
+                await self._news.wait()
+            if (view := await self.view()).position > position:
+                return view
+
+    async def get(self, key: str) -> bytes | None:
+        return (await self.view()).get(key)
+
+    async def scan(self, prefix: str) -> list[tuple[str, bytes]]:
+        return (await self.view()).scan(prefix)
+
+    # Files
+
+    async def put_file(self, content: bytes | AsyncIterable[bytes]) -> str:
+        return await self.copies.add(content)
+
+    async def read_file(self, digest: str) -> bytes:
+        while (content := await self.copies.files.read(check_digest(digest))) is None:
+            await self.copies.demand(digest)
+        return content
+
+    async def file_path(self, digest: str) -> Path:
+        await self.copies.ensure_sound(check_digest(digest))
+        return self.copies.files.path(digest)
+
+    async def collect(self, keep: Collection[str] = ()) -> int:
+        return await self._patiently(lambda term: self.copies.collect(term, keep))

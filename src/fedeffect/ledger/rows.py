@@ -1,0 +1,135 @@
+"""The store's tables, and every read of them."""
+
+import sqlite3
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec import DecodeError, msgpack
+
+from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.record import Record
+
+FORMAT = 1
+SCHEMA = f"""
+    begin;
+    create table record(
+        position integer primary key autoincrement, key text not null unique,
+        bucket integer not null, fingerprint blob not null, body blob not null);
+    create index by_bucket on record(bucket, key, fingerprint);
+    create table pin(digest blob, position integer, primary key(digest, position)) without rowid;
+    create table staged(fingerprint blob primary key, body blob not null);
+    create table mark(sealed integer not null, installed integer not null, checksum blob not null);
+    insert into mark values(0, 0, zeroblob(16));
+    pragma user_version = {FORMAT};
+    commit;
+"""
+
+_DECODER = msgpack.Decoder(Record)
+_FIRST_KEY, _LAST_CHARACTER = " ", "\U0010ffff"
+_IN_RANGE = "from record where key != ? and key >= ? and key < ? and +position <= ?"
+
+
+class Damaged(Unavailable):
+    """The store holds something other than what was written."""
+
+    def __init__(self) -> None:
+        super().__init__("this replica's records are damaged; restart it, and it copies the others'")
+
+
+class Rows:
+    """Queries on one connection. Every record is checked against its fingerprint."""
+
+    def __init__(self, db: sqlite3.Connection) -> None:
+        self.db = db
+        self.damaged = False
+
+    def select(self, query: str, *arguments: object) -> list[Any]:
+        try:
+            return self.db.execute(query, arguments).fetchall()
+        except sqlite3.OperationalError as error:
+            raise Unavailable(f"the store cannot be read: {error}") from error
+        except sqlite3.DatabaseError as error:
+            self.damaged = True
+            raise Damaged from error
+
+    def decode(self, fingerprint: bytes, body: bytes) -> Record:
+        try:
+            if (record := _DECODER.decode(body)).fingerprint() == fingerprint:
+                return record
+        except (DecodeError, TypeError, UnicodeDecodeError):
+            pass
+        self.damaged = True
+        raise Damaged
+
+    def records(self, clause: str, *arguments: object) -> list[Record]:
+        return [self.decode(*row) for row in self.select(f"select fingerprint, body {clause}", *arguments)]
+
+    def record(self, key: str) -> Record | None:
+        return next(iter(self.records("from record where key = ?", key)), None)
+
+    def some_records(self, keys: Iterable[str], budget_bytes: int = 4 << 20) -> list[Record]:
+        """The records of the first few keys: as many as make one message, and at least one."""
+        found = []
+        for key in keys:
+            if (record := self.record(key)) is None:
+                raise Unavailable(f"the record {key} is no longer here")
+            found.append(record)
+            budget_bytes -= len(key) + len(record.value) + 66 * len(record.needs())
+            if budget_bytes < 0:
+                break
+        return found
+
+    def position_of(self, key: str) -> int | None:
+        return next((p for (p,) in self.select("select position from record where key = ?", key)), None)
+
+    def position(self) -> int:
+        return self.select("select max(position) from record")[0][0] or 0
+
+    def after(self, position: int, limit: int = -1) -> list[tuple[int, str]]:
+        query = "select position, key from record where position > ? order by position limit ?"
+        return self.select(query, position, limit)
+
+    def index(self, buckets: Sequence[int], up_to: int) -> dict[str, bytes]:
+        query = "select key, fingerprint from record where bucket = ? and +position <= ?"
+        return dict(row for bucket in buckets for row in self.select(query, bucket, up_to))
+
+    def pinned(self, digest: str) -> bool:
+        return bool(self.select("select 1 from pin where digest = ? limit 1", bytes.fromhex(digest)))
+
+    def pins(self, shelf: str) -> list[str]:
+        first, last = (bytes.fromhex(shelf.ljust(64, fill)) for fill in "0f")
+        query = "select distinct digest from pin where digest between ? and ?"
+        return [digest.hex() for (digest,) in self.select(query, first, last)]
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The records up to a position. All are durable, so no later epoch removes or moves them."""
+
+    rows: Rows
+    position: int
+
+    def get(self, key: str) -> bytes | None:
+        found = self.rows.records("from record where key = ? and position <= ?", key, self.position)
+        return found[0].value if found else None
+
+    def _range(self, prefix: str, after: str = "", before: str | None = None) -> tuple[object, ...]:
+        end = prefix + _LAST_CHARACTER
+        return after, max(prefix, _FIRST_KEY, after), min(end, before or end), self.position
+
+    def scan(
+        self, prefix: str, *, after: str | None = None, limit: int | None = None, reverse: bool = False
+    ) -> list[tuple[str, bytes]]:
+        bounds = self._range(prefix, before=after) if reverse else self._range(prefix, after or "")
+        clause = f"{_IN_RANGE} order by key {'desc' if reverse else 'asc'} limit ?"
+        return [(r.key, r.value) for r in self.rows.records(clause, *bounds, -1 if limit is None else limit)]
+
+    def keys(self, prefix: str) -> list[str]:
+        return [k for (k,) in self.rows.select(f"select key {_IN_RANGE} order by key", *self._range(prefix))]
+
+    def count(self, prefix: str) -> int:
+        return self.rows.select(f"select count(*) {_IN_RANGE}", *self._range(prefix))[0][0]
+
+    def added_since(self, position: int) -> list[str]:
+        return [key for at, key in self.rows.after(position) if at <= self.position and key >= _FIRST_KEY]

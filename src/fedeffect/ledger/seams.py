@@ -1,0 +1,55 @@
+"""All that the protocol knows of the outside. Production and the simulator each supply these."""
+
+from collections.abc import AsyncIterable, Callable, Collection
+from pathlib import Path
+from typing import Any, Generic, Protocol, TypeVar
+
+from msgspec import Struct
+
+T = TypeVar("T")
+
+SHELVES = "0123456789abcdef"
+"""Files are listed a shelf at a time. A file's shelf is the first character of its digest."""
+
+
+class Request(Struct, Generic[T], frozen=True):
+    """A message to another replica, whose reply has type `T`. It may be lost, late or repeated."""
+
+
+class Transport(Protocol):
+    async def call(self, peer: str, request: Request[T]) -> T:
+        """Raises `Unavailable` if the call fails, and may never return."""
+
+    async def copy_file(self, peer: str, digest: str) -> bool:
+        """Puts the peer's copy among our files. False if it has no sound one; else `Unavailable`."""
+
+
+class Disk(Protocol):
+    async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
+        """Runs a method of the store. Such calls run one at a time, in order."""
+
+
+class Files(Protocol):
+    """One replica's content-addressed files. Failures raise `Unavailable` or `DiskFull`."""
+
+    def check_room(self) -> None:
+        """Refuses new work a little before the disk is full, so that work in hand can finish."""
+
+    async def put(self, content: bytes | AsyncIterable[bytes]) -> str: ...
+
+    async def flush(self) -> None:
+        """Makes every file that is present survive a power loss."""
+
+    async def lacking(self, digests: Collection[str]) -> list[str]: ...
+
+    async def verify(self, digest: str) -> bool:
+        """Whether the file is present and sound. A damaged one is deleted."""
+
+    async def read(self, digest: str) -> bytes | None:
+        """The content, if `verify` would pass."""
+
+    def path(self, digest: str) -> Path: ...
+
+    async def shelf(self, shelf: str) -> list[str]: ...
+
+    async def remove(self, digests: Collection[str]) -> None: ...

@@ -1,0 +1,181 @@
+"""One replica's records, and the fence that keeps old epochs out of them."""
+
+import sqlite3
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager
+from functools import reduce
+from operator import xor
+
+from msgspec import msgpack
+
+from fedeffect.ledger.epoch import Standing
+from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.record import BUCKETS, RELEASE, Record, bucket_of
+from fedeffect.ledger.rows import Damaged, Rows
+
+
+class Store:
+    """The methods that write, or read the first records of an epoch, run through the `Disk` seam.
+
+    That makes each atomic with its check of the fence. Others read through `rows` on the event loop and
+    check the fence afterwards, so that no reader waits behind an fsync.
+    """
+
+    def __init__(self, writer: sqlite3.Connection, reader: sqlite3.Connection, ticket: str) -> None:
+        self._db, self._own, self.rows = writer, Rows(writer), Rows(reader)
+        self.ticket = ticket
+        ((self.sealed, self.installed, checksum),) = self._own.select("select * from mark")
+        self.trusted = False
+        self.nonce: str | None = None
+        """The epoch that was last sealed in this run."""
+        self.base = 0
+        """The position of the last of the installed epoch's first records."""
+        self._sums = self._verify(checksum)
+        """For each bucket, the exclusive or of its fingerprints."""
+        self._base_sums = self._sums
+
+    def _verify(self, checksum: bytes) -> list[int]:
+        """A store that has lost or altered a record must not pass for the latest."""
+        sums = [0] * BUCKETS
+        for key, bucket, fingerprint, body in self._db.execute(
+            "select key, bucket, fingerprint, body from record"
+        ):
+            if self._own.decode(fingerprint, body).key != key or bucket != bucket_of(key):
+                raise Damaged
+            sums[bucket] ^= int.from_bytes(fingerprint)
+        if _checksum(sums, self.sealed, self.installed) != checksum:
+            raise Damaged
+        return sums
+
+    def standing(self) -> Standing:
+        return Standing(self.ticket, self.sealed, self.installed, self.trusted)
+
+    @property
+    def damaged(self) -> bool:
+        return self.rows.damaged or self._own.damaged
+
+    def check_sealed(self, nonce: str) -> None:
+        if self.damaged:
+            raise Damaged
+        if nonce != self.nonce:
+            raise Unavailable("the epoch has changed")
+
+    def check_installed(self, nonce: str) -> None:
+        if self.installed != self.sealed:
+            raise Unavailable("catching up")
+        self.check_sealed(nonce)
+
+    @contextmanager
+    def _transaction(self, sealed: int, installed: int) -> Iterator[list[int]]:
+        """Commits with an fsync. Memory changes only once the disk has."""
+        sums = self._sums.copy()
+        try:
+            with self._db:
+                yield sums
+                marks = sealed, installed, _checksum(sums, sealed, installed)
+                self._db.execute("update mark set sealed = ?, installed = ?, checksum = ?", marks)
+        except sqlite3.OperationalError as error:
+            raise DiskFull(f"the store cannot be written: {error}") from error
+        except sqlite3.DatabaseError as error:
+            self._own.damaged = True
+            raise Damaged from error
+        self._sums = sums
+
+    def found(self) -> None:
+        """Declares a blank store to be a new network's, whose first epoch holds no records."""
+        with self._transaction(1, 1):
+            pass
+        self.sealed = self.installed = 1
+
+    def seal(self, number: int, nonce: str, ticket: str | None) -> Standing:
+        """Refuses every other epoch up to this number, from now on."""
+        if nonce != self.nonce:
+            if number <= self.sealed or ticket != self.ticket:
+                raise Unavailable("the epoch is too old, or was meant for an earlier run")
+            with self._transaction(number, self.installed):
+                pass
+            self.nonce = None  # the event loop must never see the new nonce with the old numbers
+            self.sealed, self.nonce = number, nonce
+        self.check_sealed(nonce)
+        return self.standing()
+
+    def first_sums(self, nonce: str) -> bytes:
+        """Describes the sealed store or, once it is installed, the epoch's first records."""
+        self.check_sealed(nonce)
+        sums = self._base_sums if self.installed == self.sealed else self._sums
+        return b"".join(total.to_bytes(16) for total in sums)
+
+    def first_index(self, nonce: str, buckets: Sequence[int]) -> dict[str, bytes]:
+        self.check_sealed(nonce)
+        return self._own.index(buckets, self.base if self.installed == self.sealed else self._own.position())
+
+    def stage(self, records: Collection[Record]) -> None:
+        """Keeps records aside for `install`, so that a long catch-up needs little memory and can resume."""
+        with self._transaction(self.sealed, self.installed):
+            rows = [(record.fingerprint(), msgpack.encode(record)) for record in records]
+            self._db.executemany("insert or ignore into staged values(?, ?)", rows)
+
+    def staged(self, fingerprints: Collection[bytes]) -> list[Record]:
+        return [r for f in fingerprints for r in self._own.records("from staged where fingerprint = ?", f)]
+
+    def install(self, nonce: str, drop: Sequence[str], add: Sequence[bytes]) -> None:
+        """Replaces the records with the epoch's first ones, at one stroke."""
+        self.check_sealed(nonce)
+        if self.installed == self.sealed:
+            return
+        with self._transaction(self.sealed, self.sealed) as sums:
+            for key in drop:
+                self._delete(key, sums)
+            for fingerprint in add:
+                (record,) = self.staged([fingerprint])
+                self._insert(record, sums)
+            self._db.execute("delete from staged")
+        self.base, self._base_sums = self._own.position(), self._sums
+        self.installed, self.trusted = self.sealed, True
+
+    def put(self, nonce: str, records: Sequence[Record]) -> list[Record]:
+        """Returns the records that were new."""
+        self.check_installed(nonce)
+        new: dict[str, Record] = {}
+        for record in records:
+            if (self._own.record(record.key) or new.setdefault(record.key, record)) != record:
+                raise AssertionError(f"the arbiter chose two values for {record.key} in one epoch")
+        if new:
+            with self._transaction(self.sealed, self.installed) as sums:
+                for record in new.values():
+                    self._insert(record, sums)
+        return list(new.values())
+
+    def _insert(self, record: Record, sums: list[int]) -> None:
+        bucket, fingerprint = bucket_of(record.key), record.fingerprint()
+        row = record.key, bucket, fingerprint, msgpack.encode(record)
+        self._db.execute("insert into record(key, bucket, fingerprint, body) values(?, ?, ?, ?)", row)
+        sums[bucket] ^= int.from_bytes(fingerprint)
+        self._repin(record.key)
+
+    def _delete(self, key: str, sums: list[int]) -> None:
+        record = self._own.record(key)
+        assert record is not None
+        self._pin(key, record.needs(), ())
+        self._db.execute("delete from record where key = ?", [key])
+        sums[bucket_of(key)] ^= int.from_bytes(record.fingerprint())
+        self._repin(key)
+
+    def _repin(self, changed: str) -> None:
+        """Keeps `pin` equal to the files that the records need, as a record or its release comes or goes."""
+        key = changed.removeprefix(RELEASE)
+        if (record := self._own.record(key)) and record.needs():
+            released = self._own.position_of(RELEASE + key) is not None
+            self._pin(key, record.working_files if released else (), record.needs(released=released))
+
+    def _pin(self, key: str, lift: Sequence[str], place: Sequence[str]) -> None:
+        position = self._own.position_of(key)
+        for digests, statement in (
+            (lift, "delete from pin where digest = ? and position = ?"),
+            (place, "insert or ignore into pin values(?, ?)"),
+        ):
+            self._db.executemany(statement, [(bytes.fromhex(digest), position) for digest in digests])
+
+
+def _checksum(sums: Sequence[int], sealed: int, installed: int) -> bytes:
+    return (reduce(xor, sums) ^ sealed << 64 ^ installed).to_bytes(16)

@@ -1,0 +1,152 @@
+"""A replica's work within one installed epoch: majority writes, and learning what is durable."""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from functools import partial
+from typing import Any, Protocol, TypeVar
+
+from fedeffect.ledger.epoch import Epoch
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.record import Record
+from fedeffect.ledger.seams import Disk, Request
+from fedeffect.ledger.store import Store
+from fedeffect.ledger.tasks import Shared
+
+T = TypeVar("T")
+
+TAIL_PAGE = 1000
+
+
+class Put(Request[None], frozen=True):
+    """Store these decided records durably."""
+
+    nonce: str
+    records: tuple[Record, ...]
+
+
+class Tail(Request[list[tuple[int, str]]], frozen=True):
+    """The positions and keys of the next records that you stored in this epoch."""
+
+    nonce: str
+    after: int
+
+
+class Fetch(Request[list[Record]], frozen=True):
+    """The records of the first few of these keys."""
+
+    nonce: str
+    keys: tuple[str, ...]
+
+
+async def fetch(mesh: Mesh, holder: str, nonce: str, keys: Sequence[str]) -> AsyncIterator[list[Record]]:
+    while keys:
+        records = await mesh.ask(holder, Fetch(nonce, tuple(keys[:TAIL_PAGE])))
+        keys = keys[len(records) :]
+        yield records
+
+
+class Term:
+    def __init__(
+        self, epoch: Epoch, mesh: Mesh, store: Store, disk: Disk, stored: Callable[[list[Record]], None]
+    ) -> None:
+        self.epoch, self.nonce, self.mesh, self.store = epoch, epoch.nonce, mesh, store
+        self._disk, self._stored = disk, stored
+        self._unwritten: list[Record] = []
+        self._commit = Shared(mesh.tasks, self._write)
+        self._pulls = {name: Shared(mesh.tasks, partial(self._pull, name)) for name in epoch.members}
+        self.cursors = dict.fromkeys(epoch.members, 0)
+        """We hold all that each member stored up to this position of its own."""
+        self._holders: defaultdict[str, set[str]] = defaultdict(lambda: {mesh.name})
+        self._settled = store.base
+        self.settle = Shared(mesh.tasks, self._settle)
+        """Gives a position up to which our records are all durable, and include all acknowledged ones."""
+
+    def check(self) -> None:
+        self.store.check_installed(self.nonce)
+
+    def held(self, key: str) -> Record | None:
+        """Our copy of the value that this epoch gives the key, if we have one."""
+        record = self.store.rows.record(key)
+        self.check()
+        return record
+
+    async def quorum(self, call: Callable[[str], Coroutine[Any, Any, T]]) -> list[T]:
+        return await self.mesh.quorum(self.epoch.members, call)
+
+    async def put(self, records: Sequence[Record]) -> None:
+        """Makes decided records durable: on a majority's disks, within this epoch."""
+        request = Put(self.nonce, tuple(records))
+        await self.quorum(lambda name: self.mesh.ask(name, request))
+
+    async def accept(self, records: Sequence[Record]) -> None:
+        """Concurrent calls share one fsync, so a slow disk's queue stays short."""
+        self._unwritten += records
+        await self._commit()
+
+    async def _write(self) -> None:
+        records, self._unwritten = self._unwritten, []
+        self._stored(await self._disk(self.store.put, self.nonce, records))
+
+    def tail(self, after: int) -> list[tuple[int, str]]:
+        entries = self.store.rows.after(max(after, self.store.base), TAIL_PAGE)
+        self.check()
+        return entries
+
+    async def _pull(self, name: str) -> None:
+        """Copies whatever the member has stored and we have not."""
+        if name == self.mesh.name:
+            return self.check()
+        rows = self.store.rows
+        while entries := await self.mesh.ask(name, Tail(self.nonce, self.cursors[name])):
+            lacking = [key for _, key in entries if rows.position_of(key) is None]
+            async for records in fetch(self.mesh, name, self.nonce, lacking):
+                await self.accept(records)
+            for _, key in entries:
+                if (rows.position_of(key) or 0) > self._settled:
+                    self._holders[key].add(name)
+            self.cursors[name] = entries[-1][0]
+            if len(entries) < TAIL_PAGE:
+                break
+        return None
+
+    def pull_soon(self, name: str) -> None:
+        self._pulls[name].start()
+
+    async def _settle(self) -> int:
+        """Any acknowledged record is on one of a majority. Any that we show must first be on a majority."""
+        await self.quorum(lambda name: self._pulls[name]())
+        fresh = self.store.rows.after(self._settled)
+        self.check()
+        await self._write_back([key for _, key in fresh if len(self._holders[key]) < self.mesh.majority])
+        for position, key in fresh:
+            self._settled = position
+            del self._holders[key]
+        return self._settled
+
+    async def _write_back(self, keys: Sequence[str]) -> None:
+        async for records in fetch(self.mesh, self.mesh.name, self.nonce, keys):
+            await self.put(records)
+
+
+class Arbiter(Protocol):
+    """Picks one record for a key, within one epoch. It needs no memory of any other epoch."""
+
+    async def run(self, term: Term) -> None:
+        """Takes part in the epoch until cancelled. Raises `Unavailable` if it can no longer do so."""
+
+    async def decide(self, term: Term, record: Record) -> Record: ...
+
+
+class SoleArbiter:
+    """With one replica, the first proposal wins."""
+
+    def __init__(self) -> None:
+        self._chosen: dict[str, Record] = {}
+
+    async def run(self, term: Term) -> None:
+        self._chosen = {}
+
+    async def decide(self, term: Term, record: Record) -> Record:
+        while self._chosen and term.held(oldest := next(iter(self._chosen))):
+            del self._chosen[oldest]
+        return term.held(record.key) or self._chosen.setdefault(record.key, record)

@@ -1,0 +1,139 @@
+"""The ledger's interface, on one replica."""
+
+import asyncio
+import hashlib
+import shutil
+
+import pytest
+
+from fedeffect.ledger import LedgerConfig, LedgerError, MissingFile, back_up, initialise, open_ledger, restore
+from tests.ledger.cluster import configure
+
+
+@pytest.fixture
+def config(tmp_path):
+    initialise(tmp_path / "ledger")
+    return LedgerConfig(folder=tmp_path / "ledger")
+
+
+@pytest.fixture
+async def ledger(config):
+    async with open_ledger(config) as opened:
+        yield opened
+
+
+async def refusal(config):
+    with pytest.raises(LedgerError) as caught:
+        async with open_ledger(config):
+            pass
+    return str(caught.value)
+
+
+async def test_the_first_value_wins_for_ever(config):
+    async with open_ledger(config) as ledger:
+        (winner,) = set(await asyncio.gather(*(ledger.create("key", bytes([i])) for i in range(50))))
+    async with open_ledger(config) as ledger:
+        assert await ledger.create("key", b"later") == await ledger.get("key") == winner
+        assert await ledger.get("other") is None
+
+
+async def test_a_view_is_a_snapshot_that_pages_both_ways(ledger):
+    for key in ("a", "s/1", "s/2", "s/3", "s/é", "t"):
+        await ledger.create(key, key.encode())
+    view = await ledger.view()
+    waiting = asyncio.create_task(ledger.view_after(view.position))
+    await ledger.create("s/4", b"")
+    await ledger.release("a")
+
+    assert (view.count("s/"), view.keys("s/"), view.get("s/4")) == (4, ["s/1", "s/2", "s/3", "s/é"], None)
+    assert view.scan("s/", after="s/1", limit=2) == [("s/2", b"s/2"), ("s/3", b"s/3")]
+    assert [key for key, _ in view.scan("s/", after="s/3", reverse=True)] == ["s/2", "s/1"]
+    assert [key for key, _ in view.scan("s/", after="a")] == view.keys("s/")
+    assert (await waiting).added_since(view.position) == ["s/4"]
+    assert (await ledger.view()).added_since(0) == ["a", "s/1", "s/2", "s/3", "s/é", "t", "s/4"]
+    assert (await ledger.view()).count("") == 7
+
+
+async def test_a_file_streams_in_and_a_broken_stream_leaves_nothing(ledger, config):
+    async def chunks(fail):
+        for i in range(40):
+            yield bytes([i]) * 100_000
+        if fail:
+            raise ConnectionResetError
+
+    with pytest.raises(ConnectionResetError):
+        await ledger.put_file(chunks(fail=True))
+    digest = await ledger.put_file(chunks(fail=False))
+    assert hashlib.sha256(await ledger.read_file(digest)).hexdigest() == digest
+    assert list(config.folder.glob("files/?/*")) == [await ledger.file_path(digest)]
+
+
+async def test_no_record_names_a_missing_or_damaged_file(ledger):
+    digest = await ledger.put_file(b"summary")
+    (await ledger.file_path(digest)).write_bytes(b"summarx")
+    with pytest.raises(MissingFile):
+        await ledger.create("key", b"", [digest])
+    assert await ledger.get("key") is None
+    await ledger.put_file(b"summary")
+    await ledger.create("key", b"", [digest])
+
+
+async def test_collection_drops_only_what_nothing_needs(config):
+    names = ("estimate", "working", "shared", "open round", "stray", "named late")
+    async with open_ledger(config) as ledger:
+        file = {name: await ledger.put_file(name.encode()) for name in names}
+        await ledger.create("fit", b"", [file["estimate"]], [file["working"], file["shared"]])
+        await ledger.create("other fit", b"", [], [file["shared"]])
+    async with open_ledger(config) as ledger:
+        keep = [file["open round"]]
+        assert await ledger.collect(keep) == 0
+        await ledger.create("late", b"", [file["named late"]])
+        assert await ledger.collect(keep) == 1
+        await ledger.release("fit")
+        assert [await ledger.collect(keep) for _ in range(3)] == [0, 1, 0]
+    left = {path.name for path in config.folder.glob("files/?/*")}
+    assert {name for name in names if file[name] not in left} == {"stray", "working"}
+
+
+@pytest.mark.parametrize(
+    "arguments", [("", b""), ("\x01key", b""), ("k" * 513, b""), ("k", bytes(1 << 20)), ("k", b"", ["../x"])]
+)
+async def test_a_malformed_record_is_refused(ledger, arguments):
+    with pytest.raises(ValueError, match=r"key|value|SHA-256"):
+        await ledger.create(*arguments)
+
+
+async def test_an_emptied_or_damaged_folder_never_starts_afresh(config):
+    async with open_ledger(config) as ledger:
+        await ledger.create("key", b"precious")
+        assert "another coordinator" in await refusal(config)
+    with pytest.raises(LedgerError, match="already holds"):
+        initialise(config.folder)
+    records = config.folder / "records.db"
+    records.write_bytes(records.read_bytes().replace(b"precious", b"specious"))
+    assert "damaged" in await refusal(config)
+    shutil.rmtree(config.folder)
+    assert "holds no ledger" in await refusal(config)
+
+
+async def test_a_backup_of_a_running_ledger_restores_and_a_damaged_one_is_refused(ledger, config, tmp_path):
+    digest = await ledger.put_file(b"summary")
+    await ledger.create("key", b"value", [digest])
+    assert back_up(config.folder, tmp_path / "backup") == 1
+    with pytest.raises(LedgerError, match="running"):
+        restore(tmp_path / "backup", config.folder)
+    restore(tmp_path / "backup", tmp_path / "new")
+    with pytest.raises(LedgerError, match="not empty"):
+        restore(tmp_path / "backup", tmp_path / "new")
+    async with open_ledger(LedgerConfig(folder=tmp_path / "new")) as restored:
+        assert (await restored.get("key"), await restored.read_file(digest)) == (b"value", b"summary")
+
+    next((tmp_path / "backup").rglob(digest)).write_bytes(b"rot")
+    with pytest.raises(LedgerError, match="damaged"):
+        restore(tmp_path / "backup", tmp_path / "newer")
+    assert not any((tmp_path / "newer").iterdir())
+
+
+async def test_replicas_never_fall_back_when_etcd_is_missing(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert "need etcd" in await refusal(configure(tmp_path, 3, "etcd")[0])
