@@ -69,6 +69,13 @@ def test_a_cohort_a_few_patients_from_an_earlier_one_is_declined(release, few):
         release(cohort=f"n >= {100 + few}")
 
 
+def test_a_cohort_near_those_whom_an_earlier_one_left_out_is_declined(release):
+    release(cohort="n >= 900")
+    with pytest.raises(TooClose, match="cohort"):
+        release(cohort="n < 899")
+    assert release(cohort="n < 900") == set()
+
+
 def test_the_same_rows_may_be_asked_for_again_in_any_words(release):
     release(cohort="n >= 100", subgroups={"a": "n < 900"})
     assert release(cohort="NOT n < 100", subgroups={"b": "n BETWEEN 0 AND 899", "c": "n >= 900"}) == set()
@@ -126,10 +133,10 @@ def test_bands_that_leave_one_patient_over_are_caught_in_one_study(release):
 
 
 def test_bands_that_leave_one_patient_over_are_caught_across_studies(release):
-    for cohort in (*BANDS, "n > 3000"):
+    for cohort in ("n < 3500", *BANDS):
         release(cohort=cohort)
     with pytest.raises(TooClose):
-        release()
+        release(cohort="n BETWEEN 3001 AND 3499")
 
 
 def test_pairs_are_still_compared_after_many_other_studies(release):

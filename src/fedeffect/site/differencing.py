@@ -35,7 +35,7 @@ def clear(key: str, sets: RowSets, history: History, release: Release) -> Cleara
     """Decide what may be released, or raise `TooClose`. Nothing is remembered until `History.record`."""
     screen = _Screen(history, release.difference)
     cohort = sets.cohort
-    if screen.group_is_close(cohort.both):
+    if screen.cohort_is_close(cohort.both, sets.table - cohort.both):
         raise TooClose("cohort")
     if not screen.admit(cohort):
         raise TooClose("treatment, within its cohort,")
@@ -65,7 +65,7 @@ class _Screen:
     def admit(self, group: Arms, rest: Arms | None = None) -> bool:
         """Take in a group and what it leaves of the cohort, unless either is close to something released."""
         parts = [part for arms in (group, rest or Arms()) for part in arms.parts if part.rows]
-        if any(map(self.group_is_close, parts)):
+        if any(map(self._is_close, parts)):
             return False
         rank = self._span.rank
         for arm in (group.control, group.treated):
@@ -77,7 +77,13 @@ class _Screen:
         self.arms += (group.control, group.treated)
         return True
 
-    def group_is_close(self, group: Sketch) -> bool:
+    def cohort_is_close(self, cohort: Sketch, outside: Sketch) -> bool:
+        """Those outside a cohort are counted too, though nothing is summed over them."""
+        if self._is_known(Released(cohort)):
+            return False
+        return self._is_close(cohort) or (outside.patients >= self._patients and self._is_close(outside))
+
+    def _is_close(self, group: Sketch) -> bool:
         candidate = Released(group)
         return not self._is_known(candidate) and any(self._near(candidate))
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.site.sketch import Arms, Block
+from fedeffect.site.sketch import Arms, Block, Sketch
 from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -25,6 +25,7 @@ class Outcome:
 
 @dataclass(frozen=True)
 class RowSets:
+    table: Sketch
     cohort: Arms
     subgroups: Mapping[str, Arms]
     outcomes: tuple[Outcome, ...]
@@ -38,20 +39,21 @@ def definition(question: Question) -> str:
 
 def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = lambda: None) -> RowSets:
     flags, numbers = _flags(question), list(measures(question))
-    totals = [Arms()] * (1 + len(question.subgroups) + 2 * len(flags) + len(numbers))
+    totals = [Arms()] * (2 + len(question.subgroups) + 2 * len(flags) + len(numbers))
     for start, stop in spans(table):
         checkpoint()
         block = _sketch_block(question, table, start, stop)
         totals = [total + more for total, more in zip(totals, block, strict=True)]
     each = iter(totals)
-    cohort, subgroups = next(each), {name: next(each) for name in question.subgroups}
+    everyone, cohort = next(each).both, next(each)
+    subgroups = {name: next(each) for name in question.subgroups}
     outcomes = []
     for role, condition in flags:
         events, blanks = next(each), next(each)
         readings = (events + blanks.as_blanks(), cohort - events - blanks + blanks.as_blanks())
         outcomes.append(Outcome(role, tuple(map(fold, condition.columns())), readings))
     outcomes += [Outcome(role, (fold(column),), (next(each),)) for role, column in numbers]
-    return RowSets(cohort, subgroups, tuple(outcomes))
+    return RowSets(everyone, cohort, subgroups, tuple(outcomes))
 
 
 def _flags(question: Question) -> list[tuple[Role, Condition]]:
@@ -59,7 +61,7 @@ def _flags(question: Question) -> list[tuple[Role, Condition]]:
 
 
 def _sketch_block(question: Question, table: Table, start: int, stop: int) -> list[Arms]:
-    """The cohort; each subgroup; each flag's events, then its blanks; each measure."""
+    """All rows; the cohort; each subgroup; each flag's events, then its blanks; each measure."""
     numbers = [column for _, column in measures(question)]
     columns = {*numbers, *(column for _, condition in conditions(question) for column in condition.columns())}
     absent = {column for column in columns if fold(column) not in table.kinds}
@@ -76,7 +78,7 @@ def _sketch_block(question: Question, table: Table, start: int, stop: int) -> li
         members += (holds, ~known)
     block = Block(table.keys(start, stop), treated)
     return [
-        *block.sketches([eligible, *(member & eligible for member in members)]),
+        *block.sketches([np.ones_like(eligible), eligible, *(member & eligible for member in members)]),
         *(block.sketch_values(eligible, measured[name]) for name in numbers),
     ]
 
