@@ -54,7 +54,7 @@ def pack_bundle(
     """A bundle's bytes, from the stored bytes of the estimate, its request and each site's summary."""
     manifest = Manifest(FORMAT, sha256(estimate), study, version)
     members = {
-        "manifest.json": canonical_json(msgspec.to_builtins(manifest)),
+        "manifest.json": canonical_json(manifest),
         "estimate.json": estimate,
         "request": request,
         **{f"summaries/{sha256(summary)}": summary for _, summary in sorted(summaries.items())},
@@ -100,9 +100,9 @@ def audit(path: Path) -> Bundle:
     bundle = read_bundle(path)
     stored = bundle.estimate
     bystanders = [
-        Bystander(site.site, site.status, site.reason or "", site.expected_rows or 0)
+        Bystander(site=site.site, status=site.status, reason=site.reason or "", rows=site.expected_rows or 0)
         for site in stored.sites
-        if site.status not in ("included", "discordant")
+        if site.status != "included" and site.status != "discordant"
     ]
     try:
         recomputed = combine(bundle.request, bundle.summaries, bystanders)

@@ -118,17 +118,6 @@ class Site(msgspec.Struct, frozen=True):
     diagnostics: tuple[Diagnostic, ...] = ()
 
 
-class Estimands(msgspec.Struct, frozen=True):
-    """Other ways to state the effect. The ratios and the number needed to treat need a risk."""
-
-    risk_ratio: Interval | None = None
-    odds_ratio: Interval | None = None
-    number_needed_to_treat: "NumberNeeded | None" = None
-    treated: Interval | None = None
-    overlap: Interval | None = None
-    equal_hospitals: Interval | None = None
-
-
 class NumberNeeded(msgspec.Struct, frozen=True):
     """Patients to treat for one event `fewer` or `more`. `high` is `None` if there may be no effect."""
 
@@ -138,8 +127,19 @@ class NumberNeeded(msgspec.Struct, frozen=True):
     high: float | None
 
 
+class Estimands(msgspec.Struct, frozen=True):
+    """Other ways to state the effect. The ratios and the number needed to treat need a risk."""
+
+    risk_ratio: Interval | None = None
+    odds_ratio: Interval | None = None
+    number_needed_to_treat: NumberNeeded | None = None
+    treated: Interval | None = None
+    overlap: Interval | None = None
+    equal_hospitals: Interval | None = None
+
+
 class Heterogeneity(msgspec.Struct, frozen=True):
-    """Whether the effect varies among a site's patients, and how far like patients differ between sites."""
+    """Whether the effect varies with the modifiers at all, and how far like patients differ between sites."""
 
     statistic: float | None
     degrees_of_freedom: int
@@ -166,6 +166,22 @@ class Sensitivity(msgspec.Struct, frozen=True):
     calibrated: Interval | None
 
 
+class SurvivalPoint(msgspec.Struct, frozen=True):
+    """The adjusted risk of the event by `time`, in each arm."""
+
+    time: float
+    treated: Interval | None
+    control: Interval | None
+    difference: Interval | None
+
+
+class Survival(msgspec.Struct, frozen=True):
+    """`restricted_mean` is the difference in time free of the event, up to the horizon."""
+
+    restricted_mean: Interval | None
+    curve: tuple[SurvivalPoint, ...]
+
+
 class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     """A pure function of one Score request, its summaries and the list of sites that sent none.
 
@@ -177,12 +193,12 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     features: int
     outcome_type: str
     rows: int
-    effect: Interval | None
-    face_value: Interval | None
-    consensus: Interval | None
-    standard_error: float | None  # of `face_value`, from sampling alone
-    bias_allowance: float | None  # what its interval allows for the models' remaining bias
-    whole_network: Range | None
+    effect: Interval
+    face_value: Interval
+    consensus: Interval
+    standard_error: float  # of `face_value`, from sampling alone
+    bias_allowance: float  # what its interval allows for the models' remaining bias
+    whole_network: Range
     whole_network_assumes: str
     arms: Arms
     warnings: tuple[str, ...]
@@ -197,12 +213,13 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     estimands: Estimands
     heterogeneity: Heterogeneity
     sensitivity: Sensitivity
+    survival: Survival | None
     sites: tuple[Site, ...]
     transfer: Transfer
 
     def encode(self) -> bytes:
         """The canonical bytes, which are JSON."""
-        return canonical_json(msgspec.to_builtins(self))
+        return canonical_json(self)
 
     @classmethod
     def decode(cls, data: bytes) -> "Estimate":

@@ -1,0 +1,109 @@
+"""Putting an estimate together. Everything here is a pure function of its arguments."""
+
+from collections.abc import Mapping, Sequence
+
+from fedeffect.estimation.estimate import diagnostics
+from fedeffect.estimation.estimate.absence import whole_network
+from fedeffect.estimation.estimate.estimands import arms, estimands, everyone, survival
+from fedeffect.estimation.estimate.intervals import interval
+from fedeffect.estimation.estimate.network import Network
+from fedeffect.estimation.estimate.profiles import Profiles, heterogeneity
+from fedeffect.estimation.estimate.sensitivity import negative_controls, sensitivity
+from fedeffect.estimation.estimate.sites import site_entries, transfer_matrix
+from fedeffect.estimation.estimate.subgroups import contrasts, subgroups
+from fedeffect.estimation.estimate.types import Estimate, Interval
+from fedeffect.estimation.estimate.warnings import warnings
+from fedeffect.estimation.protocol import Bystander
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.summary import read_summary
+from fedeffect.exact.message import Message, sha256
+from fedeffect.study.spelling import unknown
+from fedeffect.study.table import Table
+
+METHOD = 1
+"""Raised by any change to a bit or a word of an estimate. Older methods must then stay computable."""
+
+
+class PredictionError(ValueError):
+    """The profiles or the site do not fit the study."""
+
+
+def combine(request: Message, summaries: Mapping[str, Message], bystanders: Sequence[Bystander]) -> Estimate:
+    """The estimate from one summary a contributing site. The order of the arguments' entries is immaterial."""
+    listed = [*summaries, *(site.site for site in bystanders)]
+    if not summaries or len(set(listed)) < len(listed):
+        raise ValueError("An estimate needs at least one summary, and each site listed once.")
+    network, files = _read(request, summaries)
+    headline, consensus = _headline(network)
+    profiles, weights = Profiles.of(network, headline), network.borrowing.weights()
+    sites = site_entries(network, weights, files, bystanders)
+    whole, assumption = whole_network(network, headline, profiles, bystanders)
+    checks = diagnostics.network_diagnostics(
+        network.request, dict(zip(network.names, network.sums, strict=True))
+    )
+    by_subgroup, others = subgroups(network), estimands(network, headline)
+    return Estimate(
+        method=METHOD,
+        round=sha256(request.encode()),
+        features=network.request.features,
+        outcome_type=network.request.question.outcome_type,
+        rows=sum(site.rows for site in network.sums),
+        effect=headline,
+        face_value=network.possible(interval(network.everyone)),
+        consensus=consensus,
+        standard_error=network.everyone.standard_error,
+        bias_allowance=network.everyone.allowance,
+        whole_network=whole,
+        whole_network_assumes=assumption,
+        arms=arms(network),
+        warnings=warnings(network, sites, checks, by_subgroup),
+        diagnostics=tuple(checks),
+        attrition=tuple(diagnostics.attrition(network.sums)),
+        balance=tuple(diagnostics.balance(network.request, network.sums)),
+        overlap=diagnostics.overlap(network.sums),
+        subgroups=by_subgroup,
+        contrasts=contrasts(network, profiles),
+        modifiers={} if profiles is None else profiles.along_modifiers(),
+        negative_controls=negative_controls(network),
+        estimands=others,
+        heterogeneity=heterogeneity(network, profiles),
+        sensitivity=sensitivity(network, headline, others.risk_ratio),
+        survival=survival(network),
+        sites=sites,
+        transfer=transfer_matrix(network.names, weights),
+    )
+
+
+def predict(
+    request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None = None
+) -> list[Interval | None]:
+    """The effect for each row of modifiers, over all contributing patients or at one site.
+
+    It is None throughout if the study has modifiers but no site was large enough to say how they matter.
+    """
+    if site is not None and site not in summaries:
+        raise PredictionError(unknown("contributing site", site, summaries))
+    try:
+        psi = ScoreRequest.read(request).basis.evaluate(profiles)
+    except ValueError as error:
+        raise PredictionError(str(error)) from error
+    network, _ = _read(request, summaries)
+    function = Profiles.of(network, _headline(network)[0])
+    if function is None:
+        return [None] * len(psi)
+    return [*function.at(psi, None if site is None else network.names.index(site))]
+
+
+def _read(request: Message, summaries: Mapping[str, Message]) -> tuple[Network, dict[str, tuple[str, int]]]:
+    """The network, and each summary's hash and size. Summaries may load lazily, so each is taken once."""
+    asked, sums, files = ScoreRequest.read(request), {}, {}
+    for name, summary in summaries.items():
+        encoded = summary.encode()
+        sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))
+    return Network.of(asked, sums), files
+
+
+def _headline(network: Network) -> tuple[Interval, Interval]:
+    headline, consensus = network.headline(everyone, 0), network.consensus(everyone, 0)
+    assert headline is not None and consensus is not None  # every summary covers some patients
+    return headline, network.possible(consensus)

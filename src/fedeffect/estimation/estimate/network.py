@@ -1,0 +1,171 @@
+"""The contributing sites, who among them is discordant, and the rule by which every figure is stated.
+
+A biased site and a truly different one give the same data. So where a few sites are discordant each
+figure has two readings, with them and without, and its interval spans both.
+"""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from fedeffect.estimation.estimate.intervals import UPPER_95, around, interval, reach, spanning, within
+from fedeffect.estimation.estimate.types import Interval
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.moments import Effect, pooled
+from fedeffect.estimation.score.view import SiteSums
+from fedeffect.estimation.transfer.evidence import Flags, Sums
+from fedeffect.estimation.transfer.posterior import Borrowing, borrow
+from fedeffect.exact.linalg import dot
+from fedeffect.exact.maths import Floats, normal_quantile, t_quantile, total
+
+MARGIN = 0.003
+"""A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
+FALSE_ALARM = 0.02
+"""The most, over all sites, by which chance alone may make a gap look real."""
+
+Pick = Callable[[SiteSums], Effect | None]
+
+
+@dataclass(frozen=True)
+class Network:
+    request: ScoreRequest
+    names: tuple[str, ...]
+    sums: tuple[SiteSums, ...]
+    borrowing: Borrowing
+    unlike: Flags
+    """Sites whose effect is surely and materially unlike what the main family implies for their patients."""
+
+    @classmethod
+    def of(cls, request: ScoreRequest, sums: Mapping[str, SiteSums]) -> "Network":
+        names = tuple(sorted(sums))
+        ordered = tuple(sums[name] for name in names)
+        borrowing = borrow(_stack(request, ordered))
+        return cls(request, names, ordered, borrowing, _unlike(borrowing, [s.everyone for s in ordered]))
+
+    @property
+    def is_risk(self) -> bool:
+        return self.request.question.outcome_type != "continuous"
+
+    @cached_property
+    def has_majority(self) -> bool:
+        """At least 80% of sites agree, and they hold most of the patients."""
+        rows = self.borrowing.evidence.rows
+        dissent = self.unlike | ((self.borrowing.family > 0) & self._material)
+        return 5 * np.count_nonzero(dissent) <= len(rows) and bool(2 * dot(dissent, rows) < total(rows))
+
+    @cached_property
+    def discordant(self) -> Flags:
+        return self.unlike & self.has_majority
+
+    @cached_property
+    def everyone(self) -> Effect:
+        return pooled([site.everyone for site in self.sums])
+
+    @property
+    def agreeing(self) -> list[SiteSums]:
+        return [site for site, out in zip(self.sums, self.discordant, strict=True) if not out]
+
+    @property
+    def _material(self) -> Flags:
+        return (
+            np.abs(self.borrowing.effect - self.borrowing.implied)
+            > MARGIN * self.borrowing.evidence.scaling.unit
+        )
+
+    def possible(self, found: Interval) -> Interval:
+        return within(found, -1.0, 1.0) if self.is_risk else found
+
+    def readings(self, pick: Pick) -> list[Effect]:
+        """An estimand pooled over the agreeing sites and, if that differs, over all. Empty if none has it."""
+        found = [_pool(self.agreeing, pick), _pool(self.sums, pick) if self.discordant.any() else None]
+        return [effect for effect in found if effect is not None]
+
+    def state(self, pick: Pick, show: Callable[[Effect], Interval | None] = interval) -> Interval | None:
+        """A secondary figure: the agreeing sites' estimate, in an interval that spans face value too."""
+        shown = [found for found in map(show, self.readings(pick)) if found is not None]
+        return spanning(shown[0], shown[-1]) if shown else None
+
+    def consensus(self, pick: Pick, column: int | None, quantile: float = UPPER_95) -> Interval | None:
+        """With discordant sites replaced by what the main family implies for the same patients.
+
+        `column` is the basis's flag for those patients, with 0 for everyone.
+        """
+        kept = _pool(self.agreeing, pick)
+        replaced = [
+            (effect.weight, self._mix(index, column))
+            for index in np.flatnonzero(self.discordant).tolist()
+            if (effect := pick(self.sums[index])) is not None and effect.weight > 0
+        ]
+        if not replaced:
+            return None if kept is None else interval(kept, quantile)
+        weights, mixes = np.array([w for w, _ in replaced]), np.array([m for _, m in replaced])
+        moved = float(total(weights))
+        shares = weights / moved
+        implied, variance = self.borrowing.main_function(total(shares[:, None] * mixes, 0)[None])
+        spread = self.borrowing.spread * self.borrowing.spread * dot(shares, shares)
+        margin = float(normal_quantile(quantile)) * math.sqrt(variance[0] + spread)
+        if kept is None:
+            return around(implied[0], margin)
+        share = moved / (moved + kept.weight)
+        # Both parts rest on the same agreeing sites, so their errors add rather than their variances.
+        margin = share * (margin + kept.allowance) + (1 - share) * reach(kept, quantile)
+        return around(share * implied[0] + (1 - share) * kept.estimate, margin)
+
+    def headline(self, pick: Pick, column: int | None, quantile: float = UPPER_95) -> Interval | None:
+        """Face value, unless some sites are discordant: then the consensus, in an interval that spans both."""
+        face_value, consensus = _pool(self.sums, pick), self.consensus(pick, column, quantile)
+        if face_value is None or consensus is None:
+            return None
+        return self.possible(spanning(consensus, interval(face_value, quantile)))
+
+    def _mix(self, index: int, column: int | None) -> Floats:
+        """The mean of psi over a site's flagged patients, or over the network's if the site withheld it."""
+        basis = self.sums[index].basis
+        if basis is not None and column == 0:
+            return basis.mix / basis.mix[0]
+        for sites in ([self.sums[index]], self.sums):
+            rows = [
+                site.basis.gram[column or 0]
+                for site in sites
+                if site.basis is not None
+                and site.basis.gram is not None
+                and column not in site.basis.levelled
+            ]
+            if rows and (summed := total(rows, 0))[0] > 0:
+                return summed / summed[0]
+        return np.append(1.0, self.borrowing.evidence.scaling.centre[1:])
+
+
+def _pool(sites: Sequence[SiteSums], pick: Pick) -> Effect | None:
+    effects = [effect for effect in map(pick, sites) if effect is not None and effect.rows > 0]
+    together = pooled(effects) if effects else None
+    return together if together is not None and together.weight > 0 else None
+
+
+def _stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> Sums:
+    size = request.basis.size
+    mix, pull = np.zeros((2, len(sites), size))
+    gram = np.zeros((len(sites), size, size))
+    for index, site in enumerate(sites):
+        if site.basis is not None:
+            mix[index] = site.basis.mix
+            if site.basis.gram is not None:
+                gram[index], pull[index] = site.basis.gram, site.basis.scores
+    effects = [site.everyone for site in sites]
+    rows, own, variance = np.array([(e.rows, e.estimate, e.variance) for e in effects]).T
+    return Sums(rows, own, variance, mix, gram, pull, int(np.count_nonzero(request.basis.blocks < 2)))
+
+
+def _unlike(borrowing: Borrowing, effects: Sequence[Effect]) -> Flags:
+    """Outside the main core, by more than core sites differ, than matters, and than chance or bias explains."""
+    own, variance, degrees, allowance = np.array(
+        [(e.estimate, e.variance, e.degrees_of_freedom, e.allowance) for e in effects]
+    ).T
+    gap = np.abs(own - borrowing.implied)
+    ordinary = borrowing.spread * borrowing.spread
+    chance = t_quantile(1 - FALSE_ALARM / (2 * len(own)), degrees)
+    real = gap > chance * np.sqrt(variance + borrowing.implied_variance + ordinary)
+    return borrowing.outside & real & (gap > MARGIN * borrowing.evidence.scaling.unit + allowance)

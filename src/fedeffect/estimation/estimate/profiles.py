@@ -1,0 +1,95 @@
+"""The effect for patients with given modifiers."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.estimate.intervals import around, spanning
+from fedeffect.estimation.estimate.network import Network
+from fedeffect.estimation.estimate.types import Heterogeneity, Interval, ModifierPoint
+from fedeffect.estimation.score.view import SiteSums
+from fedeffect.estimation.transfer.curve import (
+    Curve,
+    Pooled,
+    fill_unknown,
+    pooled_curve,
+    site_curve,
+    variation,
+)
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Z_95, Floats, chi2_tail, total
+
+
+@dataclass(frozen=True)
+class Profiles:
+    """The network's effect function. With discordant sites there are two: without them, then with."""
+
+    network: Network
+    sums: Pooled
+    curves: tuple[Curve, ...]
+
+    @classmethod
+    def of(cls, network: Network, headline: Interval) -> "Profiles | None":
+        """None if the modifiers vary but no agreeing site was large enough to describe how."""
+        agreeing, everyone = _pool(network, network.agreeing), _pool(network, network.sums)
+        if agreeing is None or everyone is None:
+            return None
+        mixes = total([site.basis.mix for site in network.sums if site.basis is not None], 0)
+        curves = [pooled_curve(agreeing).through(mixes / mixes[0], headline.estimate)]
+        if network.discordant.any():
+            curves.append(pooled_curve(everyone).through(mixes / mixes[0], network.everyone.estimate))
+        return cls(network, agreeing, tuple(curves))
+
+    def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
+        """NaN in `psi` is a column that the profile leaves open."""
+        rows = fill_unknown(psi, self.sums.gram)
+        readings = [curve.at(rows) for curve in self.curves]
+        if site is not None:
+            effect, error, _ = site_curve(self.network.borrowing, site, self.curves[0]).at(rows)
+            readings = [(effect, error, readings[0][2])]
+        shown = [list(map(around, effect, Z_95 * error + allowance)) for effect, error, allowance in readings]
+        return [self.network.possible(found) for found in map(spanning, shown[0], shown[-1])]
+
+    def along_modifiers(self) -> dict[str, tuple[ModifierPoint, ...]]:
+        """The mean effect among patients with each value, whatever their other modifiers."""
+        request = self.network.request
+        grids = {modifier: request.basis.grid(modifier) for modifier in request.question.modifiers}
+        return {
+            name: tuple(map(ModifierPoint, values, self.at(psi))) for name, (values, psi) in grids.items()
+        }
+
+    def patient_spread(self) -> float:
+        """The SD, over patients, of the effect that their modifiers predict."""
+        curve, gram = self.curves[0], self.sums.gram
+        moments = curve.scaling.products(gram) / gram[0, 0]
+        variance = dot(curve.slope, matvec(moments, curve.slope)) + total(
+            (moments * curve.covariance).ravel()
+        )
+        return curve.scaling.unit * math.sqrt(max(variance, 0.0) + curve.omitted)
+
+
+def heterogeneity(network: Network, profiles: Profiles | None) -> Heterogeneity:
+    statistic, degrees = (0.0, 0) if profiles is None else variation(profiles.sums)
+    spread = network.borrowing.spread if len(network.names) > 2 else None
+    if degrees == 0:
+        return Heterogeneity(None, 0, None, spread)
+    return Heterogeneity(statistic, degrees, chi2_tail(statistic, degrees), spread)
+
+
+def _pool(network: Network, sites: Sequence[SiteSums]) -> Pooled | None:
+    named = network.borrowing.evidence.named
+    parts = []
+    for site in sites:
+        if (basis := site.basis) is not None and basis.gram is not None:
+            shape = basis.gram if basis.variance is None or basis.variance[0, 0] <= 0 else basis.variance
+            # The models give the variance's shape over patients, and the scores themselves its size.
+            noise = (0.9 * shape / shape[0, 0] + 0.1 * basis.gram / basis.gram[0, 0]) * site.everyone.variance
+            parts.append(
+                (basis.gram, basis.scores, basis.modelled, noise * site.rows * site.rows, basis.bias)
+            )
+    if not parts:
+        return None
+    gram, pull, modelled, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))
+    return Pooled(gram, pull, modelled, noise, bias, named)

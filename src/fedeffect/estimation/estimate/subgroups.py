@@ -1,0 +1,93 @@
+"""Effects in subgroups, and the differences between them."""
+
+import math
+from itertools import combinations
+
+from fedeffect.estimation.estimate.intervals import around, critical, spanning
+from fedeffect.estimation.estimate.network import Network, Pick
+from fedeffect.estimation.estimate.profiles import Profiles
+from fedeffect.estimation.estimate.types import Contrast, Interval, Range, Subgroup
+from fedeffect.estimation.score.moments import Effect, Moments
+from fedeffect.estimation.score.view import SiteSums
+from fedeffect.exact.maths import exp, log
+
+
+def subgroups(network: Network) -> dict[str, Subgroup]:
+    names = sorted(network.request.question.subgroups)
+    # Sidak's level holds for all the subgroups at once, however they overlap.
+    together = (1 + float(exp(log(0.95) / max(len(names), 1)))) / 2
+    found = {}
+    for name in names:
+        parts = dict(zip(network.names, map(_inside(name), network.sums), strict=True))
+        rows = sum(part.rows for part in parts.values() if part is not None)
+        omitted = tuple(site for site, part in parts.items() if part is None)
+        column = network.request.basis.subgroup_column(name)
+        one, joint = (
+            network.headline(_inside(name), column),
+            network.headline(_inside(name), column, together),
+        )
+        if one is None or joint is None:
+            found[name] = Subgroup(None, None, None, rows, omitted)
+        else:
+            found[name] = Subgroup(
+                one.estimate, one.low, one.high, rows, omitted, Range(joint.low, joint.high)
+            )
+    return found
+
+
+def contrasts(network: Network, profiles: Profiles | None) -> tuple[Contrast, ...]:
+    """Each subgroup against everyone else, and against each other subgroup."""
+    names = sorted(network.request.question.subgroups)
+    inside = {name: network.readings(_inside(name)) for name in names}
+    found = [
+        (name, None, _difference(inside[name], network.readings(_outside(name)), 0.0)) for name in names
+    ] + [
+        (first, second, _difference(inside[first], inside[second], _correlation(profiles, first, second)))
+        for first, second in combinations(names, 2)
+    ]
+    return tuple(Contrast(name, against, shown) for name, against, shown in found if shown is not None)
+
+
+def _inside(name: str) -> Pick:
+    return lambda site: site.subgroups[name]
+
+
+def _outside(name: str) -> Pick:
+    """By subtraction. If a patient has rows on both sides, their covariance is left in this side's sums."""
+
+    def pick(site: SiteSums) -> Effect | None:
+        whole, part = site.everyone, site.subgroups[name]
+        if part is None:
+            return None
+        moments = Moments(
+            whole.moments.totals - part.moments.totals, whole.moments.products - part.moments.products
+        )
+        least = whole.expected / whole.rows
+        expected = (whole.expected - part.expected).clip(least)
+        return Effect(
+            whole.rows - part.rows, moments, expected, abs(whole.fourth - part.fourth), whole.bias - part.bias
+        )
+
+    return pick
+
+
+def _correlation(profiles: Profiles | None, first: str, second: str) -> float:
+    """Of two subgroups' estimates, from the patients in both. Zero, where it is unknown, is the safe side."""
+    if profiles is None:
+        return 0.0
+    basis, noise = profiles.network.request.basis, profiles.sums.noise
+    i, j = basis.subgroup_column(first), basis.subgroup_column(second)
+    if i is None or j is None or noise[i, i] * noise[j, j] <= 0:
+        return 0.0
+    return min(float(noise[i, j]) / math.sqrt(noise[i, i] * noise[j, j]), 0.99)
+
+
+def _difference(first: list[Effect], second: list[Effect], correlation: float) -> Interval | None:
+    if not first or not second:
+        return None
+    shown = []
+    for a, b in ((first[0], second[0]), (first[-1], second[-1])):
+        x, y = critical(a) * a.standard_error, critical(b) * b.standard_error
+        margin = math.sqrt(x * x + y * y - 2 * correlation * x * y) + a.allowance + b.allowance
+        shown.append(around(a.estimate - b.estimate, margin))
+    return spanning(*shown)

@@ -1,0 +1,81 @@
+"""The sentences that a reader must see beside the headline."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+from fedeffect.estimation.estimate.network import Network
+from fedeffect.estimation.estimate.types import Diagnostic, Site, Subgroup
+
+_MOST_NAMED = 12
+_MISSING = {"absent": "absent", "declined": "declined", "not_estimable": "not estimable"}
+
+
+def warnings(
+    network: Network, sites: Sequence[Site], checks: Sequence[Diagnostic], subgroups: Mapping[str, Subgroup]
+) -> tuple[str, ...]:
+    return (
+        *_missing(network, sites),
+        *_disagreement(network, sites),
+        *(check.sentence for check in checks if check.verdict == "fail"),
+        *_failed_at_sites(sites),
+        *_withheld(network, subgroups),
+    )
+
+
+def _missing(network: Network, sites: Sequence[Site]) -> Iterator[str]:
+    groups = {word: [s.site for s in sites if s.status == status] for status, word in _MISSING.items()}
+    count = sum(map(len, groups.values()))
+    if count:
+        rows = network.everyone.rows
+        share = rows / (rows + sum(site.expected_rows or 0 for site in sites))
+        listed = "; ".join(f"{word}: {_names(names)}" for word, names in groups.items() if names)
+        yield (
+            f"{count} of {len(sites)} sites did not contribute ({listed}). The effect is for the other sites' "
+            f"patients, {100 * share:.4g}% of all; whole_network allows for the rest."
+        )
+
+
+def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
+    discordant = [site.site for site in sites if site.status == "discordant"]
+    unlike = [name for name, odd in zip(network.names, network.unlike, strict=True) if odd]
+    families = len({site.family for site in sites if site.family is not None})
+    if discordant:
+        yield (
+            f"Discordant with the other sites, for like patients: {_names(discordant)}. The headline replaces "
+            "each by what the others imply for its patients, and its interval also spans face_value, which "
+            "takes every site as it reports. The data cannot tell bias from a true difference."
+        )
+    elif families > 1 and not network.has_majority:
+        yield (
+            f"The sites form {families} families with different effects for like patients. Nobody is "
+            "replaced, and the headline averages over them: read each site's own effect."
+        )
+    elif unlike:
+        yield (
+            f"Unlike the other sites, for like patients: {_names(unlike)}. The sites that agree are too few, "
+            "or hold too few patients, to overrule that, so the headline takes every site at face value."
+        )
+
+
+def _failed_at_sites(sites: Sequence[Site]) -> Iterator[str]:
+    failed: dict[str, list[str]] = {}
+    for site in sites:
+        for check in site.diagnostics:
+            if check.verdict == "fail":
+                failed.setdefault(check.name, []).append(site.site)
+    for name, where in sorted(failed.items()):
+        yield f"The {name.replace('_', ' ')} check failed at {_names(where)}."
+
+
+def _withheld(network: Network, subgroups: Mapping[str, Subgroup]) -> Iterator[str]:
+    """Small sites often withhold a subgroup; that is worth a warning only if much is lost by it."""
+    rows = {name: site.rows for name, site in zip(network.names, network.sums, strict=True)}
+    for name, subgroup in subgroups.items():
+        if subgroup.estimate is None:
+            yield f"Subgroup {name} has no estimate: no site has enough patients in it to release."
+        elif 5 * sum(rows[site] for site in subgroup.omitted) > network.everyone.rows:
+            yield f"Subgroup {name} leaves out {_names(subgroup.omitted)}, which could not release it."
+
+
+def _names(names: Sequence[str]) -> str:
+    rest = len(names) - _MOST_NAMED
+    return ", ".join(names[:_MOST_NAMED]) + (f" and {rest} more" if rest > 0 else "")

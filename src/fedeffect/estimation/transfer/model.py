@@ -1,0 +1,114 @@
+"""The hierarchical model, and one sweep of its fit.
+
+A site is in one family. With probability 1 - tail_share it is in the family's *core*: each part of its
+evidence strays from the family's function by a Gaussian amount, with one learned spread a part. Otherwise
+it is in the *tail*, where it may stray by any amount. Tail sites borrow, but do not donate.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, Evidence
+from fedeffect.estimation.transfer.families import Families, Forecast, fit_families, forecast
+from fedeffect.estimation.transfer.kinship import family_priors
+from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
+from fedeffect.exact.maths import Floats, exp, log, total
+
+TAIL_VARIANCE = np.ldexp(0.01 * 0.01, 4 * np.arange(10))
+"""Extra SDs of 0.01, 0.04, 0.16 ... score SDs: far enough for an outcome in the wrong units."""
+_TAIL_WEIGHT = np.array([0.3, 0.3, 0.2, 0.1, 0.05, 0.02, 0.01, 0.01, 0.005, 0.005])
+_GRID_POINTS = 28
+NO_SPREAD = 0.3
+"""The prior probability that like patients respond alike at every core site."""
+
+
+@dataclass(frozen=True)
+class Guess:
+    """What one sweep hands to the next."""
+
+    core: Floats
+    """(site, family): the probability that the site is in the family's core."""
+    spread: Floats
+    ridge: Floats
+    tail_share: float = 0.05
+    price: float | None = None
+    """What `core` and the tail sites add to the bound on the evidence; unknown for a first guess."""
+
+
+@dataclass(frozen=True)
+class Model:
+    guess: Guess
+    families: Families
+    forecast: Forecast
+    log_core: Floats
+    """(site, family): log probability of the core, given everything."""
+    log_tail: Floats
+    """(site, family, tail scale)."""
+    spread_grid: Floats
+    level_gain: Floats
+    """(site, family, grid): how `log_core` would change, before normalising, at each spread of the level."""
+    next: Guess
+
+    @property
+    def bound(self) -> float:
+        """A variational bound on the log evidence. It decides the number of families."""
+        assert self.guess.price is not None
+        return self.families.log_evidence + self.guess.price
+
+
+def sweep(evidence: Evidence, guess: Guess) -> Model:
+    """Fit the families, then judge each site against what the others predict for it."""
+    families = fit_families(evidence, guess.core, guess.spread, guess.ridge)
+    predicted = forecast(evidence, families)
+    now = _log_likelihood(evidence, predicted, guess.spread[:, None])[..., 0]
+    core = total(now, 0) + log(1 - guess.tail_share)
+    tail = _tail(evidence, predicted, guess.spread, now) + log(guess.tail_share)
+    either = log_add(core, log_total(tail))
+    counts = total(guess.core, 0) + 0.5
+    prior, log_evidence = family_priors(evidence.rows, either, counts / total(counts))
+    prior = prior - log_total(prior + either)[:, None]
+    log_core, log_tail = prior + core, prior[..., None] + tail
+
+    grid = _spread_grid(evidence)
+    gain = _log_likelihood(evidence, predicted, np.tile(grid, (3, 1))) - now[..., None]
+    belief = shares(spread_likelihood(log_core, log_tail, gain) + log(spread_prior()))
+    in_core = exp(np.maximum(log_core, -200.0))
+    in_tail = evidence.sites - float(total(in_core.ravel()))
+    following = Guess(
+        core=in_core,
+        spread=exp(total(belief * log(grid))),
+        ridge=families.next_ridge,
+        tail_share=min((in_tail + 1) / (evidence.sites + 20), 0.3),
+        price=log_evidence - float(total((in_core * total(now, 0)).ravel())),
+    )
+    return Model(guess, families, predicted, log_core, log_tail, grid, gain[LEVEL], following)
+
+
+def spread_prior() -> Floats:
+    return (1 - NO_SPREAD) / _GRID_POINTS + NO_SPREAD * (np.arange(_GRID_POINTS) == 0)
+
+
+def spread_likelihood(log_core: Floats, log_tail: Floats, gain: Floats) -> Floats:
+    """The sum over sites of each one's log predictive density, at each point of the grid."""
+    outside = log_total(log_tail.reshape(len(log_tail), -1))
+    return total(log_add(log_total(log_core[..., None] + gain, -2), outside[:, None]), -2)
+
+
+def _spread_grid(evidence: Evidence) -> Floats:
+    """Variances from far below what the best-measured site could detect, up to two score SDs."""
+    low = log(np.min(evidence.variance) / 25)
+    return exp(low + (log(4.0) - low) * np.arange(_GRID_POINTS) / (_GRID_POINTS - 1))
+
+
+def _log_likelihood(evidence: Evidence, predicted: Forecast, spread: Floats) -> Floats:
+    """(part, site, family, choice), for each part's choices of spread."""
+    variance = (evidence.variance[:, None] + predicted.doubt)[..., None] + spread[:, None, None, :]
+    return -0.5 * (predicted.misfit[..., None] / variance + evidence.degrees[..., None, None] * log(variance))
+
+
+def _tail(evidence: Evidence, predicted: Forecast, spread: Floats, core: Floats) -> Floats:
+    """(site, family, tail scale of the level). A tail site's shapes are as likely as not to be ordinary."""
+    strayed = _log_likelihood(evidence, predicted, spread[:, None] + TAIL_VARIANCE) + log(_TAIL_WEIGHT)
+    shapes = log_add(core[NAMED] + core[FOURIER], log_total(strayed[NAMED]) + log_total(strayed[FOURIER]))
+    return strayed[LEVEL] + (shapes + log(0.5))[..., None]
