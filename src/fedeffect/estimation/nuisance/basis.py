@@ -1,0 +1,109 @@
+"""The terms that need no learning, the order of a map's terms, and the prior on their coefficients."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Model
+from fedeffect.estimation.nuisance.likelihood import Index
+from fedeffect.estimation.nuisance.newton import FREE, Prior
+from fedeffect.estimation.nuisance.terms import (
+    MOST_ATOMS,
+    Atom,
+    Columns,
+    Term,
+    column,
+    gain,
+    product,
+    rung,
+    wide_atoms,
+)
+from fedeffect.exact.features import Shape
+from fedeffect.exact.random import Stream
+
+_MOST_ARM_SLOPES = 96
+_LINEAR, _CURVED, _LEARNED, _ARM_LINEAR, _ARM_OTHER, _GROUPS = range(1, 7)
+_SPREAD = {FREE: 3.0, _LINEAR: 0.2, _CURVED: 0.1, _LEARNED: 0.2, _ARM_LINEAR: 0.04, _ARM_OTHER: 0.02}
+_CORRECTION = 0.3  # a site's departure from a pooled coefficient, against the coefficient itself
+
+
+def linear_terms(columns: Columns) -> list[Term]:
+    return [(columns.linear(index),) for index in range(columns.treatment)]
+
+
+def ladder_terms(columns: Columns, count: int) -> list[Term]:
+    """Cosines of each number, lowest first. The first rung is left out, being almost a line."""
+    return [(rung(column(at % columns.numbers), at // columns.numbers + 2),) for at in range(count)]
+
+
+def arrange(columns: Columns, ladders: Sequence[Term], learned: Sequence[Term], by_arm: int) -> list[Term]:
+    """A whole map, with the terms that matter most first, so that any leading part of it is a sound map.
+
+    A model by arm has a common part, and a part times -1 or +1. So the arms share strength wherever the
+    effect varies little. That second part has the linear terms, and `by_arm` others.
+    """
+    linear = linear_terms(columns)
+    simple = [term for term in learned if len(term) < MOST_ATOMS]
+    others = [*ladders[: min(2 * columns.numbers, by_arm // 2)], *simple][:by_arm]
+    slopes, others = (
+        [product(*t, columns.arm) for t in part] for part in (linear[:_MOST_ARM_SLOPES], others)
+    )
+    numbers = columns.numbers
+    return [(), (columns.arm,), *linear, *ladders, *slopes[:numbers], *learned, *slopes[numbers:], *others]
+
+
+def seeded_terms(columns: Columns, count: int, seed: int) -> list[Term]:
+    """Random Fourier features in one to three covariates, as products of waves of random frequency and phase.
+
+    The waves come from a small stock, so that the features cost little more than one product each.
+    """
+    stream = Stream(seed, "frequencies")
+    numbers = np.repeat(np.arange(columns.numbers), max(1, 240 // max(columns.numbers, 1)))
+    frequency = np.maximum(1.5 * np.abs(stream.normal(len(numbers))), 0.3)
+    widths = np.rint(2 * np.pi * CODE_UNIT / frequency).astype(np.int64)
+    waves = zip(numbers.tolist(), stream.integers(widths, len(widths)).tolist(), widths.tolist(), strict=True)
+    stock = [Atom(column(index), Shape.WAVE, start, width) for index, start, width in waves]
+    flags = [Atom(column(j), Shape.WAVE, -256, 1024) for j in range(columns.numbers, columns.treatment)]
+    stock += flags * max(1, len(stock) // max(2 * len(flags), 1))
+    if not stock:
+        return [()] * count
+    draws, orders = stream.integers(len(stock), (count, 3)).tolist(), stream.choice([1, 6, 3], count) + 1
+    return [product(*(stock[at] for at in draw[:order])) for draw, order in zip(draws, orders, strict=True)]
+
+
+def is_additive(columns: Columns, term: Term) -> bool:
+    """Whether it is a line, an indicator or a ladder's cosine in one covariate, perhaps times the arm."""
+    return _group(columns, tuple(atom for atom in term if atom != columns.arm)) != _LEARNED
+
+
+def used_by(model: Model, columns: Columns, terms: Sequence[Term]) -> Index:
+    return np.flatnonzero([model.by_arm or columns.arm not in term for term in terms])
+
+
+def prior_of(columns: Columns, terms: Sequence[Term], pooled: int = 0) -> Prior:
+    """The first `pooled` terms have shared coefficients, so theirs is a prior on a site's correction."""
+    group = np.array([_group(columns, term) for term in terms], np.intp)
+    spread = np.array([_SPREAD[at] * _scale(term) for at, term in zip(group.tolist(), terms, strict=True)])
+    corrected = (np.arange(len(terms)) < pooled) & (group != FREE)
+    spread[corrected] *= _CORRECTION
+    return Prior(group + _GROUPS * corrected, spread * spread)
+
+
+def _group(columns: Columns, term: Term) -> int:
+    atoms = [atom for atom in term if atom != columns.arm]
+    if not atoms:
+        return FREE
+    single = len(atoms) == 1 and len(atoms[0].source) == 1
+    linear = single and atoms[0] == columns.linear(atoms[0].source[0][0])
+    if len(atoms) < len(term):
+        return _ARM_LINEAR if linear else _ARM_OTHER
+    return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.WAVE else _LEARNED
+
+
+def _scale(term: Term) -> float:
+    """Lines and hinges are judged per standard deviation, and quick waves are expected to be small."""
+    scale = (1 << 2 * wide_atoms(term)) / gain(term)
+    for atom in term:
+        if atom.shape == Shape.WAVE:
+            scale *= min(abs(atom.width) / (4 * CODE_UNIT), 2.0)
+    return scale

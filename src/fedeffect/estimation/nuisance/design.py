@@ -1,0 +1,97 @@
+"""The shared map and coefficients, and their form in a request."""
+
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.nuisance.basis import arrange, ladder_terms, used_by
+from fedeffect.estimation.nuisance.inputs import Model
+from fedeffect.estimation.nuisance.likelihood import Index
+from fedeffect.estimation.nuisance.plan import Plan
+from fedeffect.estimation.nuisance.terms import Columns, Term, directions_of, pack, unpack
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import Message
+
+Task = Literal["search", "curvature", "gradient", "score"]
+
+_FEW_FOLLOWERS = 3
+_FOLLOWER_WIDTH = 192
+
+
+class _Header(msgspec.Struct, frozen=True):
+    task: Task
+    plan: Plan
+    width: int
+
+
+@dataclass(frozen=True)
+class Design:
+    """`candidates` is (versions, folds, pooled coefficients): each model's in turn, without its intercept.
+
+    Fold k's coefficients never saw fold k's rows. Only the first `width` terms have pooled coefficients.
+    """
+
+    task: Task
+    plan: Plan
+    learned: list[Term] = field(default_factory=list)
+    width: int = 0
+    candidates: Floats = field(default_factory=lambda: np.zeros((0, 0, 0)))
+
+    @classmethod
+    def of(cls, request: Message) -> "Design":
+        header = msgspec.convert(msgspec.to_builtins(request.meta["nuisance"]), _Header)
+        table, weights = request.arrays["nuisance.terms"], request.arrays["nuisance.directions"]
+        learned = unpack(table, weights, Columns(header.plan.problem.covariates).treatment)
+        return cls(header.task, header.plan, learned, header.width, request.arrays["nuisance.candidates"])
+
+    def message(self) -> Message:
+        arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates}
+        arrays |= pack(self.learned, len(self.learned), len(directions_of(self.learned)))
+        header = msgspec.to_builtins(_Header(self.task, self.plan, self.width))
+        return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
+
+    @property
+    def models(self) -> tuple[Model, ...]:
+        return self.plan.problem.models
+
+    @cached_property
+    def columns(self) -> Columns:
+        return Columns(self.plan.problem.covariates)
+
+    @property
+    def ladders(self) -> list[Term]:
+        return ladder_terms(self.columns, self.plan.ladders)
+
+    @cached_property
+    def terms(self) -> list[Term]:
+        return arrange(self.columns, self.ladders, self.learned, min(self.plan.learned // 4, 96))
+
+    @cached_property
+    def used(self) -> list[Index]:
+        """Each model's terms. Where many follow a map that others guide, they take its leading part."""
+        indices = [used_by(model, self.columns, self.terms) for model in self.models]
+        if sum(not model.guides for model in self.models) <= _FEW_FOLLOWERS:
+            return indices
+        return [i if m.guides else i[:_FOLLOWER_WIDTH] for i, m in zip(indices, self.models, strict=True)]
+
+    @cached_property
+    def pooled(self) -> list[Index]:
+        """Each model's terms that have pooled coefficients. Every site has an intercept of its own."""
+        return [index[(index > 0) & (index < self.width)] for index in self.used]
+
+    @cached_property
+    def parts(self) -> list[slice]:
+        """Where each model lies in a row of pooled coefficients."""
+        ends = np.cumsum([0, *map(len, self.pooled)]).tolist()
+        return list(map(slice, ends, ends[1:]))
+
+    def spread(self, row: Floats) -> Floats:
+        """A row of pooled coefficients as (models, terms)."""
+        coefficients = np.zeros((len(self.models), len(self.terms)))
+        for m, (index, part) in enumerate(zip(self.pooled, self.parts, strict=True)):
+            coefficients[m, index] = row[part]
+        return coefficients

@@ -1,0 +1,170 @@
+"""Loss, score and curvature of several regressions on one feature map, from exact sums over a sample.
+
+A feature is its integer divided by FULL_SCALE, and feature 0 is the constant. The loss is the negative log
+likelihood of a logistic model, or half the squared error (Huber's, beyond 30 standard deviations).
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.nuisance.inputs import Model
+from fedeffect.estimation.nuisance.sample import Block, Sample
+from fedeffect.exact import features as exact
+from fedeffect.exact.features import FULL_SCALE, FeatureMap
+from fedeffect.exact.maths import Floats, exp, expit, log, total
+from fedeffect.exact.random import Stream
+
+Index = NDArray[np.intp]
+
+_STEPS = 256  # of the link's tables, to a logit
+_LOGITS = np.arange(-16 * _STEPS, 16 * _STEPS + 1) / _STEPS
+_RISK, _SOFT_PART = expit(_LOGITS), log(1 + exp(-np.abs(_LOGITS)))
+_WORST_ERROR = 30.0
+_LOSS_UNIT = 2**14
+_DITHER = Stream("dither").integers(256, 2**13).astype(np.int16)
+
+
+class Linear:
+    """Coefficients (models, features), rounded to 16 bits so that their products with features are exact."""
+
+    def __init__(self, coefficients: Floats) -> None:
+        step = np.maximum(np.abs(coefficients).max(axis=1, keepdims=True), 1e-9) / 32767
+        self._whole, self._unit = np.rint(coefficients / step).astype(np.int16), step / FULL_SCALE
+
+    def __call__(self, features: NDArray[np.int8]) -> Floats:
+        return exact.predict(features, self._whole) * self._unit
+
+
+@dataclass(frozen=True)
+class Errors:
+    """Each row's loss, residual and weight, (models, n); all are zero where a label is not known."""
+
+    loss: Floats
+    residual: Floats
+    weight: Floats
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    loss: Floats  # (models,)
+    score: Floats  # (models, features): the sum of residual times feature, which is minus the gradient
+
+
+class Likelihood:
+    def __init__(self, sample: Sample, models: Sequence[Model], fmap: FeatureMap) -> None:
+        self.sample, self.models, self.fmap = sample, models, fmap
+        self.logistic = np.array([model.link == "logistic" for model in models])
+        self._residual_unit = np.where(self.logistic, 32767.0, 1024.0)[:, None]
+
+    def first(self, rows: int) -> "Likelihood":
+        return Likelihood(self.sample.first(rows), self.models, self.fmap)
+
+    def errors(self, predictor: Floats, labels: Floats, known: NDArray[np.bool_]) -> Errors:
+        at = (np.rint(predictor * _STEPS).clip(-16 * _STEPS, 16 * _STEPS) + 16 * _STEPS).astype(np.intp)
+        risk = _RISK[at]
+        loss = np.maximum(predictor, 0) - labels * predictor + _SOFT_PART[at]
+        residual, weight = labels - risk, risk * (1 - risk)
+        if not self.logistic.all():
+            plain = ~self.logistic
+            error = labels[plain] - predictor[plain]
+            residual[plain], weight[plain] = error.clip(-_WORST_ERROR, _WORST_ERROR), 1.0
+            loss[plain] = residual[plain] * (error - residual[plain] / 2)
+        return Errors(loss * known, residual * known, weight * known)
+
+    def stream(self, coefficients: Floats) -> Iterator[tuple[Block, NDArray[np.int8], Errors]]:
+        linear = Linear(coefficients)
+        for block in self.sample:
+            features = exact.features(self.fmap, block.codes)
+            yield block, features, self.errors(linear(features), block.labels, block.known)
+
+    def sums(self, features: NDArray[np.int8], values: Floats) -> NDArray[np.int64]:
+        """Exact sums of residuals or weights times features; `unscaled` restores their units."""
+        return exact.accumulate(features, np.rint(values * self._residual_unit).astype(np.int16))
+
+    def unscaled(self, sums: NDArray[np.int64]) -> Floats:
+        return sums / (self._residual_unit * FULL_SCALE)
+
+    def evaluate(self, coefficients: Floats) -> Evaluation:
+        loss, score = np.zeros(len(coefficients), np.int64), np.zeros(coefficients.shape, np.int64)
+        for _, features, errors in self.stream(coefficients):
+            loss += np.rint(np.minimum(errors.loss, 1e6) * _LOSS_UNIT).astype(np.int64).sum(axis=1)
+            score += self.sums(features, errors.residual)
+        return Evaluation(loss / _LOSS_UNIT, self.unscaled(score))
+
+    def curvature(self, coefficients: Floats, used: Sequence[Index], rows: int) -> list[Floats]:
+        """Each model's Hessian over the features that it uses, estimated from about so many rows.
+
+        A subsample can miss a rare cell altogether, and Newton's step there would then be wild. So the
+        diagonal is raised as if each feature had been seen in half a row more.
+        """
+        subsample, grams = self.first(rows), [Gram(len(index)) for index in used]
+        for _, features, errors in subsample.stream(coefficients):
+            for gram, index, weight in zip(grams, used, errors.weight, strict=True):
+                if len(index):
+                    gram.add(features[index], weight)
+        seen = np.maximum(subsample.sample.known, 1)
+        return [
+            gram.matrix(max(known / rows, 1.0), rows) if len(index) else np.zeros((0, 0))
+            for gram, index, known, rows in zip(grams, used, self.sample.known, seen, strict=True)
+        ]
+
+    def calibrate(self, starts: Sequence[Floats], rows: int) -> Floats:
+        """For each model, the start that best fits a subsample once its intercept is refitted there."""
+        linear, best = Linear(np.concatenate(starts)), starts[-1].copy()
+        blocks = [
+            (linear(exact.features(self.fmap, b.codes)), b.labels, b.known) for b in self.sample.first(rows)
+        ]
+        if not blocks:
+            return best
+        predictors, labels, known = (np.concatenate(part, axis=1) for part in zip(*blocks, strict=True))
+        least = np.full(len(best), np.inf)
+        for start, predictor in zip(starts, np.split(predictors, len(starts)), strict=True):
+            shift, loss = self._intercepts(predictor, labels, known)
+            better = loss < least
+            best[better], least[better] = start[better], loss[better]
+            best[better, 0] += shift[better]
+        return best
+
+    def _intercepts(
+        self, predictor: Floats, labels: Floats, known: NDArray[np.bool_]
+    ) -> tuple[Floats, Floats]:
+        """Bounded Newton steps, with a faint prior so that a model with no events stays finite."""
+        shift = np.zeros(len(predictor))
+        for _ in range(12):
+            errors = self.errors(predictor + shift[:, None], labels, known)
+            step = (total(errors.residual) - 0.05 * shift) / (total(errors.weight) + 0.05)
+            if (np.abs(step) < 0.002).all():
+                break
+            shift += step.clip(-1.5, 1.5)
+        return shift, total(errors.loss)
+
+
+class Gram:
+    """The sum of weight x feature x feature, with the weights' roots folded into the eight-bit features."""
+
+    def __init__(self, size: int) -> None:
+        self._sums, self._top = np.zeros((size, size), np.int64), 0.0
+
+    def add(self, features: NDArray[np.int8], weight: Floats) -> None:
+        if not self._top:  # the first rows set the scale; the few larger weights of later ones are capped
+            self._top = min(
+                1.5 * float(weight.max()), 30 * float(total(weight)) / max((weight > 0).sum(), 1), 1.0
+            )
+        if self._top:
+            weighed = weigh(features, np.sqrt(weight / self._top))
+            exact.curvature(weighed, weighed, self._sums)
+
+    def matrix(self, enlargement: float, rows: int) -> Floats:
+        """As for `enlargement` times as many rows as the `rows` added. The constant must come first."""
+        matrix = self._sums.astype(np.float64) * (enlargement * self._top / FULL_SCALE**2)
+        matrix[np.diag_indices_from(matrix)] += 0.5 * (1 - 1 / enlargement) * matrix[0, 0] / rows
+        return matrix
+
+
+def weigh(features: NDArray[np.int8], weights: Floats) -> NDArray[np.int8]:
+    """Features times row weights, which are held within [-1, 1], rounded without bias."""
+    whole = np.rint(weights.clip(-1, 1) * 256).astype(np.int16)
+    return exact.weigh(features, whole, _DITHER[: len(whole)])

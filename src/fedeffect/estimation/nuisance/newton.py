@@ -1,0 +1,217 @@
+"""Penalised regression at one site: safeguarded Newton steps, with penalties chosen by the evidence.
+
+A model's coefficients are (1 + a) centre + d. The centre is what it borrows, and is zero if it borrows
+nothing. The slope a and each entry of d have independent normal priors, and the variance of d is one number
+for each group of features, chosen by MacKay's rule for the marginal likelihood. A site's own fit is the
+case a = -1, so a borrowed model is kept only as far as the site's rows favour it.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
+from fedeffect.exact import linalg
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.random import Stream
+
+FREE = 0
+"""The group whose variances are given, not tuned."""
+
+_SLOPE_VARIANCE = 0.09
+_PROBES = 16
+_CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
+_ROWS_PER_FEATURE = 24  # below about 20, steps from subsampled curvature overshoot
+
+
+@dataclass(frozen=True)
+class Prior:
+    """For each feature, its group and the variance from which tuning starts."""
+
+    group: Index
+    variance: Floats
+
+    def of(self, used: Index) -> "Prior":
+        return Prior(self.group[used], self.variance[used])
+
+
+@dataclass(frozen=True)
+class Posterior:
+    mode: Floats
+    factor: Floats  # Cholesky factor of curvature + dispersion / variance
+    variance: Floats
+    dispersion: float
+
+
+@dataclass(frozen=True)
+class Quadratic:
+    """A loss near the point `at`: loss - score'(z - at) + (z - at)' curvature (z - at) / 2.
+
+    `rows` is given only for least squares, whose dispersion must be estimated.
+    """
+
+    at: Floats
+    loss: float
+    score: Floats
+    curvature: Floats
+    rows: int | None
+
+    def posterior(self, prior: Prior, variance: Floats, dispersion: float, tunings: int) -> Posterior:
+        """The penalised minimum, after so many of MacKay's updates from the given variances."""
+        size, target = len(self.at), self.score + matvec(self.curvature, self.at)
+        signs = np.eye(size) if size <= 8 * _PROBES else _signs(size)
+        for tuning in range(tunings + 1):
+            penalty = dispersion / variance
+            factor = factorise(self.curvature, penalty)
+            if tuning == tunings:
+                break
+            probes = signs * np.sqrt(penalty)[:, None]
+            solved = linalg.solve_factored(factor, np.column_stack([target, probes]))
+            mode, determined = solved[:, 0], 1 - total(probes * solved[:, 1:])
+            variance = _tuned(prior, mode, determined)
+            if self.rows is not None:
+                step = mode - self.at
+                loss = self.loss - dot(step, self.score - matvec(self.curvature, step) / 2)
+                spare = max(self.rows - float(total(determined)), 0.0)
+                dispersion = max((2 * max(float(loss), 0.0) + 0.5) / (spare + 1), 1e-4)
+        return Posterior(linalg.solve_factored(factor, target), factor, variance, dispersion)
+
+
+@dataclass(frozen=True)
+class Fit:
+    coefficients: Floats  # (models, features)
+    score: Floats  # (models, features), at those coefficients
+    curvature: list[Floats]  # over the features that each model uses
+    dispersion: Floats  # (models,)
+
+
+def fit(
+    likelihood: Likelihood,
+    used: Sequence[Index],
+    priors: Sequence[Prior],
+    start: Floats,
+    *,
+    borrowed: bool,
+    steps: int,
+    refreshes: int,
+) -> Fit:
+    """Fit all the models in the same passes. The first `refreshes` steps renew curvature and penalties.
+
+    A step is kept only if it lowers the exact penalised loss, so the result is never worse than `start`.
+    """
+    first, known = likelihood.evaluate(start), likelihood.sample.known
+    descents = [
+        _Descent(
+            start[m, index], borrowed, priors[m].of(index), None if likelihood.logistic[m] else int(known[m])
+        )
+        for m, index in enumerate(used)
+    ]
+    for m, descent in enumerate(descents):
+        descent.judge(first.loss[m], first.score[m, used[m]])
+    best, score = start.copy(), first.score
+    rows = curvature_rows(used)
+    for step in range(steps):
+        if step < refreshes:
+            stale = [index[: len(index) * d.wants_curvature] for d, index in zip(descents, used, strict=True)]
+            for descent, curvature in zip(descents, likelihood.curvature(best, stale, rows), strict=True):
+                descent.refresh(curvature)
+        trial = best.copy()
+        for m, descent in enumerate(descents):
+            trial[m, used[m]] = descent.propose()
+        if all(descent.settled for descent in descents):
+            break
+        result = likelihood.evaluate(trial)
+        for m, descent in enumerate(descents):
+            if descent.judge(result.loss[m], result.score[m, used[m]]):
+                best[m], score[m] = trial[m], result.score[m]
+    return Fit(best, score, [d.curvature for d in descents], np.array([d.dispersion for d in descents]))
+
+
+def curvature_rows(used: Sequence[Index]) -> int:
+    return max(_ROWS_PER_FEATURE * max(map(len, used)), 8192)
+
+
+def factorise(curvature: Floats, penalty: Floats) -> Floats:
+    """The Cholesky factor of curvature + penalty, with a jitter that outweighs any rounding."""
+    matrix = curvature.copy()
+    matrix[np.diag_indices_from(matrix)] += penalty + 1e-9 * linalg.diagonal(curvature)
+    return linalg.cholesky(matrix)
+
+
+class _Descent:
+    """One model's search, in the coordinates z = (d, a). Past steps correct the curvature, as in L-BFGS."""
+
+    def __init__(self, start: Floats, borrowed: bool, prior: Prior, rows: int | None) -> None:
+        self._origin = start * borrowed
+        self._origin[0] = start[0]
+        self._centre = np.append(0.0, self._origin[1:])
+        self._prior = Prior(np.append(prior.group, FREE), np.append(prior.variance, _SLOPE_VARIANCE))
+        self._rows, self._variance = rows, self._prior.variance
+        self._at = self._trial = np.append(start - self._origin, 0.0)
+        self._loss, self._score, self._stride = np.inf, np.zeros_like(self._at), 1.0
+        self._history: list[tuple[Floats, Floats]] = []
+        self.curvature, self.dispersion = np.zeros((0, 0)), 1.0
+        self.wants_curvature, self.settled = True, False
+
+    def refresh(self, curvature: Floats) -> None:
+        """Tune the penalties, on new curvature unless that is empty."""
+        if len(curvature):
+            self.curvature, self._history = curvature, []
+        self.wants_curvature = self._rows is None
+        along = matvec(self.curvature, self._centre)
+        joint = np.block([[self.curvature, along[:, None]], [along, dot(along, self._centre)]])
+        quadratic = Quadratic(self._at, self._loss, self._score, joint, self._rows)
+        tunings = 1 if len(joint) > 400 else 3
+        posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings)
+        self._factor, self._variance, self.dispersion = (
+            posterior.factor,
+            posterior.variance,
+            posterior.dispersion,
+        )
+
+    def propose(self) -> Floats:
+        penalty = self.dispersion / self._variance
+        downhill = self._score - penalty * self._at
+        pairs = [(step, np.asarray(change + penalty * step)) for step, change in self._history]
+        pairs = [(step, change) for step, change in pairs if dot(step, change) > 0]
+        direction, shares = downhill, []
+        for step, change in reversed(pairs):
+            shares.append(dot(step, direction) / dot(step, change))
+            direction = direction - shares[-1] * change
+        direction = linalg.solve_factored(self._factor, direction)
+        for step, change in pairs:
+            direction = direction + (shares.pop() - dot(change, direction) / dot(step, change)) * step
+        self.settled = bool(dot(direction, downhill) < self.dispersion * (0.05 + 0.01 * len(direction)))
+        self._trial = self._at + self._stride * direction
+        return self._origin + self._trial[:-1] + self._trial[-1] * self._centre
+
+    def judge(self, loss: float, score: Floats) -> bool:
+        """Whether the point last proposed, which has this loss and score, is the best so far."""
+        score, penalty = np.append(score, dot(score, self._centre)), self.dispersion / self._variance
+        if self._loss < np.inf:
+            self._history.append((self._trial - self._at, self._score - score))
+        added = dot(penalty, self._trial * self._trial - self._at * self._at) / 2
+        better = bool(loss + added <= self._loss)
+        if better:
+            self._at, self._loss, self._score = self._trial, loss, score
+        self._stride = min(2 * self._stride, 1.0) if better else self._stride / 2
+        return better
+
+
+def _signs(size: int) -> Floats:
+    """Hutchinson's probes, scaled so that their squares add up to 1 in each row."""
+    return (2 * Stream("probes").integers(2, (size, _PROBES)) - 1) / np.sqrt(_PROBES)
+
+
+def _tuned(prior: Prior, mode: Floats, determined: Floats) -> Floats:
+    """Each group's variance: its squared coefficients over the number that the data determine."""
+    variance = prior.variance.copy()
+    for group in set(prior.group.tolist()) - {FREE}:
+        members = prior.group == group
+        size = total(mode[members] * mode[members] / prior.variance[members])
+        variance[members] *= (size + _CONVICTION) / (
+            max(float(total(determined[members])), 0.0) + _CONVICTION
+        )
+    return variance

@@ -1,0 +1,137 @@
+"""The coordinator's half of the Map and Fit rounds.
+
+    Map   a few sites search their rows for terms; the map is the union of their best
+    Fit   a few sites fit the map and send their loss's curvature; its minimum is the pooled fit
+    Fit   every site large enough sends its exact score there, for one Newton step
+
+A round that no site can answer is skipped, and a site always fits what it was not given.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from itertools import zip_longest
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.nuisance import plan as planning
+from fedeffect.estimation.nuisance import pooling, triangle
+from fedeffect.estimation.nuisance.basis import prior_of
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.inputs import Problem
+from fedeffect.estimation.nuisance.newton import factorise
+from fedeffect.estimation.nuisance.pooling import Expansion
+from fedeffect.estimation.nuisance.terms import unpack
+from fedeffect.exact.message import Message
+
+_LEAST_WEIGHT = 1e-3
+
+
+@dataclass(frozen=True)
+class Round:
+    name: Literal["map", "fit"]
+    request: Message
+    memo: Message
+    asked: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Shared:
+    """The part of the Score request that holds the models, and their features beyond the linear terms."""
+
+    message: Message
+    features: int
+
+
+def begin(problem: Problem, sizes: Mapping[str, int]) -> Round | Shared:
+    sizes = {site: int(rows) for site, rows in sizes.items() if rows > 0}
+    design = Design("search", planning.make_plan(problem, sizes))
+    if not design.plan.proposed:
+        return _ask_for_curvature(design, sizes)
+    return Round("map", design.message(), Message({"sizes": sizes}), planning.searching_sites(problem, sizes))
+
+
+def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -> Round | Shared:
+    design, sizes = Design.of(request), memo.meta["sizes"]
+    arrays = [summaries[site].arrays for site in sorted(summaries)]
+    if design.task == "search":
+        return _ask_for_curvature(_with_proposals(design, arrays), sizes)
+    if design.task == "curvature":
+        return _ask_for_scores(design, sizes, arrays)
+    return _shared(_stepped(design, memo, arrays))
+
+
+def _with_proposals(design: Design, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
+    """Sites take turns, best terms first. A site with bad data can waste only its own share of the map."""
+    proposals = [
+        unpack(arrays["terms"], arrays["directions"], design.columns.treatment) for arrays in summaries
+    ]
+    given = set(design.terms)
+    terms = dict.fromkeys(
+        term for turn in zip_longest(*proposals) for term in turn if term and term not in given
+    )
+    return replace(design, learned=list(terms)[: design.plan.learned])
+
+
+def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shared:
+    if len(sizes) < 2 or not design.columns.treatment:
+        return _shared(design)
+    width = min(planning.pooled_width(design.plan, sizes), len(design.terms))
+    design = replace(design, task="curvature", width=width)
+    entries = sum(triangle.entries(len(index)) for index in design.pooled)
+    asked = planning.curvature_sites(design.plan, sizes, width, entries)
+    return Round("fit", design.message(), Message({"sizes": sizes}), asked)
+
+
+def _ask_for_scores(
+    design: Design, sizes: Mapping[str, int], summaries: list[Mapping[str, NDArray[Any]]]
+) -> Round | Shared:
+    prior, end = prior_of(design.columns, design.terms), 0
+    kept: dict[str, NDArray[Any]] = {}
+    coefficients = np.zeros((design.plan.folds, design.parts[-1].stop))
+    for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
+        entries = slice(end, end := end + triangle.entries(len(index)))
+        if not (senders := [arrays for arrays in summaries if arrays["weight"][m] > _LEAST_WEIGHT]):
+            continue
+        dispersion = np.sort([arrays["dispersion"][m] for arrays in senders])[len(senders) // 2]
+        sites = [
+            Expansion(
+                triangle.square(arrays["factor"][entries], arrays["steps"][part]) / dispersion,
+                arrays["score"][:, part] / dispersion,
+                arrays["weight"][m] / dispersion,
+            )
+            for arrays in senders
+        ]
+        pool = pooling.combine(sites, prior.of(index))
+        coefficients[:, part] = pooling.minimise(pool, prior.of(index))
+        kept[f"{m}.factor"], kept[f"{m}.steps"] = triangle.narrow(
+            factorise(pool.curvature, np.full(len(index), 1e-6))
+        )
+        kept[f"{m}.scale"] = np.array([pool.weight, dispersion])
+    if not kept:
+        return _shared(replace(design, width=0))
+    design = replace(design, task="gradient", candidates=coefficients[None])
+    asked = tuple(planning.fitting_sites(design.plan, sizes, design.width))
+    return Round("fit", design.message(), Message({"sizes": sizes}, kept), asked)
+
+
+def _stepped(design: Design, memo: Message, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
+    """Both the step and its starting point go to the sites, which keep whichever fits them better."""
+    prior, (before,) = prior_of(design.columns, design.terms), design.candidates
+    after = before.copy()
+    for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
+        senders = [arrays for arrays in summaries if arrays["weight"][m] > _LEAST_WEIGHT]
+        if senders and f"{m}.scale" in memo.arrays:
+            weight, dispersion = memo.arrays[f"{m}.scale"]
+            curvature = triangle.square(memo.arrays[f"{m}.factor"], memo.arrays[f"{m}.steps"])
+            scores = np.array([arrays["score"][:, part] for arrays in senders]) / dispersion
+            weights = np.array([arrays["weight"][m] for arrays in senders]) / dispersion
+            pool = Expansion(curvature, before[:, part], weight)
+            after[:, part] = pooling.step(pool, prior.of(index), before[:, part], scores, weights)
+    return replace(design, candidates=np.array([after, before]))
+
+
+def _shared(design: Design) -> Shared:
+    plan, learned = design.plan, len(design.learned)
+    return Shared(replace(design, task="score").message(), plan.ladders + learned + plan.seeded(learned))

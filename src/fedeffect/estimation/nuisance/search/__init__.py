@@ -1,0 +1,1 @@
+"""How one site finds the terms that its own rows call for."""

@@ -1,0 +1,168 @@
+"""Candidate terms: every parent term times every simple atom, ranked by one product of matrices."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.estimation.nuisance.likelihood import weigh
+from fedeffect.estimation.nuisance.search.state import State
+from fedeffect.estimation.nuisance.terms import MOST_ATOMS, REACH, Atom, Source, Term, product, rung
+from fedeffect.exact import features as exact
+from fedeffect.exact.features import FULL_SCALE, INDICATOR, Shape
+from fedeffect.exact.maths import Floats, total
+
+# In standard deviations. Cuts and knots need only be near: later steps move them.
+_CUTS = (-1.6, -1.0, -0.5, 0.0, 0.5, 1.0, 1.6)
+_KNOTS = (-1.2, -0.6, 0.0, 0.6, 1.2)
+_SOFT_STARTS, _SOFT_WIDTH = (-1.5, -0.75, 0.0), 1.5
+_MOMENT_ROWS = 16384
+_MOST_PARENTS = 320
+
+
+def family(source: Source, centre: int) -> list[Atom]:
+    """The line first, then steps, hinges and soft thresholds."""
+    ramps = [(_CUTS, 1), (_KNOTS, REACH), (_SOFT_STARTS, round(_SOFT_WIDTH * CODE_UNIT))]
+    return [
+        Atom(source, Shape.LINE, centre, REACH),
+        *(Atom(source, Shape.RAMP, centre + round(z * CODE_UNIT), width) for zs, width in ramps for z in zs),
+    ]
+
+
+def opposite(atom: Atom) -> Atom:
+    """A hinge that faces the other way from the same knot; otherwise one minus the ramp."""
+    if atom.shape != Shape.RAMP:
+        return atom
+    return atom._replace(start=atom.start + atom.width * (abs(atom.width) < REACH), width=-atom.width)
+
+
+def candidates(
+    state: State, centres: Mapping[Source, int], flags: Sequence[int], leads: Sequence[Term], count: int
+) -> list[Term]:
+    """About `count` products, best first, and then every function of a single source.
+
+    `centres` gives the numeric sources. `leads` are pairs that looked promising before: a conjunction
+    of three may have no pair good enough to keep.
+    """
+    families = [family(source, centre) for source, centre in centres.items()]
+    families += [[state.columns.linear(index)] for index in flags]
+    parents = _parents(state.learned, families, leads)
+    gain = _gains(state, parents, families)
+    found: dict[Term, None] = {}
+    for flat in np.argsort(-gain, axis=None, kind="stable")[: 4 * count].tolist():
+        if len(found) >= count:
+            break
+        parent, atom = parents[flat // gain.shape[1]], _atom_at(families, flat % gain.shape[1])
+        if all(other.source != atom.source for other in parent):
+            found |= dict.fromkeys([product(*parent, atom), product(*parent, opposite(atom)), parent])
+    singles = [(atom,) for atoms in families[: len(centres)] for atom in atoms]
+    waves = [
+        (wave._replace(start=wave.start + centre),)
+        for source, centre in centres.items()
+        for wave in (rung(source, k) for k in range(1, 10))
+    ]
+    return [term for term in dict.fromkeys([*found, *singles, *waves]) if term]
+
+
+def variants(terms: Sequence[Term]) -> list[Term]:
+    """Terms with one knot or soft threshold moved, made gentler or steeper, or with one atom dropped."""
+    found = []
+    for term in terms:
+        for at, atom in enumerate(term):
+            others = term[:at] + term[at + 1 :]
+            found += [product(*others, changed) for changed in _nudged(atom)] + [others] * (len(term) > 1)
+    return list(dict.fromkeys(found))
+
+
+def _nudged(atom: Atom) -> list[Atom]:
+    start, width = atom.start, atom.width
+    if atom.shape != Shape.RAMP or abs(width) == INDICATOR:
+        return []
+    if abs(width) == 1:
+        return [atom._replace(start=start - 150 * width, width=300 * width)]
+    moved = [atom._replace(start=start + shift) for shift in (-90, 90)]
+    if abs(width) >= REACH:
+        return moved
+    wider = atom._replace(start=start - width // 4, width=width * 3 // 2)
+    steeper = atom._replace(
+        start=start + width // 4, width=width // 2 if abs(width) > 200 else width // abs(width)
+    )
+    return [*moved, steeper, *[wider] * (abs(wider.width) < REACH)]
+
+
+def _parents(
+    learned: Sequence[Term], families: Sequence[Sequence[Atom]], leads: Sequence[Term]
+) -> list[Term]:
+    middle = [len(_CUTS) // 2 + 1, len(_CUTS) + len(_KNOTS) // 2 + 1]
+    singles = [atoms[0] for atoms in families]
+    singles += [
+        side
+        for atoms in families
+        if len(atoms) > 1
+        for at in middle
+        for side in (atoms[at], opposite(atoms[at]))
+    ]
+    parts = [
+        part for term in learned for part in (term, *(term[:at] + term[at + 1 :] for at in range(len(term))))
+    ]
+    grown = [term for term in dict.fromkeys([*leads, *parts]) if len(term) < MOST_ATOMS]
+    return list(dict.fromkeys([(), *((atom,) for atom in singles), *grown[:_MOST_PARENTS]]))
+
+
+def _atom_at(families: Sequence[Sequence[Atom]], at: int) -> Atom:
+    for atoms in families:
+        if at < len(atoms):
+            return atoms[at]
+        at -= len(atoms)
+    raise IndexError(at)
+
+
+def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[Atom]]) -> Floats:
+    """(parents, atoms): rough score statistics, with only each family's best two left above zero.
+
+    They are the best atom as it is, and the best once the source's line is allowed for, since the parent
+    times that line may be in the model already. Variances treat parent and atom as independent.
+    """
+    atoms = [(), *((atom,) for atoms in families for atom in atoms)]
+    sums, spread, rows = _residual_sums(state, parents, atoms)
+    values = state.features(atoms[1:], _MOMENT_ROWS).astype(np.int16)
+    size = (state.features(parents, _MOMENT_ROWS).astype(np.int16) ** 2).sum(axis=1) / values.shape[1]
+    mean = values.sum(axis=1) / values.shape[1]
+    sums = (sums[:, :, 1:] - sums[:, :, :1] * mean / FULL_SCALE) / spread[:, None, None]
+
+    def statistic(score: Floats, variance: Floats) -> Floats:
+        return total(score * score, axis=0) / (rows * size[:, None] * variance + 5.0 * FULL_SCALE**4)
+
+    gain, at, every = np.zeros(sums.shape[1:]), 0, np.arange(len(parents))
+    for members in families:
+        part = slice(at, at + len(members))
+        variance, with_line = (
+            (values[part] * other).sum(axis=1) / values.shape[1] - mean[part] * average
+            for other, average in ((values[part], mean[part]), (values[at], mean[at]))
+        )
+        slope = with_line / (variance[0] + 1)
+        plain = statistic(sums[:, :, part], variance)
+        curved = statistic(sums[:, :, part] - sums[:, :, at, None] * slope, variance - slope * with_line + 1)
+        for table in (plain, curved):
+            best = table.argmax(axis=1)
+            gain[every, at + best] = np.maximum(gain[every, at + best], table[every, best])
+        at += len(members)
+    return gain
+
+
+def _residual_sums(
+    state: State, parents: Sequence[Term], atoms: Sequence[Term]
+) -> tuple[Floats, Floats, int]:
+    """Sums of residual x parent x atom, (models, parents, atoms); the residuals' spread; and the rows."""
+    fmap = state.columns.compile([*parents, *atoms])
+    logistic = np.array([model.link == "logistic" for model in state.models])
+    scale = np.where(logistic, 1.0, np.sqrt(state.dispersion) / 4)[:, None]
+    sums = np.zeros((len(scale), len(parents), len(atoms)), np.int64)
+    squares, rows = np.zeros(len(scale), np.int64), 0
+    for codes, residuals, _ in state.residuals():
+        block, scaled = exact.features(fmap, codes), (residuals * scale).clip(-1, 1)
+        for row, residual in zip(sums, scaled, strict=True):
+            exact.curvature(weigh(block[: len(parents)], residual), block[len(parents) :], row)
+        squares += np.rint(scaled * scaled * 2**24).astype(np.int64).sum(axis=1)
+        rows += codes.shape[1]
+    return sums.astype(np.float64), np.sqrt((squares + 1) / 2**24 / rows), rows

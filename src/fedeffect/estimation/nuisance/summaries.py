@@ -1,0 +1,186 @@
+"""A site's half of the Map and Fit rounds, and the shapes of what it sends."""
+
+from dataclasses import replace
+from itertools import chain
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.nuisance import triangle
+from fedeffect.estimation.nuisance.basis import prior_of
+from fedeffect.estimation.nuisance.cells import WITHHELD, View, view
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.inputs import Cohort
+from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
+from fedeffect.estimation.nuisance.newton import curvature_rows, factorise, fit
+from fedeffect.estimation.nuisance.plan import FIT_ROWS, SEARCH_ROWS
+from fedeffect.estimation.nuisance.sample import Sample
+from fedeffect.estimation.nuisance.search.grow import grow
+from fedeffect.estimation.nuisance.terms import MOST_ATOMS, MOST_MIXED, pack, unpack
+from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part
+from fedeffect.exact.linalg import matvec
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+from fedeffect.exact.random import Stream
+
+Arrays = dict[str, NDArray[Any]]
+
+_LEAST_ROWS = 8
+_CALIBRATION_ROWS = 16384
+_LARGEST = 1e12
+
+
+def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]]:
+    """A Fit summary has for each model its total weight, which is zero if the model is withheld."""
+    design = Design.of(request)
+    plan, size = design.plan, design.parts[-1].stop
+    if design.task == "search":
+        return {
+            "terms": ("int16", (plan.proposed, MOST_ATOMS, 4)),
+            "directions": ("int16", (plan.directions, MOST_MIXED, 2)),
+        }
+    found = {"weight": ("float64", (len(design.models),)), "score": ("float64", (plan.folds, size))}
+    if design.task == "curvature":
+        found["factor"] = "int16", (sum(triangle.entries(len(index)) for index in design.pooled),)
+        found["steps"] = "float64", (size,)
+        found["dispersion"] = "float64", (len(design.models),)
+    return found
+
+
+def check(request: Message, site: str, summary: Message) -> None:
+    """Ranges only: the summary must already be known to have its `shapes`."""
+    design, arrays = Design.of(request), summary.arrays
+    if design.task == "search":
+        try:
+            unpack(arrays["terms"], arrays["directions"], design.columns.treatment)
+        except ValueError as error:
+            raise BadSummary(str(error)) from error
+        return
+    ranges = {
+        "weight": (0, FIT_ROWS),
+        "score": (-_LARGEST, _LARGEST),
+        "steps": (0, 1),
+        "dispersion": (1e-5, 1e6),
+    }
+    for name, (low, high) in ranges.items():
+        if name in arrays and not ((arrays[name] >= low) & (arrays[name] <= high)).all():
+            raise BadSummary(f"{name} is out of range")
+
+
+def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft:
+    design = Design.of(request)
+    arrays: Arrays = {name: np.zeros(shape, dtype) for name, (dtype, shape) in shapes(request, site).items()}
+    if design.task == "search":
+        return _search(design, site, cohort, limits, arrays)
+    if "dispersion" in arrays:
+        arrays["dispersion"] += 1
+    parts = _releasable(design, cohort, limits)
+    if not parts:
+        return Draft(Message(arrays=arrays))
+    folds, terms = design.plan.folds, design.terms[: design.width]
+    samples = [Sample(cohort, tuple(parts), FIT_ROWS, folds, fold) for fold in range(folds)]
+    allowed = view(samples, design.columns, terms, limits.min_cell)
+    if not allowed.own[:2].all():  # too few patients, or too few in an arm
+        return Draft(Message(arrays=arrays))
+    models, fmap = [design.models[m] for m in parts], design.columns.compile(terms)
+    likelihoods = [Likelihood(sample, models, fmap) for sample in samples]
+    if design.task == "curvature":
+        _expand(design, likelihoods, allowed, limits, arrays)
+    else:
+        _gradient(design, likelihoods, allowed, arrays)
+    return Draft(Message(arrays=arrays), {"terms": allowed.cells}, tuple(chain(*parts.values())))
+
+
+def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Arrays) -> Draft:
+    plan, columns = design.plan, design.columns
+    guides = tuple(m for m, model in enumerate(design.models) if model.guides)
+    sample, rows = Sample(cohort, guides, SEARCH_ROWS), min(cohort.rows, SEARCH_ROWS)
+    parts = tuple(Part(name, array.size, rows) for name, array in blank.items())
+    if sample.known.min() < 100 or any(part.entries * limits.rows_per_entry > rows for part in parts):
+        return Draft(Message(arrays=blank))
+    models, stream = [design.models[m] for m in guides], Stream(plan.problem.seed, "search", site)
+    terms = grow(sample, models, columns, design.ladders, plan.proposed, plan.directions, stream)
+    allowed = view([sample], columns, [(), *terms], limits.min_cell)
+    terms = [term for term, own in zip(terms, allowed.own[1:], strict=True) if own]
+    return Draft(Message(arrays=pack(terms, plan.proposed, plan.directions)), {"terms": allowed.cells}, parts)
+
+
+def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, list[Part]]:
+    """The models that have rows enough behind their sums, each with the sizes of those sums."""
+    every, folds, found = tuple(range(len(design.models))), design.plan.folds, {}
+    known = np.array([Sample(cohort, every, FIT_ROWS, folds, fold).known for fold in range(folds)])
+    values = known.sum(axis=0) // (folds - 1) * len(design.plan.problem.covariates)
+    for m, (model, index) in enumerate(zip(design.models, design.pooled, strict=True)):
+        parts = [Part(f"{model.name} score", len(index), int(known[:, m].min()))]
+        if design.task == "curvature":
+            parts.append(Part(f"{model.name} curvature", triangle.entries(len(index)), int(values[m])))
+        if len(index) and all(max(p.entries * limits.rows_per_entry, _LEAST_ROWS) <= p.behind for p in parts):
+            found[m] = parts
+    return found
+
+
+def _expand(
+    design: Design, likelihoods: list[Likelihood], allowed: View, limits: Limits, arrays: Arrays
+) -> None:
+    """Fit each fold here, and describe its loss by the quadratic at that fit: b'x - x'Hx / 2, H = L L'.
+
+    One H serves all folds. The intercept is profiled out, which is to drop L's first row and column.
+    """
+    sent, terms = likelihoods[0].sample.models, design.terms[: design.width]
+    used = [np.append(0, design.pooled[m][allowed.own[design.pooled[m]]]) for m in sent]
+    priors, fits = [prior_of(design.columns, terms)] * len(sent), []
+    for likelihood in likelihoods:
+        start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
+        fits.append(fit(likelihood, used, priors, start, borrowed=False, steps=5, refreshes=3))
+    whole = replace(likelihoods[0].sample, folds=1)
+    needed = max(triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(whole))
+    rows = max(
+        curvature_rows(used), int(1.2 * needed * limits.rows_per_entry / len(design.plan.problem.covariates))
+    )
+    average = total([result.coefficients for result in fits], axis=0) / len(fits)
+    curvatures = Likelihood(whole, likelihoods[0].models, likelihoods[0].fmap).curvature(average, used, rows)
+    ends = np.cumsum([0, *(triangle.entries(len(index)) for index in design.pooled)])
+    for at, (m, index) in enumerate(zip(sent, used, strict=True)):
+        factor = factorise(curvatures[at] * (1 - 1 / len(fits)), np.full(len(index), 1e-6))
+        place, part = _places(allowed, index, design.pooled[m]), design.parts[m]
+        lower = np.zeros((len(place), len(place)))
+        lower[:, : len(index) - 1] = factor[place, 1:]
+        arrays["factor"][ends[m] : ends[m + 1]], arrays["steps"][part] = triangle.narrow(lower)
+        curvature = triangle.square(arrays["factor"][ends[m] : ends[m + 1]], arrays["steps"][part])
+        for row, result in zip(arrays["score"], fits, strict=True):
+            score = result.score[at, index] - factor[:, 0] / factor[0, 0] * result.score[at, 0]
+            row[part] = score[place] * (place > 0) + matvec(
+                curvature, result.coefficients[at, design.pooled[m]]
+            )
+        arrays["weight"][m] = min(factor[0, 0] * factor[0, 0], FIT_ROWS)
+        arrays["dispersion"][m] = min(
+            float(total([result.dispersion[at] for result in fits])) / len(fits), 1e6
+        )
+
+
+def _gradient(design: Design, likelihoods: list[Likelihood], allowed: View, arrays: Arrays) -> None:
+    """Each fold's score at the pooled coefficients, with this site's intercept profiled out."""
+    sent = list(likelihoods[0].sample.models)
+    for row, pooled, likelihood in zip(arrays["score"], design.candidates[0], likelihoods, strict=True):
+        coefficients = design.spread(pooled)[sent, : design.width]
+        coefficients = likelihood.calibrate([coefficients], _CALIBRATION_ROWS)
+        sums = np.zeros((2, *coefficients.shape), np.int64)
+        for _, features, errors in likelihood.stream(coefficients):
+            sums += [likelihood.sums(features, errors.residual), likelihood.sums(features, errors.weight)]
+        for m, score, weight in zip(sent, *likelihood.unscaled(sums), strict=True):
+            stand_in = allowed.stand_in[design.pooled[m]]
+            centred: Floats = score - weight * score[0] / max(weight[0], 1e-6)
+            row[design.parts[m]] = centred[stand_in] * (stand_in > 0)
+            arrays["weight"][m] += weight[0] / len(likelihoods)
+
+
+def _rows_per_label(sample: Sample) -> list[tuple[int, float]]:
+    rows = min(sample.stop, sample.cohort.rows)
+    return [(m, rows / int(known)) for m, known in zip(sample.models, sample.known, strict=True)]
+
+
+def _places(allowed: View, index: Index, pooled: Index) -> Index:
+    """Where in `index` each pooled term's stand-in lies. A withheld term gets the constant's place, 0."""
+    stand_in = allowed.stand_in[pooled]
+    return np.searchsorted(index, np.where(stand_in == WITHHELD, 0, stand_in))
