@@ -1,16 +1,140 @@
-"""One coordinator process."""
+"""One coordinator process: its ledger, its workers and its port, started and stopped in order."""
 
+import asyncio
+import logging
+import os
+import resource
+import secrets
+import shutil
+import signal
+import time
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
+import aiohttp
+import uvloop
+from aiohttp import web
+
 from fedeffect import ledger
-from fedeffect.wire.home import Home
+from fedeffect.coordinator.logs import log_as_json
+from fedeffect.coordinator.notebook import FileNotebook
+from fedeffect.coordinator.replica import Coordinator
+from fedeffect.coordinator.results import Results
+from fedeffect.coordinator.settings import Settings, read_settings
+from fedeffect.coordinator.web import peers
+from fedeffect.coordinator.web.door import Door
+from fedeffect.coordinator.web.handlers import Handlers
+from fedeffect.coordinator.web.metrics import Metrics
+from fedeffect.coordinator.workers import Pool, Workers
+from fedeffect.wire.home import Home, HomeError, Replica
+
+log = logging.getLogger(__name__)
+
+MAX_WORKERS = 7
+DRAIN_S = 0.5
+BACKLOG = 4096
 
 
 def found(home: Path) -> None:
     """Mark a home as a founding member of a new network: once, and never for a replacement machine."""
-    ledger.initialise(Home(home).data / "ledger")
+    ledger.initialise(ledger_folder(Home(home)))
 
 
-def serve(home: Path) -> None:
-    """Run until SIGTERM or SIGINT."""
-    raise NotImplementedError
+def ledger_folder(home: Home) -> Path:
+    return home.data / "ledger"
+
+
+def serve(path: Path) -> None:
+    """Run until SIGTERM or SIGINT. Raises `HomeError` or `LedgerError` if it cannot start."""
+    home = Home(path)
+    identity = home.credential().identity
+    if identity.role != "coordinator":
+        raise HomeError(f"{path} is the home of the {identity.role} {identity.name!r}, not of a coordinator")
+    settings = read_settings(home)
+    log_as_json(identity.name, settings.log_level)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    uvloop.run(_until_signalled(home, home.network().coordinator(identity.name), settings))
+
+
+async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
+    stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    async with AsyncExitStack() as stack:
+        coordinator = await _start(stack, home, me, settings)
+        log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
+        async with asyncio.TaskGroup() as group:
+            running = group.create_task(coordinator.run())
+            await stop.wait()
+            running.cancel()
+    log.info("stopped")
+
+
+async def _start(stack: AsyncExitStack, home: Home, me: Replica, settings: Settings) -> Coordinator:
+    store = await stack.enter_async_context(ledger.open_ledger(_ledger_config(home, me, settings)))
+    statistics = Pool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
+    documents = Pool(1)
+    stack.callback(statistics.close)
+    stack.callback(documents.close)
+    statistics.warm()
+    sessions = [
+        await stack.enter_async_context(
+            aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(
+                    ssl=home.client_context(), limit=0, limit_per_host=connections
+                ),
+                timeout=timeout,
+            )
+        )
+        for connections, timeout in ((1, peers.NEWS_TIMEOUT), (peers.CLAIM_CONNECTIONS, peers.CLAIM_TIMEOUT))
+    ]
+    coordinator = Coordinator(
+        store,
+        Workers(store, statistics),
+        peers.HttpPeers(home.network(), *sessions),
+        FileNotebook(home.data / "answers"),
+        run=secrets.token_hex(8),
+        settings=settings,
+        calendar=time.time,
+    )
+    await _listen(stack, home, (settings.listen or me.host, me.port), coordinator, documents)
+    return coordinator
+
+
+async def _listen(
+    stack: AsyncExitStack, home: Home, address: tuple[str, int], coordinator: Coordinator, documents: Pool
+) -> None:
+    scratch = home.data / "scratch"
+    shutil.rmtree(scratch, ignore_errors=True)
+    scratch.mkdir()
+    metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
+    handlers = Handlers(coordinator, results, metrics, scratch)
+    door = Door(coordinator.parts.mirror, metrics)
+    door.add(handlers.changes(), sync_first=True)
+    door.add(handlers.reads() | peers.peer_handlers(coordinator.gossip), sync_first=False)
+    runner = web.AppRunner(door.app, access_log=None, shutdown_timeout=DRAIN_S, auto_decompress=False)
+    await runner.setup()
+    stack.push_async_callback(runner.cleanup)
+    server = runner.server
+    assert server is not None
+    coordinator.parts.mirror.roster.on_revocation = lambda: door.expel(server)
+    try:
+        await web.TCPSite(runner, *address, ssl_context=home.server_context(), backlog=BACKLOG).start()
+    except OSError as error:
+        raise HomeError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}") from error
+
+
+def _ledger_config(home: Home, me: Replica, settings: Settings) -> ledger.LedgerConfig:
+    replicas = home.network().coordinators
+    return ledger.LedgerConfig(
+        folder=ledger_folder(home),
+        name=me.name,
+        peers=tuple(ledger.Peer(r.name, r.host, r.peer_port, r.arbiter_port) for r in replicas),
+        credentials=ledger.Credentials(
+            *(home.keys / name for name in ("certificate.pem", "key.pem", "coordinators.pem"))
+        ),
+        arbiter=settings.arbiter,
+        listen_host=settings.listen,
+    )

@@ -19,7 +19,7 @@ MAX_COLUMNS = 10_000
 MAX_PENDING_STUDIES = 1000
 MAX_PENDING_STUDIES_EACH = 400
 MAX_TASKS = 256
-MAX_PAGE = 500
+PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
 MAX_HOLD_S = 3.0
 
@@ -46,10 +46,15 @@ class Problem(Wire, frozen=True):
 
 
 class Column(Wire, frozen=True):
-    """A column that a site offers. `roles` are the uses that its policy allows; null allows all."""
+    """A column that a site offers. `roles` are the uses that its policy allows; null allows all.
+
+    `levels` are the text values that enough patients share to be named; `complete` says that is all.
+    """
 
     name: Name
-    kind: Name
+    kind: Literal["number", "text", "blank"]
+    levels: tuple[str, ...] = ()
+    complete: bool = False
     roles: tuple[Name, ...] | None = None
 
 
@@ -194,6 +199,7 @@ class OfferedColumn(Wire, frozen=True):
     kinds: tuple[str, ...]
     sites: int
     missing_at: tuple[str, ...]
+    levels: tuple[str, ...] = ()
 
 
 class Catalogue(Wire, frozen=True):
@@ -318,18 +324,23 @@ REVOKE = Route("revoke", "POST", "/v1/revocations", ("operator",),
                "Refuse certificates, on open connections too.", Revocation)
 HEALTH = Route("health", "GET", "/v1/health", (*_READERS, "site", "coordinator"),
                "Whether this coordinator can serve.", None, Health)
+PING = Route("ping", "GET", "/v1/ping", (*_READERS, "site", "coordinator"),
+             "Whether this coordinator believes that it can serve. It asks nobody, so it is quick.")
 METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prometheus metrics.", None, str)
 # fmt: on
 
 ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value, Route))
 
-QUERY = {
-    "pin": (str, "Up to 64 characters that stand for the version of the table behind this answer."),
-    "limit": (int, f"Studies on a page; 50 unless given, and at most {MAX_PAGE}."),
+QUERY: dict[str, tuple[Any, str]] = {
+    "pin": (Annotated[str, Meta(max_length=64)], "Stands for the version of the table behind this answer."),
+    "limit": (Annotated[int, Meta(ge=1, le=MAX_PAGE)], f"Studies on a page; {PAGE} unless given."),
     "before": (int, "The `before` of the previous page."),
     "owner": (str, "Only this analyst's studies."),
-    "state": (str, "Only studies in this state."),
+    "state": (State, "Only studies in this state."),
     "version": (int, "A version of the estimate; the latest unless given."),
-    "wait_s": (float, f"Hold the call while the study is pending, for at most {MAX_WAIT_S:g} seconds."),
+    "wait_s": (
+        Annotated[float, Meta(ge=0)],
+        f"Hold the call while the study is pending, for at most {MAX_WAIT_S:g} seconds.",
+    ),
     "after": (int, "With `wait_s`: hold the call until a version later than this one, or until closed."),
 }

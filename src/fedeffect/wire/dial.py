@@ -7,6 +7,7 @@ Every call is idempotent; the first answer wins, and its coordinator is used fro
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
@@ -16,16 +17,16 @@ from typing import Any, Self, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import Problem, Route
+from fedeffect.wire.api import PING, Problem, Route
 from fedeffect.wire.home import Home
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | float | None] | None
 Body = msgspec.Struct | bytes | None
 
-PING_PATH = "/v1/ping"
 PING_AFTER_S = 0.6
-PING_TIMEOUT_S = 0.7
+PING_TIMEOUT_S = (0.7, 5.0)
+"""Twice what the last ping took, within these bounds, so that a slow link is not taken for a dead one."""
 RETRY_AFTER_S = 0.15
 SILENT_S = 60.0
 
@@ -57,6 +58,9 @@ class Dialler:
         self._context = home.client_context()
         self._patience_s = patience_s
         self._preferred = random.randrange(len(self._urls))
+        self._pings: dict[int, asyncio.Task[bool]] = {}
+        self._ping_timeout_s = PING_TIMEOUT_S[0]
+        self._pinged_at = [-math.inf] * len(self._urls)
 
     async def __aenter__(self) -> Self:
         self._session = aiohttp.ClientSession(
@@ -68,6 +72,9 @@ class Dialler:
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
+        for ping in self._pings.values():
+            ping.cancel()
+        await asyncio.gather(*self._pings.values(), return_exceptions=True)
         await self._session.close()
 
     async def call(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> Any:
@@ -137,7 +144,7 @@ class Dialler:
 
     async def _first_answer(self, attempt: Callable[[int], Any], attempts: dict["asyncio.Task[T]", int]) -> T:
         clock = asyncio.get_running_loop().time
-        give_up = clock() + self._patience_s
+        began = clock()
         causes: dict[str, str] = {}
         index = self._preferred
         while True:
@@ -156,7 +163,8 @@ class Dialler:
                     self._preferred = finished
                     return task.result()
                 causes[self._urls[finished]] = str(error)
-            if clock() > give_up and len(causes) == len(self._urls):
+            last_sign = max([began, *(self._pinged_at[working] for working in attempts.values())])
+            if clock() > last_sign + self._patience_s and len(causes) == len(self._urls):
                 details = "; ".join(f"{url}: {cause}" for url, cause in sorted(causes.items()))
                 raise Unreachable(f"no majority of coordinators answers ({details})")
             index = (index + 1) % len(self._urls)
@@ -164,14 +172,27 @@ class Dialler:
                 await asyncio.sleep(RETRY_AFTER_S * random.uniform(0.5, 1.5))
 
     async def _until_silent(self, index: int) -> None:
-        timeout = aiohttp.ClientTimeout(total=PING_TIMEOUT_S)
+        """A late ping is left to finish: dropping its connection would add a handshake to an overload."""
+        while True:
+            await asyncio.sleep(PING_AFTER_S)
+            if index not in self._pings or self._pings[index].done():
+                self._pings[index] = asyncio.create_task(self._ping(index))
+            ping = self._pings[index]
+            await asyncio.wait([ping], timeout=self._ping_timeout_s)
+            if not (ping.done() and ping.result()):
+                return
+
+    async def _ping(self, index: int) -> bool:
+        clock = asyncio.get_running_loop().time
+        sent = clock()
         try:
-            while True:
-                await asyncio.sleep(PING_AFTER_S)
-                async with self._session.get(self._urls[index] + PING_PATH, timeout=timeout) as response:
-                    await response.read()
+            async with self._session.get(self._urls[index] + PING.path, raise_for_status=True) as response:
+                await response.read()
         except (aiohttp.ClientError, TimeoutError):
-            return
+            return False
+        self._pinged_at[index] = clock()
+        self._ping_timeout_s = min(max(2 * (clock() - sent), PING_TIMEOUT_S[0]), PING_TIMEOUT_S[1])
+        return True
 
 
 async def _raise_for_status(response: aiohttp.ClientResponse) -> None:

@@ -13,7 +13,6 @@ data/                    mutable state; losing it loses no key and no setting
 import os
 import ssl
 import tempfile
-import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -21,6 +20,7 @@ from typing import TypeVar
 import msgspec
 import tomli_w
 
+from fedeffect.study import strict
 from fedeffect.wire import pki
 
 T = TypeVar("T")
@@ -142,10 +142,11 @@ class Home:
 
 
 def read_toml(path: Path, kind: type[T]) -> T:
+    document = strict.read_toml(path, HomeError)
     try:
-        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8")), kind)
-    except (OSError, ValueError) as error:
-        raise HomeError(f"{path}: {getattr(error, 'strerror', None) or error}") from error
+        return strict.convert(document, kind, HomeError)
+    except HomeError as error:
+        raise HomeError(f"{path}: {error}") from error
 
 
 def write_toml(path: Path, value: msgspec.Struct) -> None:

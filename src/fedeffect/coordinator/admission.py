@@ -1,0 +1,30 @@
+"""Which queued studies may start.
+
+Running everything at once would make every study as slow as the last, and fill the sites' disks with
+working files. A study that only waits (for an offline site, or for `wait_s`) holds no place.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+
+
+def admit(queued: Iterable[tuple[str, str]], running: Iterable[str], places: int) -> list[str]:
+    """The ids to start, from (id, owner) pairs, oldest first, and the owner of each running study.
+
+    A free place goes to the analyst who has the fewest running. One who has none running may also take
+    one of as many places again, so that a single study never queues behind somebody's hundred.
+    """
+    held = Counter(running)
+    lines: dict[str, deque[tuple[int, str]]] = {}
+    for position, (study, owner) in enumerate(queued):
+        lines.setdefault(owner, deque()).append((position, study))
+    admitted = []
+    while lines:
+        owner = min(lines, key=lambda name: (held[name], lines[name][0]))
+        if held.total() >= (places if held[owner] else 2 * places):
+            break
+        admitted.append(lines[owner].popleft()[1])
+        held[owner] += 1
+        if not lines[owner]:
+            del lines[owner]
+    return admitted

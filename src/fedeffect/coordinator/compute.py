@@ -1,0 +1,46 @@
+"""The statistics as a coordinator uses them: files in, files out, and never on the event loop."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from fedeffect.coordinator.records import Round
+from fedeffect.estimation.protocol import Bystander
+from fedeffect.study.model import Question
+
+
+@dataclass(frozen=True)
+class Plan:
+    """A step, encoded."""
+
+    step: str
+    request: bytes
+    memo: bytes
+    asked: tuple[str, ...] | None
+    final: bool
+
+
+class ComputeError(Exception):
+    """The statistics cannot be worked out from these summaries, here or on any other coordinator."""
+
+
+class Compute(Protocol):
+    """`summaries` maps sites to files in the ledger. Any call may raise `MissingFile` or `Unavailable`."""
+
+    async def first(self, question: Question) -> Plan: ...
+
+    async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan: ...
+
+    async def combine(
+        self, round: Round, summaries: Mapping[str, str], bystanders: Sequence[Bystander]
+    ) -> bytes:
+        """The estimate's canonical bytes."""
+
+    async def attrition(self, summaries: Mapping[str, str]) -> dict[str, Any]:
+        """For a dry run: what each site's first summary says of the rows that it lost."""
+
+    async def summary_bytes(self, round: Round, site: str) -> int:
+        """The most that the site may send."""
+
+    async def inspect(self, round: Round, site: str, summary: str) -> int | None:
+        """Raises `BadSummary`, or returns the site's cohort size if this round tells it."""

@@ -1,0 +1,168 @@
+"""Moves studies on. Every coordinator watches every study, and acts when it is its turn.
+
+There is no lease and no leader. The first in a study's order acts at once, and each later one acts if
+the stage is still due a little later and nobody says that they are working on it. So a coordinator
+that is dead, paused or merely unable to write is passed over in the same way.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+
+from fedeffect.coordinator import admission, rounds
+from fedeffect.coordinator.board import Board
+from fedeffect.coordinator.gossip import Gossip
+from fedeffect.coordinator.live import Live
+from fedeffect.coordinator.mirror import Mirror
+from fedeffect.coordinator.presence import Presence
+from fedeffect.coordinator.records import Answer
+from fedeffect.coordinator.settings import Settings
+from fedeffect.coordinator.stages import Stages
+from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.ledger import DiskFull, Ledger, MissingFile, Unavailable
+from fedeffect.wire.api import Refusal
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.2
+TURN_S = 1.0
+OVERDUE_S = 30.0
+"""After this long, the next in order does the work too, in case the first is stuck on a slow disk."""
+LATE_GATHER_S = 5.0
+"""A late answer waits this long for others that are on their way, so that they share one version."""
+CLOCK_DOUBT_S = 3600.0
+"""A study is watched for this long before the calendar may close it, in case the calendar is wrong."""
+
+WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
+Action = Callable[[], Awaitable[None]]
+
+
+@dataclass(frozen=True)
+class Parts:
+    """What the driver and the two desks share."""
+
+    settings: Settings
+    ledger: Ledger
+    mirror: Mirror
+    board: Board
+    presence: Presence
+    gossip: Gossip
+    stages: Stages
+    calendar: Callable[[], float]
+
+
+class Driver:
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+        self._nudge = Signals()
+        self._due_since: dict[tuple[str, int], float] = {}
+        self._working: dict[str, tuple[int, asyncio.Task[None]]] = {}
+        self._resting_until: dict[str, float] = {}
+        parts.gossip.busy = self._working
+
+    def nudge(self) -> None:
+        self._nudge.wake()
+
+    async def run(self) -> None:
+        parts = self._parts
+        last_sound, alive = now(), 1
+        try:
+            while True:
+                await self._nudge.wait(TICK_S)
+                parts.gossip.ready = parts.mirror.loaded and bool(parts.ledger.status().serving)
+                if not parts.gossip.ready:
+                    continue
+                were_alive, alive = alive, len(parts.gossip.alive())
+                if now() - last_sound > TURN_S or alive < were_alive:
+                    parts.presence.was_deaf(last_sound, now())
+                last_sound = now()
+                self._survey()
+        finally:
+            for _, task in self._working.values():
+                task.cancel()
+
+    def _survey(self) -> None:
+        parts, time = self._parts, now()
+        for study, (number, task) in list(self._working.items()):
+            if parts.mirror.lines[study].number != number:
+                del self._working[study]
+                task.cancel()
+        due: list[tuple[Live, Action]] = []
+        queued, running = [], []
+        for live in parts.mirror.live.values():
+            if not parts.mirror.is_current(live):
+                running += [] if live.published else [live.submitted.owner]
+            elif live.stage.round is None:
+                queued.append(live)
+            else:
+                expecting = live.pace.expects_any(live.silent, parts.presence, time)
+                if (action := self._next_action(live, expecting, time)) is not None:
+                    due.append((live, action))
+                if not live.published and (expecting or action is not None):
+                    running.append(live.submitted.owner)
+        queued.sort(key=lambda live: (not live.submitted.dry_run, live.submitted.place))
+        line = ((live.id, live.submitted.owner) for live in queued)
+        for study in admission.admit(line, running, parts.settings.running_studies):
+            live = parts.mirror.live[study]
+            due.append((live, partial(parts.stages.advance, live, {})))
+        self._take_turns(due, time)
+        parts.board.prune(parts.mirror.is_over, time)
+
+    def _next_action(self, live: Live, expecting: bool, time: float) -> Action | None:
+        stages, round = self._parts.stages, live.stage.round
+        assert round is not None
+        if live.published and not live.has_news:
+            return partial(stages.end, live) if self._has_expired(live, time) else None
+        withdrawn = live.silent & self._parts.mirror.roster.withdrawn
+        if expecting and len(withdrawn) < len(live.silent):
+            gathered = live.published and time - live.first_late_answer >= LATE_GATHER_S
+            if not gathered:
+                return None
+        answers = live.answers | dict.fromkeys(withdrawn, WITHDRAWN)
+        if not live.published and not live.submitted.dry_run:
+            verdict = rounds.decide(live.rule, round, live.seats, answers, time - live.born)
+            if verdict.action != "close":
+                return partial(stages.end, live, verdict.reason) if verdict.action == "fail" else None
+        return partial(stages.advance, live, answers)
+
+    def _has_expired(self, live: Live, time: float) -> bool:
+        age_s = time - live.born
+        if time - live.seen > CLOCK_DOUBT_S:
+            age_s = max(age_s, self._parts.calendar() - live.submitted.time)
+        return age_s > self._parts.settings.late_days * 86_400
+
+    def _take_turns(self, due: list[tuple[Live, Action]], time: float) -> None:
+        gossip = self._parts.gossip
+        self._due_since = {(v.id, v.number): self._due_since.get((v.id, v.number), time) for v, _ in due}
+        self._resting_until = {study: until for study, until in self._resting_until.items() if until > time}
+        for live, action in due:
+            if live.id in self._working or live.id in self._resting_until:
+                continue
+            rank = gossip.rank(live.id)
+            wait_s = max(rank, 1) * OVERDUE_S if gossip.busy_elsewhere(live.id) else rank * TURN_S
+            if time - self._due_since[live.id, live.number] >= wait_s:
+                self._working[live.id] = live.number, asyncio.create_task(self._act(live, action))
+
+    async def _act(self, live: Live, action: Action) -> None:
+        rest_s = TICK_S
+        try:
+            await action()
+            await self._parts.mirror.sync()
+            rest_s = 0.0
+        except MissingFile as error:
+            log.warning("files are missing", extra={"study": live.id, "files": len(error.digests)})
+            if live.stage.round is not None:
+                self._parts.board.lose(live.id, live.stage.round.number, error.digests)
+            rest_s = TURN_S
+        except Unavailable as error:
+            log.info("cannot write a stage yet", extra={"study": live.id, "cause": str(error)})
+            rest_s = 3 * TURN_S if isinstance(error, DiskFull) else TICK_S
+        except Exception:
+            log.exception("cannot drive a study", extra={"study": live.id})
+            rest_s = 5 * TURN_S
+        del self._working[live.id]
+        if rest_s:
+            self._resting_until[live.id] = now() + rest_s
+        self.nudge()

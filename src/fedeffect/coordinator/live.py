@@ -1,0 +1,71 @@
+"""One stage of a study that can still change, with the answers that its open round has so far."""
+
+import math
+
+from fedeffect.coordinator import rounds
+from fedeffect.coordinator.board import Entry
+from fedeffect.coordinator.patience import Pace
+from fedeffect.coordinator.presence import task_name
+from fedeffect.coordinator.records import Answer, Seats, Stage, Submitted
+from fedeffect.study.model import Study
+from fedeffect.wire.api import Task
+
+
+class Live:
+    def __init__(
+        self, id: str, submitted: Submitted, study: Study, number: int, stage: Stage, seats: Seats, now: float
+    ) -> None:
+        self.id, self.submitted, self.study = id, submitted, study
+        self.number, self.stage, self.seats = number, stage, seats
+        self.rule = study.coverage or rounds.EVERY_SITE
+        self.born = now - stage.age_s
+        self.seen = now
+        self.published = stage.state == "published"
+        self.answers: dict[str, Answer] = {}
+        self.silent: set[str] = set()
+        self.first_late_answer = math.inf
+        self.pace = Pace(
+            task_name(id, stage.round.number if stage.round else 0), seats, self.rule.wait_s, now
+        )
+        if self.published:
+            self.answers = {site: seat.answer for site, seat in seats.items() if seat.answer is not None}
+        if stage.round is not None:
+            self.silent = {site for site in rounds.asked(stage.round, seats) if site not in self.answers}
+        self._counted = frozenset(self.answers)
+
+    def is_open(self, round: int) -> bool:
+        return self.stage.round is not None and self.stage.round.number == round
+
+    def hear(self, entry: Entry, now: float) -> None:
+        """Follow the board. What a published version has counted never changes."""
+        site = entry.site
+        if site in self._counted or not (site in self.silent or site in self.answers):
+            return
+        if entry.answer is None:
+            self.answers.pop(site, None)
+            self.silent.add(site)
+            return
+        if entry.answer.summary is not None and site in self.silent:
+            self.pace.summarised(site, now)
+        self.answers[site] = entry.answer
+        self.silent.discard(site)
+        self.first_late_answer = min(self.first_late_answer, now)
+
+    @property
+    def has_news(self) -> bool:
+        return len(self.answers) > len(self._counted)
+
+    def task(self, site: str) -> Task:
+        assert self.stage.round is not None
+        return Task(
+            study=self.id,
+            round=self.stage.round.number,
+            step=self.stage.round.step,
+            request=self.stage.round.request,
+            owner=self.submitted.owner,
+            title=self.submitted.title,
+            final=self.stage.round.final,
+            late=self.published,
+            pin=self.seats[site].pin,
+            dry_run=self.submitted.dry_run,
+        )

@@ -1,0 +1,179 @@
+"""This coordinator's copy of what the ledger says, kept current as records arrive.
+
+Finished studies cost one small line each. Only those that can still change are held in full.
+"""
+
+import asyncio
+import logging
+from bisect import insort
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from fedeffect.coordinator import records
+from fedeffect.coordinator.live import Live
+from fedeffect.coordinator.recent import Recent
+from fedeffect.coordinator.records import Roll, Seats, Stage, Submitted
+from fedeffect.coordinator.roster import Roster
+from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
+from fedeffect.study.model import Study
+from fedeffect.wire.api import State
+
+log = logging.getLogger(__name__)
+
+PAGE = 200
+CACHED_SEATS = 100_000
+RETRY_S = 0.2
+LOAD_WAIT_S = 3.0
+
+
+class Line(msgspec.Struct, gc=False):
+    """What it takes to list a study, and to know whether a round of it is over."""
+
+    id: str
+    place: int
+    owner: str
+    state: State = "pending"
+    number: int = -1
+    round: int = 0
+    closed: bool = False
+
+
+class Mirror:
+    def __init__(self, ledger: Ledger, on_stage: Callable[[str, Live | None], None]) -> None:
+        self._ledger, self._on_stage = ledger, on_stage
+        self.roster = Roster()
+        self.lines: dict[str, Line] = {}
+        self.order: list[Line] = []
+        self.live: dict[str, Live] = {}
+        self.pending: dict[str, Line] = {}
+        self.untidy: dict[str, Line] = {}
+        self.changed = Signals()
+        self._position: int | None = None
+        self._loading: dict[str, asyncio.Task[None]] = {}
+        self._rolls: Recent[Seats] = Recent(CACHED_SEATS, len)
+
+    @property
+    def loaded(self) -> bool:
+        return self._position is not None
+
+    async def follow(self) -> None:
+        try:
+            while True:
+                try:
+                    if self._position is None:
+                        await self._load(await self._ledger.view())
+                    else:
+                        self._catch_up(await self._ledger.view_after(self._position))
+                except Unavailable:
+                    await asyncio.sleep(RETRY_S)
+        finally:
+            for task in self._loading.values():
+                task.cancel()
+
+    async def sync(self) -> View:
+        """Catch up with all that was acknowledged before this call."""
+        if not self.loaded:
+            await self.changed.wait(RETRY_S)
+        if not self.loaded:
+            raise Unavailable(self._ledger.status().waiting_for or "this coordinator is starting")
+        view = await self._ledger.view()
+        self._catch_up(view)
+        return view
+
+    async def current(self, study: str) -> Live | None:
+        """The study's latest stage as of the last `sync`, unless it can no longer change."""
+        give_up = now() + LOAD_WAIT_S
+        while study in self._loading:
+            if now() >= give_up:
+                raise Unavailable(f"the files of study {study} have not reached this coordinator yet")
+            await self.changed.wait(LOAD_WAIT_S, study)
+        return self.live.get(study)
+
+    def is_current(self, live: Live) -> bool:
+        return self.lines[live.id].number == live.number
+
+    def is_over(self, study: str, round: int) -> bool:
+        line = self.lines.get(study)
+        return line is not None and (line.closed or round < line.round)
+
+    def newest_first(self) -> Iterator[Line]:
+        return reversed(self.order)
+
+    async def seats(self, roll: str) -> Seats:
+        async def read() -> Seats:
+            return msgspec.json.decode(await self._ledger.read_file(roll), type=Roll).seats
+
+        return await self._rolls.get(roll, read)
+
+    async def _load(self, view: View) -> None:
+        for prefix in (records.REVOKED, records.SITES, records.STUDIES):
+            after = None
+            while page := view.scan(prefix, after=after, limit=PAGE):
+                for key, value in page:
+                    if prefix == records.STUDIES:
+                        self._refresh(view, key.removeprefix(prefix), value)
+                    else:
+                        self.roster.apply(key, value)
+                after = page[-1][0]
+                await asyncio.sleep(0)
+        if self._loading:
+            await asyncio.wait(list(self._loading.values()), timeout=LOAD_WAIT_S)
+        self._position = view.position
+        self.changed.wake()
+
+    def _catch_up(self, view: View) -> None:
+        if self._position is None or view.position <= self._position:
+            return
+        studies: dict[str, None] = {}
+        for key in sorted(view.added_since(self._position)):
+            if key.startswith((records.STUDIES, records.STAGES)):
+                studies[key.split("/")[1]] = None
+            elif key.startswith((records.SITES, records.REVOKED)) and (value := view.get(key)) is not None:
+                self.roster.apply(key, value)
+        for study in studies:
+            if (value := view.get(records.STUDIES + study)) is not None:
+                self._refresh(view, study, value)
+        self._position = view.position
+
+    def _refresh(self, view: View, study: str, value: bytes) -> None:
+        submitted = records.decode_submitted(value)
+        number, stage = records.latest_stage(view, study, submitted)
+        if (line := self.lines.get(study)) is None:
+            line = self.lines[study] = self.pending[study] = Line(study, submitted.place, submitted.owner)
+            insort(self.order, line, key=lambda line: line.place)
+        if number <= line.number:
+            return
+        line.number, line.state, line.closed = number, stage.state, stage.closed
+        line.round = stage.round.number if stage.round else 0
+        if stage.state != "pending":
+            self.pending.pop(study, None)
+            if view.get(records.TIDIED + study) is None:
+                self.untidy[study] = line
+        if (superseded := self._loading.pop(study, None)) is not None:
+            superseded.cancel()
+        if stage.closed:
+            if self.live.pop(study, None) is not None:
+                self._on_stage(study, None)
+        else:
+            self._loading[study] = asyncio.create_task(self._open(study, submitted, number, stage))
+        self.changed.wake(study)
+
+    async def _open(self, study: str, submitted: Submitted, number: int, stage: Stage) -> None:
+        seen = now()
+        while True:
+            try:
+                seats = await self.seats(stage.roll)
+                break
+            except (Unavailable, MissingFile) as error:
+                log.debug("cannot read a roll yet", extra={"study": study, "cause": str(error)})
+                await asyncio.sleep(RETRY_S)
+        before = self.live.get(study)
+        definition = before.study if before else msgspec.json.decode(submitted.study, type=Study)
+        live = self.live[study] = Live(study, submitted, definition, number, stage, seats, seen)
+        if before is not None:
+            live.born = min(live.born, before.born)
+        del self._loading[study]
+        self._on_stage(study, live)
+        self.changed.wake(study)

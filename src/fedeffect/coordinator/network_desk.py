@@ -1,0 +1,65 @@
+"""What readers and operators can ask about the network itself."""
+
+import logging
+from importlib.metadata import version
+
+from fedeffect.coordinator import records
+from fedeffect.coordinator.driver import Parts
+from fedeffect.coordinator.waiting import now
+from fedeffect.exact.message import sha256
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+
+class NetworkDesk:
+    def __init__(self, parts: Parts) -> None:
+        self._parts, self._mirror = parts, parts.mirror
+        self._release = version("fedeffect")
+
+    async def columns(self) -> api.Catalogue:
+        await self._mirror.sync()
+        return self._mirror.roster.columns.catalogue
+
+    async def sites(self) -> api.Sites:
+        await self._mirror.sync()
+        return api.Sites(sites=tuple(map(self._site_health, sorted(self._mirror.roster.sites))))
+
+    async def health(self) -> api.Health:
+        await self._mirror.sync()
+        gossip = self._parts.gossip
+        return api.Health(
+            coordinator=gossip.name,
+            release=self._release,
+            replicas=len(gossip.others) + 1,
+            reachable=tuple(sorted(gossip.alive())),
+            sites_online=self.sites_online(),
+            pending_studies=len(self._mirror.pending),
+        )
+
+    async def revoke(self, revocation: api.Revocation, by: str) -> None:
+        value = records.encode(revocation)
+        await self._parts.ledger.create(records.REVOKED + sha256(value), value)
+        log.warning("revoked", extra={"serials": revocation.serials, "by": by})
+
+    def sites_online(self) -> int:
+        time = now()
+        return sum(self._parts.presence.is_online(site, time) for site in self._mirror.roster.members())
+
+    def _site_health(self, site: str) -> api.SiteHealth:
+        presence, member = self._parts.presence, self._mirror.roster.sites[site]
+        workload, silent_s = presence.workload(site), presence.silent_s(site, now())
+        return api.SiteHealth(
+            site=site,
+            state="withdrawn"
+            if member.withdrawn
+            else "online"
+            if presence.is_online(site, now())
+            else "offline",
+            rows=member.rows,
+            extract_date=member.extract_date,
+            silent_s=None if silent_s is None else round(silent_s, 1),
+            computing=len(workload.computing),
+            queued=workload.queued,
+            held=len(workload.held),
+        )

@@ -1,0 +1,106 @@
+"""Which sites are online and what they are doing, as heard by this coordinator or passed on by others.
+
+Coordinators exchange ages, never times, so their clocks need not agree.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+
+from fedeffect.wire.api import MAX_HOLD_S, Poll
+
+POLLS_A_SECOND = 300
+SLOW_FOR_S = 30.0
+
+
+class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    computing: tuple[str, ...] = ()
+    held: tuple[str, ...] = ()
+    queued: int = 0
+
+
+Sightings = dict[str, tuple[float, Workload]]
+"""For each site, how many seconds ago it was last heard, and what it said."""
+
+_IDLE = Workload()
+
+
+def task_name(study: str, round: int) -> str:
+    return f"{study}/{round}"
+
+
+class Presence:
+    def __init__(self, now: float) -> None:
+        self._heard: dict[str, tuple[float, Workload]] = {}
+        self._answered: dict[str, float] = {}
+        self._slow: dict[str, float] = {}
+        self._started = now
+        self._deaf = (now, now)
+
+    @property
+    def hold_s(self) -> float:
+        """How long a poll is held: a larger network beats more slowly."""
+        return min(max(len(self._heard) / POLLS_A_SECOND, 1.0), MAX_HOLD_S)
+
+    def polled(self, site: str, poll: Poll, now: float) -> None:
+        tasks: dict[str, list[str]] = {"computing": [], "held": [], "queued": []}
+        for activity in poll.activity:
+            tasks[activity.state].append(task_name(activity.study, activity.round))
+        self._heard[site] = (
+            now,
+            Workload(tuple(tasks["computing"]), tuple(tasks["held"]), len(tasks["queued"])),
+        )
+
+    def answered(self, site: str, now: float) -> None:
+        self._answered[site] = now
+
+    def found_slow(self, site: str, now: float) -> None:
+        self._slow[site] = now
+
+    def was_deaf(self, since: float, now: float) -> None:
+        """This coordinator, or one that sites were using, was out. Their silence then was not their own."""
+        earlier_since, earlier_end = self._deaf
+        self._deaf = (earlier_since if since <= earlier_end else since, now)
+
+    def sightings(self, now: float) -> Sightings:
+        return {site: (round(now - at, 2), workload) for site, (at, workload) in self._heard.items()}
+
+    def merge(self, sightings: Mapping[str, tuple[float, Workload]], asked_at: float) -> None:
+        """Ages count back from when the news was asked for, so an echo can never freshen a sighting."""
+        for site, (age_s, workload) in sightings.items():
+            at = asked_at - age_s - 0.01
+            if site not in self._heard or at > self._heard[site][0]:
+                self._heard[site] = at, workload
+
+    def silent_s(self, site: str, now: float) -> float | None:
+        return max(now - self._heard[site][0], 0.0) if site in self._heard else None
+
+    def workload(self, site: str) -> Workload:
+        return self._heard[site][1] if site in self._heard else _IDLE
+
+    def is_online(self, site: str, now: float) -> bool:
+        return site in self._heard and now - self._heard[site][0] < self._offline_s
+
+    def is_slow(self, site: str, now: float) -> bool:
+        return now - self._slow.get(site, -math.inf) < SLOW_FOR_S
+
+    def last_answer(self, site: str) -> float:
+        return self._answered.get(site, -math.inf)
+
+    def doing(self, site: str, task: str, now: float) -> Literal["offline", "held", "queued", "computing"]:
+        """A site with nothing else to do counts as computing, even before it says so."""
+        at, workload = self._heard.get(site, (self._started, _IDLE))
+        deaf_since, deaf_until = self._deaf
+        if deaf_since - at < self._offline_s:
+            at = max(at, deaf_until)
+        if now - at >= self._offline_s:
+            return "offline"
+        if task in workload.held:
+            return "held"
+        return "queued" if workload.computing and task not in workload.computing else "computing"
+
+    @property
+    def _offline_s(self) -> float:
+        return 2 * self.hold_s + 2

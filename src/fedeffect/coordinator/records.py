@@ -1,0 +1,140 @@
+"""What coordinators store in the ledger.
+
+    site/NAME/N      a site's Nth registration or withdrawal
+    revoked/HASH     certificates that are refused
+    study/ID         a submission
+    stage/ID/N       the study's Nth stage
+    tidied/ID        its earlier rounds' files have been let go
+    export/ID/NONCE  one export of a bundle
+
+Each stage is the study's whole state, and is written once. So every race (two drivers, or a
+cancellation against a publication) is a race for one key, and the loser simply reads the winner.
+Whatever grows with the number of sites is in a file, which the record names by its hash.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.ledger import View
+from fedeffect.wire.api import Refusal, State
+
+FORMAT = 1
+SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
+TIDIED = "tidied/"
+
+
+class Record(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+
+
+class Membership(Record, frozen=True, kw_only=True):
+    """`columns` stays undecoded, since most sites declare the same ones."""
+
+    rows: int
+    extract_date: str | None
+    columns: msgspec.Raw
+    withdrawn: bool = False
+
+
+class Submitted(Record, frozen=True, kw_only=True):
+    """`place` orders the queue without a clock; `time` is only ever shown, or used to close old studies."""
+
+    owner: str
+    title: str
+    study: msgspec.Raw
+    dry_run: bool
+    roll: str
+    place: int
+    time: float
+
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """A site's one answer to one round: a summary's hash, or a refusal."""
+
+    summary: str | None = None
+    refusal: Refusal | None = None
+    cohort_rows: int | None = None
+    pin: str | None = None
+
+    def says_the_same(self, other: "Answer") -> bool:
+        return (self.summary, self.refusal) == (other.summary, other.refusal)
+
+
+class Seat(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """A site in a study. `rows` is its cohort's size once that is known, and its table's until then."""
+
+    rows: int
+    extract_date: str | None = None
+    pin: str | None = None
+    answer: Answer | None = None
+
+
+Seats = dict[str, Seat]
+
+
+class Roll(Record, frozen=True, kw_only=True):
+    """A file: every site in the study, with its answer to the round that has just closed."""
+
+    seats: Seats
+
+
+class Round(msgspec.Struct, frozen=True):
+    """Stage N opens round N. `request` and `memo` are files."""
+
+    number: int
+    step: str
+    request: str
+    memo: str
+    asked: tuple[str, ...] | None
+    final: bool
+
+
+class Stage(Record, frozen=True, kw_only=True):
+    """`age_s` is the time since submission that coordinators have seen pass, on their own timers.
+
+    `result` is a file: the estimate, or a dry run's counts. A published study keeps its last round
+    open to late sites until it is `closed`.
+    """
+
+    state: State
+    roll: str
+    age_s: float = 0.0
+    round: Round | None = None
+    version: int = 0
+    result: str | None = None
+    closed: bool = False
+    reason: str | None = None
+
+    def ended(self, state: State, reason: str | None = None) -> "Stage":
+        return msgspec.structs.replace(self, state=state, reason=reason, closed=True)
+
+
+def study_id(owner: str, key: str) -> str:
+    """An id that follows from the key makes a repeated submission a race for the same record."""
+    return sha256(canonical_json([owner, key]))[:20]
+
+
+def stage_key(study: str, number: int) -> str:
+    return f"{STAGES}{study}/{number:06d}"
+
+
+def encode(record: msgspec.Struct) -> bytes:
+    return msgspec.json.encode(record, order="deterministic")
+
+
+decode_stage = msgspec.json.Decoder(Stage).decode
+decode_submitted = msgspec.json.Decoder(Submitted).decode
+
+
+def latest_stage(view: View, study: str, submitted: Submitted) -> tuple[int, Stage]:
+    """The study's current stage and its number. Stage 0 is the queue, and has no record."""
+    for key, value in view.scan(f"{STAGES}{study}/", limit=1, reverse=True):
+        return int(key.rpartition("/")[2]), decode_stage(value)
+    return 0, Stage(state="pending", roll=submitted.roll)
+
+
+def stage_of_version(view: View, study: str, version: int) -> Stage | None:
+    stages = (decode_stage(value) for _, value in view.scan(f"{STAGES}{study}/"))
+    return next((stage for stage in stages if stage.version == version and stage.result), None)

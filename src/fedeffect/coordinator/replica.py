@@ -1,0 +1,72 @@
+"""A whole coordinator, short of its sockets and processes. The simulator runs this class as it is."""
+
+import asyncio
+from collections.abc import Callable
+
+from fedeffect.coordinator.board import Board, Entry, Notebook
+from fedeffect.coordinator.compute import Compute
+from fedeffect.coordinator.driver import Driver, Parts
+from fedeffect.coordinator.gossip import Gossip, Peers
+from fedeffect.coordinator.live import Live
+from fedeffect.coordinator.mirror import Mirror
+from fedeffect.coordinator.network_desk import NetworkDesk
+from fedeffect.coordinator.presence import Presence
+from fedeffect.coordinator.retention import keep_tidy
+from fedeffect.coordinator.settings import Settings
+from fedeffect.coordinator.site_desk import SiteDesk
+from fedeffect.coordinator.stages import Stages
+from fedeffect.coordinator.study_desk import StudyDesk
+from fedeffect.coordinator.waiting import now
+from fedeffect.ledger import Ledger
+
+
+class Coordinator:
+    """`run` differs each time a coordinator starts. `calendar` gives Unix time, which may be wrong."""
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        compute: Compute,
+        peers: Peers,
+        notebook: Notebook,
+        *,
+        run: str,
+        settings: Settings,
+        calendar: Callable[[], float],
+    ) -> None:
+        mirror, presence = Mirror(ledger, self._on_stage), Presence(now())
+        board = Board(notebook, self._on_answer)
+        self.gossip = Gossip(run, ledger, peers, board, presence)
+        stages = Stages(ledger, compute, mirror.roster)
+        self.parts = Parts(settings, ledger, mirror, board, presence, self.gossip, stages, calendar)
+        self.sites = SiteDesk(self.parts, compute)
+        self.studies = StudyDesk(self.parts)
+        self.network = NetworkDesk(self.parts)
+        self._driver = Driver(self.parts)
+
+    async def run(self) -> None:
+        """Until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.parts.mirror.follow())
+            group.create_task(self._driver.run())
+            group.create_task(keep_tidy(self.parts))
+            for peer in self.gossip.others:
+                group.create_task(self.gossip.listen(peer, self.parts.mirror.is_over))
+
+    def _on_stage(self, study: str, live: Live | None) -> None:
+        if live is not None and live.stage.round is not None:
+            for entry in self.parts.board.entries(study, live.stage.round.number).values():
+                live.hear(entry, now())
+        if live is None or live.stage.round is not None:
+            self.sites.work_changed.wake_all()
+        self._driver.nudge()
+
+    def _on_answer(self, entry: Entry) -> None:
+        self.parts.presence.answered(entry.site, now())
+        self.gossip.changed.wake()
+        live = self.parts.mirror.live.get(entry.study)
+        if live is not None and live.is_open(entry.round):
+            live.hear(entry, now())
+            self.sites.work_changed.wake(entry.site)
+            if not any(self.parts.presence.is_online(site, now()) for site in live.silent):
+                self._driver.nudge()

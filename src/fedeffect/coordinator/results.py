@@ -1,0 +1,65 @@
+"""Results and bundles as readers get them.
+
+An estimate is stored as JSON, so a result is its bytes behind a few more fields. It is never parsed
+here, however many sites it lists.
+"""
+
+from pathlib import Path
+
+import msgspec
+
+from fedeffect.coordinator import jobs, rounds
+from fedeffect.coordinator.recent import Recent
+from fedeffect.coordinator.replica import Coordinator
+from fedeffect.coordinator.study_desk import Found
+from fedeffect.coordinator.workers import Pool, file_paths
+from fedeffect.wire.api import SiteCount
+
+FILE_CACHE_BYTES = 256 << 20
+DATE_CACHE_BYTES = 16 << 20
+
+Pieces = list[bytes | memoryview]
+
+
+class Results:
+    def __init__(self, coordinator: Coordinator, pool: Pool) -> None:
+        self._ledger, self._mirror = coordinator.parts.ledger, coordinator.parts.mirror
+        self._studies, self._pool = coordinator.studies, pool
+        self._replicas = len(self._ledger.status().replicas)
+        self._files: Recent[bytes] = Recent(FILE_CACHE_BYTES, len)
+        self._dates: Recent[bytes] = Recent(DATE_CACHE_BYTES, len)
+
+    async def file(self, digest: str) -> bytes:
+        return await self._files.get(digest, lambda: self._ledger.read_file(digest))
+
+    async def shown(self, found: Found) -> Pieces:
+        """The JSON of a result, in pieces, so that a large estimate is not copied for each reader."""
+        status, stage = self._studies.status(found), found.shown
+        if stage.result is None:
+            return [msgspec.json.encode(status)]
+        content = await self.file(stage.result)
+        if found.submitted.dry_run:
+            counts = msgspec.json.decode(content, type=tuple[SiteCount, ...])
+            return [msgspec.json.encode(msgspec.structs.replace(status, counts=counts))]
+        dates = await self._dates.get(stage.roll, lambda: self._extract_dates(stage.roll))
+        head = msgspec.structs.asdict(status) | {
+            "version": stage.version,
+            "digest": stage.result,
+            "replicas": self._replicas,
+            "extract_dates": msgspec.Raw(dates),
+        }
+        return [msgspec.json.encode(head)[:-1] + b",", memoryview(content)[1:]]
+
+    async def write_bundle(self, found: Found, out: Path) -> None:
+        stage = found.shown
+        assert stage.result is not None and stage.round is not None
+        summaries = await file_paths(self._ledger, rounds.summaries(await self._mirror.seats(stage.roll)))
+        result, request = (
+            await self._ledger.file_path(stage.result),
+            await self._ledger.file_path(stage.round.request),
+        )
+        await self._pool.run(jobs.bundle, out, result, request, summaries, found.id, stage.version)
+
+    async def _extract_dates(self, roll: str) -> bytes:
+        seats = await self._mirror.seats(roll)
+        return msgspec.json.encode({site: seat.extract_date for site, seat in seats.items()})

@@ -1,0 +1,93 @@
+"""The network's members as the ledger has them: each site's latest registration, and revocations."""
+
+from collections.abc import Callable
+from functools import cached_property
+
+import msgspec
+
+from fedeffect.coordinator import records
+from fedeffect.coordinator.records import Membership, Seat, Seats
+from fedeffect.study.check import Catalog, Offer
+from fedeffect.study.table import fold
+from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
+
+
+class Columns:
+    """What the current members offer. Sites that declare the same columns are handled as one."""
+
+    def __init__(self, members: dict[str, Membership]) -> None:
+        declared: dict[bytes, list[str]] = {}
+        for site, member in members.items():
+            declared.setdefault(bytes(member.columns), []).append(site)
+        self._sites = sorted(members)
+        self._declared = declared
+
+    @cached_property
+    def _offers(self) -> dict[str, dict[Offer, list[str]]]:
+        offers: dict[str, dict[Offer, list[str]]] = {}
+        for declaration, sites in self._declared.items():
+            for column in msgspec.json.decode(declaration, type=list[Column]):
+                offer = Offer(column.kind, column.levels, column.complete)
+                offers.setdefault(fold(column.name), {}).setdefault(offer, []).extend(sites)
+        return offers
+
+    @property
+    def catalog(self) -> Catalog:
+        return self._offers
+
+    @cached_property
+    def catalogue(self) -> Catalogue:
+        columns = []
+        for name, offers in sorted(self._offers.items()):
+            holders = {site for sites in offers.values() for site in sites}
+            columns.append(
+                OfferedColumn(
+                    name=name,
+                    kinds=tuple(sorted({offer.kind for offer in offers} - {"blank"})) or ("blank",),
+                    sites=len(holders),
+                    missing_at=tuple(site for site in self._sites if site not in holders),
+                    levels=tuple(sorted({level for offer in offers for level in offer.levels})),
+                )
+            )
+        return Catalogue(columns=tuple(columns))
+
+
+class Roster:
+    def __init__(self) -> None:
+        self.sites: dict[str, Membership] = {}
+        self.withdrawn: set[str] = set()
+        self.revoked: set[str] = set()
+        self.on_revocation: Callable[[], None] = lambda: None
+        self._numbers: dict[str, int] = {}
+        self._columns: Columns | None = None
+
+    def apply(self, key: str, value: bytes) -> None:
+        """Take in a record. They may come in any order, and more than once."""
+        if key.startswith(records.REVOKED):
+            self.revoked.update(msgspec.json.decode(value, type=Revocation).serials)
+            self.on_revocation()
+            return
+        _, site, number = key.split("/")
+        if int(number) > self._numbers.get(site, 0):
+            self._numbers[site] = int(number)
+            self.sites[site] = member = msgspec.json.decode(value, type=Membership)
+            (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
+            self._columns = None
+
+    def next_key(self, site: str) -> str:
+        return f"{records.SITES}{site}/{self._numbers.get(site, 0) + 1:08d}"
+
+    def members(self) -> dict[str, Membership]:
+        return {site: member for site, member in self.sites.items() if not member.withdrawn}
+
+    def seats(self) -> Seats:
+        return {site: Seat(member.rows, member.extract_date) for site, member in self.members().items()}
+
+    def extract_dates(self) -> dict[str, str | None]:
+        return {site: member.extract_date for site, member in self.sites.items()}
+
+    @property
+    def columns(self) -> Columns:
+        if self._columns is None:
+            self._columns = Columns(self.members())
+        return self._columns

@@ -1,0 +1,139 @@
+"""The rules of a round, as pure functions: when it closes, and what closing it records.
+
+Nothing here reads a clock, a disk or a socket. Whether a silent site is still worth waiting for is
+decided in `patience`.
+"""
+
+import math
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec.structs import replace
+
+from fedeffect.coordinator.records import Answer, Round, Seat, Seats
+from fedeffect.estimation.protocol import Bystander
+from fedeffect.study.model import Coverage
+
+EVERY_SITE = Coverage(wait_s=math.inf)
+"""The rule of a study that states none."""
+
+PLANNING_SHARE = 0.5
+"""Under a lenient rule, an earlier round can close once it has heard from this share of patients."""
+
+ABSENT = "It had not answered when this version was published."
+MAX_NAMED = 8
+
+
+@dataclass(frozen=True)
+class Verdict:
+    action: Literal["wait", "close", "fail"]
+    reason: str | None = None
+
+
+WAIT, CLOSE = Verdict("wait"), Verdict("close")
+
+
+def is_strict(rule: Coverage) -> bool:
+    return rule.wait_s == math.inf or max(rule.min_site_share, rule.min_patient_share) >= 1
+
+
+def asked(round: Round, seats: Seats) -> Collection[str]:
+    return seats.keys() if round.asked is None else [site for site in round.asked if site in seats]
+
+
+def decide(
+    rule: Coverage, round: Round, seats: Seats, answers: Mapping[str, Answer], age_s: float
+) -> Verdict:
+    """What to do about an open round that no healthy site is still working on.
+
+    Only the first and the last round can fail a study. A refusal in between says that the site is
+    too small for that round, and it may still be scored.
+    """
+    silent = {site for site in asked(round, seats) if site not in answers}
+    rows = _rows(seats, answers)
+    if round.final or round.number == 1:
+        refused = {site: a.refusal.reason for site, a in answers.items() if a.refusal is not None}
+        if shortfall := _shortfall(rule, rows, refused):
+            return Verdict("fail", f"The coverage rule cannot be met: {shortfall}. {_causes(refused)}")
+    if not silent:
+        return CLOSE
+    if is_strict(rule):
+        return WAIT
+    if round.final:
+        met = _shortfall(rule, rows, silent | refused.keys()) is None
+        return CLOSE if met and age_s >= rule.wait_s else WAIT
+    if round.number == 1 and len(refused) == len(answers):
+        return WAIT
+    heard = _share(sum(rows.values()) - sum(rows[site] for site in silent), sum(rows.values()))
+    return CLOSE if heard >= min(rule.min_patient_share, PLANNING_SHARE) else WAIT
+
+
+def close(seats: Seats, answers: Mapping[str, Answer], extract_dates: Mapping[str, str | None]) -> Seats:
+    """The roll after a round. A site's extract date is the one that it had when it first answered."""
+    closed = {}
+    for site, seat in seats.items():
+        if (answer := answers.get(site)) is None:
+            closed[site] = replace(seat, answer=None)
+            continue
+        rows = seat.rows if answer.cohort_rows is None else answer.cohort_rows
+        date = seat.extract_date if seat.pin else extract_dates.get(site, seat.extract_date)
+        closed[site] = Seat(rows, date, seat.pin or answer.pin, answer)
+    return closed
+
+
+def summaries(seats: Seats) -> dict[str, str]:
+    """The one summary of each site that sent one, in name order."""
+    answers = ((site, seats[site].answer) for site in sorted(seats))
+    return {site: answer.summary for site, answer in answers if answer and answer.summary}
+
+
+def bystanders(seats: Seats) -> list[Bystander]:
+    """Every other site, with its reason: between them, the two lists leave nobody out."""
+    listed = []
+    for site, seat in sorted(seats.items()):
+        if seat.answer is None:
+            listed.append(Bystander(site=site, status="absent", reason=ABSENT, rows=seat.rows))
+        elif (refusal := seat.answer.refusal) is not None:
+            listed.append(Bystander(site=site, status=refusal.status, reason=refusal.reason, rows=seat.rows))
+    return listed
+
+
+def _rows(seats: Seats, answers: Mapping[str, Answer]) -> dict[str, int]:
+    known = {site: a.cohort_rows for site, a in answers.items() if a.cohort_rows is not None}
+    return {site: known.get(site, seat.rows) for site, seat in seats.items()}
+
+
+def _share(part: int, whole: int) -> float:
+    return part / whole if whole else 1.0
+
+
+def _shortfall(rule: Coverage, rows: Mapping[str, int], without: Collection[str]) -> str | None:
+    """How the rule is broken if just these sites do not contribute."""
+    sites = len(rows) - len(without)
+    patients = _share(sum(n for site, n in rows.items() if site not in without), sum(rows.values()))
+    if sites == 0:
+        return "no site can contribute"
+    if required := [site for site in rule.required if site in without]:
+        return f"it requires {_some(required, ', ')}"
+    if sites / len(rows) < rule.min_site_share:
+        return f"{sites} of {len(rows)} sites can contribute, and min_site_share is {rule.min_site_share:g}"
+    if patients < rule.min_patient_share:
+        return (
+            f"the sites that can contribute hold {math.floor(patients * 1000) / 10:g}% of patients, "
+            f"and min_patient_share is {rule.min_patient_share:g}"
+        )
+    return None
+
+
+def _causes(refused: Mapping[str, str]) -> str:
+    sites_by_reason: dict[str, list[str]] = {}
+    for site, reason in sorted(refused.items()):
+        sites_by_reason.setdefault(reason, []).append(site)
+    return _some((f"{_some(sites, ', ')}: {reason}" for reason, sites in sites_by_reason.items()), " ")
+
+
+def _some(items: Iterable[str], separator: str) -> str:
+    listed = list(items)
+    more = f" and {len(listed) - MAX_NAMED} more" if len(listed) > MAX_NAMED else ""
+    return separator.join(listed[:MAX_NAMED]) + more

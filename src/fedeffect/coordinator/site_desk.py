@@ -1,0 +1,183 @@
+"""What a site can ask of a coordinator. `site` is always the name in the caller's certificate."""
+
+import asyncio
+import hashlib
+import logging
+from collections.abc import AsyncIterable, AsyncIterator
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.coordinator import records
+from fedeffect.coordinator.board import Entry
+from fedeffect.coordinator.compute import Compute
+from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.driver import Parts
+from fedeffect.coordinator.live import Live
+from fedeffect.coordinator.records import Answer, Membership
+from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.estimation.protocol import BadSummary
+from fedeffect.ledger import Unavailable
+from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
+CLOSED = api.Receipt(outcome="closed")
+CHECKS_AT_ONCE = 4
+
+
+class SiteDesk:
+    def __init__(self, parts: Parts, compute: Compute) -> None:
+        self._parts, self._mirror, self._compute = parts, parts.mirror, compute
+        self._checks = asyncio.Semaphore(CHECKS_AT_ONCE)
+        self.work_changed = Signals()
+
+    async def register(self, site: str, registration: api.Registration) -> None:
+        columns = msgspec.Raw(msgspec.json.encode(registration.columns))
+        member = Membership(rows=registration.rows, extract_date=registration.extract_date, columns=columns)
+        if len(records.encode(member)) > MAX_VALUE_BYTES:
+            raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
+        await self._mirror.sync()
+        roster = self._mirror.roster
+        if site not in roster.sites and len(roster.sites) - len(roster.withdrawn) >= api.MAX_SITES:
+            raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
+        await self._record(site, member)
+
+    async def withdraw(self, site: str) -> None:
+        await self._mirror.sync()
+        if (member := self._mirror.roster.sites.get(site)) is None:
+            raise Denied(404, f"No site named {site!r} has registered.")
+        await self._record(site, replace(member, withdrawn=True))
+        self.work_changed.wake(site)
+
+    async def poll(self, site: str, poll: api.Poll) -> api.Work:
+        presence = self._parts.presence
+        presence.polled(site, poll, now())
+        await self._mirror.sync()
+        until = now() + presence.hold_s
+        while (work := self._work(site, poll)).cursor == poll.cursor and now() < until - 0.002:
+            await self.work_changed.wait(until - now(), site)
+        return work
+
+    async def request(self, site: str, study: str, round: int) -> str:
+        """The file that holds an open round's request."""
+        live = await self._open_round(site, study, round)
+        if live is None or live.stage.round is None:
+            raise Denied(404, f"Round {round} of study {study} is not open to {site}.")
+        return live.stage.round.request
+
+    async def summarise(
+        self, site: str, study: str, round: int, content: AsyncIterable[bytes], pin: str | None
+    ) -> api.Receipt:
+        live = await self._open_round(site, study, round)
+        if live is None or live.stage.round is None or site in live.answers:
+            digest = hashlib.sha256()
+            async for chunk in _at_most(api.MAX_SUMMARY_BYTES, content, site):
+                digest.update(chunk)
+            return await self._compare(site, study, round, Answer(summary=digest.hexdigest()))
+        if pin is not None and live.seats[site].pin not in (None, pin):
+            raise Denied(409, f"{site} answered earlier rounds from another version of its table.")
+        limit = min(await self._compute.summary_bytes(live.stage.round, site), api.MAX_SUMMARY_BYTES)
+        summary = await self._parts.ledger.put_file(_at_most(limit, content, site))
+        try:
+            async with self._checks:
+                cohort_rows = await self._compute.inspect(live.stage.round, site, summary)
+        except BadSummary as error:
+            log.warning("summary refused", extra={"site": site, "study": study, "cause": str(error)})
+            raise Denied(400, f"The summary of {site} was refused: {error}") from error
+        return await self._settle(site, study, round, Answer(summary, None, cohort_rows, pin))
+
+    async def refuse(
+        self, site: str, study: str, round: int, refusal: api.Refusal, pin: str | None
+    ) -> api.Receipt:
+        answer = Answer(None, refusal, refusal.cohort_rows, pin)
+        if await self._open_round(site, study, round) is None:
+            return await self._compare(site, study, round, answer)
+        return await self._settle(site, study, round, answer)
+
+    async def _record(self, site: str, member: Membership) -> None:
+        roster, value = self._mirror.roster, records.encode(member)
+        while site not in roster.sites or records.encode(roster.sites[site]) != value:
+            key = roster.next_key(site)
+            roster.apply(key, await self._parts.ledger.create(key, value))
+            log.info("withdrawn" if member.withdrawn else "registered", extra={"site": site})
+
+    def _work(self, site: str, poll: api.Poll) -> api.Work:
+        mirror = self._mirror
+        registered = site in mirror.roster.sites and site not in mirror.roster.withdrawn
+        wanted = [live for live in mirror.live.values() if site in live.silent] if registered else []
+        wanted.sort(key=lambda live: (live.published, live.submitted.place))
+        tasks = tuple(live.task(site) for live in wanted[: api.MAX_TASKS])
+        finished = tuple(study for study in poll.pinned if self._is_finished(site, study))
+        cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered))).hexdigest()[:16]
+        return api.Work(cursor=cursor, tasks=tasks, finished=finished, registered=registered)
+
+    def _is_finished(self, site: str, study: str) -> bool:
+        if (live := self._mirror.live.get(study)) is not None:
+            return site not in live.seats or (live.published and live.seats[site].answer is not None)
+        return study not in self._mirror.lines or self._mirror.lines[study].closed
+
+    async def _open_round(self, site: str, study: str, round: int) -> Live | None:
+        """A round that this coordinator knows to be open needs no fresh view: answers are only soft."""
+        live = self._mirror.live.get(study)
+        if live is None or not live.is_open(round) or not self._mirror.is_current(live):
+            await self._mirror.sync()
+            live = await self._mirror.current(study)
+        if live is None or not live.is_open(round) or site in self._mirror.roster.withdrawn:
+            return None
+        return live if site in live.silent or site in live.answers else None
+
+    async def _settle(self, site: str, study: str, round: int, answer: Answer) -> api.Receipt:
+        board = self._parts.board
+        if await self._is_wanted(site, study, round):
+            held = board.entries(study, round).get(site)
+            entry = Entry(study, round, site, answer, held.revision + 1 if held else 0)
+            agreed = await self._parts.gossip.agree(entry)
+            if await self._is_wanted(site, study, round):
+                if not agreed:
+                    raise Unavailable("a majority of coordinators has not taken this answer yet")
+                board.settle(entry)
+                return ACCEPTED
+        return await self._compare(site, study, round, answer)
+
+    async def _is_wanted(self, site: str, study: str, round: int) -> bool:
+        live = await self._open_round(site, study, round)
+        return live is not None and site in live.silent
+
+    async def _compare(self, site: str, study: str, round: int, answer: Answer) -> api.Receipt:
+        """The receipt for an answer that is not wanted, because the round has one or is over."""
+        live = await self._open_round(site, study, round)
+        if live is not None and site in live.silent:
+            raise Unavailable("the stored answer was lost meanwhile; send it again")
+        held = live.answers[site] if live else await self._counted_answer(site, study, round)
+        if held is None:
+            return CLOSED
+        if not held.says_the_same(answer):
+            log.warning("conflicting answer refused", extra={"site": site, "study": study, "round": round})
+            raise Denied(409, f"{site} has already answered round {round} of study {study} with other bytes.")
+        return DUPLICATE
+
+    async def _counted_answer(self, site: str, study: str, round: int) -> Answer | None:
+        view = await self._mirror.sync()
+        line = self._mirror.lines.get(study)
+        if (
+            line is None
+            or not 1 <= round <= line.round
+            or (round == line.round and line.state != "published")
+        ):
+            return None
+        value = view.get(records.stage_key(study, round + 1 if round < line.round else line.number))
+        seat = (await self._mirror.seats(records.decode_stage(value).roll)).get(site) if value else None
+        return seat.answer if seat else None
+
+
+async def _at_most(limit: int, content: AsyncIterable[bytes], site: str) -> AsyncIterator[bytes]:
+    size = 0
+    async for chunk in content:
+        size += len(chunk)
+        if size > limit:
+            log.warning("summary refused", extra={"site": site, "cause": "too large"})
+            raise Denied(413, f"The summary of {site} was refused: this round allows {limit} bytes.")
+        yield chunk

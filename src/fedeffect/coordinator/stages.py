@@ -1,0 +1,116 @@
+"""Works out a study's next stage, and writes it.
+
+Two coordinators may do this at once, from different answers. Both stages are valid, and the ledger
+keeps one.
+"""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.coordinator import records, rounds
+from fedeffect.coordinator.compute import Compute, ComputeError, Plan
+from fedeffect.coordinator.live import Live
+from fedeffect.coordinator.records import Answer, Roll, Round, Seats, Stage
+from fedeffect.coordinator.roster import Roster
+from fedeffect.coordinator.waiting import now
+from fedeffect.ledger import Ledger
+from fedeffect.wire.api import SiteCount
+
+log = logging.getLogger(__name__)
+
+MAX_ROUNDS = 100
+
+
+class Stages:
+    def __init__(self, ledger: Ledger, compute: Compute, roster: Roster) -> None:
+        self._ledger, self._compute, self._roster = ledger, compute, roster
+
+    async def advance(self, live: Live, answers: Mapping[str, Answer]) -> None:
+        """Close the open round, if there is one, with exactly these answers."""
+        seats = rounds.close(live.seats, answers, self._roster.extract_dates())
+        round = live.stage.round
+        try:
+            if round is None:
+                await self._open(live, live.stage.roll, await self._compute.first(live.study.question()))
+            elif live.submitted.dry_run:
+                await self._count(live, seats)
+            elif round.final:
+                await self._publish(live, round, seats)
+            elif round.number >= MAX_ROUNDS:
+                raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
+            else:
+                plan = self._compute.next(round, rounds.summaries(seats))
+                await self._open(live, *await asyncio.gather(self._put_roll(seats), plan))
+        except ComputeError as error:
+            await self.end(live, f"The summaries could not be combined: {error}")
+
+    async def end(self, live: Live, reason: str | None = None) -> None:
+        """Fail a pending study, or close a published one, whose versions all stand."""
+        await self.write(
+            live.id, live.number, live.stage.ended("published" if live.published else "failed", reason)
+        )
+
+    async def write(
+        self, study: str, after: int, stage: Stage, summaries: Mapping[str, str] | None = None
+    ) -> bool:
+        """Try for the stage after number `after`, and say whether this one won."""
+        files, working_files = [stage.roll], []
+        if stage.round is not None and stage.state == "pending":
+            working_files = [stage.round.request, stage.round.memo]
+        if stage.result is not None:
+            files.append(stage.result)
+        if stage.round is not None and summaries is not None:
+            files += [stage.round.request, *summaries.values()]
+        value = records.encode(stage)
+        won = (
+            await self._ledger.create(records.stage_key(study, after + 1), value, files, working_files)
+            == value
+        )
+        if won:
+            step = stage.round.step if stage.round and stage.state == "pending" else None
+            facts = {"state": stage.state, "step": step, "version": stage.version, "reason": stage.reason}
+            log.info("stage", extra={"study": study, "number": after + 1, **facts})
+        return won
+
+    async def _open(self, live: Live, roll: str, plan: Plan) -> None:
+        request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
+        round = Round(live.number + 1, plan.step, request, memo, plan.asked, plan.final)
+        await self.write(
+            live.id, live.number, Stage(state="pending", roll=roll, age_s=_age_s(live), round=round)
+        )
+
+    async def _publish(self, live: Live, round: Round, seats: Seats) -> None:
+        summaries = rounds.summaries(seats)
+        estimate = await self._compute.combine(round, summaries, rounds.bystanders(seats))
+        complete = all(seat.answer is not None for seat in seats.values())
+        stage = await self._published(live, seats, estimate, closed=complete)
+        await self.write(live.id, live.number, replace(stage, version=live.stage.version + 1), summaries)
+
+    async def _count(self, live: Live, seats: Seats) -> None:
+        attrition = await self._compute.attrition(rounds.summaries(seats))
+        counts = [
+            SiteCount(site=site, status="included", rows=seats[site].rows, attrition=lost)
+            for site, lost in attrition.items()
+        ]
+        for other in rounds.bystanders(seats):
+            reason = "It did not answer." if other.status == "absent" else other.reason
+            counts.append(SiteCount(site=other.site, status=other.status, reason=reason))
+        content = msgspec.json.encode(sorted(counts, key=lambda count: count.site))
+        await self.write(live.id, live.number, await self._published(live, seats, content, closed=True))
+
+    async def _published(self, live: Live, seats: Seats, content: bytes, *, closed: bool) -> Stage:
+        roll, result = await asyncio.gather(self._put_roll(seats), self._ledger.put_file(content))
+        return replace(
+            live.stage, state="published", roll=roll, age_s=_age_s(live), result=result, closed=closed
+        )
+
+    async def _put_roll(self, seats: Seats) -> str:
+        return await self._ledger.put_file(records.encode(Roll(seats=seats)))
+
+
+def _age_s(live: Live) -> float:
+    return round(now() - live.born, 3)

@@ -1,0 +1,209 @@
+"""What analysts can ask of a coordinator. Every answer comes from a view that a majority vouches for."""
+
+import logging
+from dataclasses import dataclass
+from itertools import islice
+
+import msgspec
+
+from fedeffect.coordinator import records
+from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.driver import Parts
+from fedeffect.coordinator.records import Roll, Stage, Submitted
+from fedeffect.coordinator.waiting import now
+from fedeffect.exact.message import canonical_json
+from fedeffect.ledger import View
+from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.study.check import check_columns, check_sites
+from fedeffect.study.model import Study, StudyError
+from fedeffect.study.parse import parse_study
+from fedeffect.wire import api
+from fedeffect.wire.pki import Identity
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Found:
+    """A study as of one view: its latest stage, and the stage of the version that was asked for."""
+
+    id: str
+    submitted: Submitted
+    number: int
+    latest: Stage
+    shown: Stage
+
+
+class StudyDesk:
+    def __init__(self, parts: Parts) -> None:
+        self._parts, self._mirror = parts, parts.mirror
+        self._submitting: dict[str, str] = {}
+
+    async def submit(self, owner: str, submission: api.Submission) -> Found:
+        id = records.study_id(owner, submission.key)
+        try:
+            study = parse_study(submission.study)
+            if (await self._mirror.sync()).get(records.STUDIES + id) is None:
+                await self._queue(id, owner, study, submission.dry_run)
+        except StudyError as error:
+            raise Denied(400, str(error)) from error
+        found = await self.find(id)
+        stored = msgspec.json.decode(found.submitted.study, type=Study)
+        if (stored, found.submitted.dry_run) != (study, submission.dry_run):
+            raise Denied(409, f"The key {submission.key!r} already names another study, {id}. Use a new key.")
+        return found
+
+    async def find(self, study: str, version: int | None = None) -> Found:
+        return _find(await self._mirror.sync(), study, version)
+
+    async def wait(self, study: str, version: int | None, wait_s: float, after: int) -> Found:
+        """As `find`, once the study has a version later than `after` or never will, or time is up."""
+        until = now() + min(wait_s, api.MAX_WAIT_S)
+        while True:
+            found = await self.find(study, version)
+            if found.latest.closed or found.latest.version > after or now() >= until - 0.002:
+                return found
+            if self._mirror.lines[study].number == found.number:
+                await self._mirror.changed.wait(until - now(), study)
+
+    async def list(self, limit: int, before: int | None, owner: str | None, state: str | None) -> api.Listing:
+        view = await self._mirror.sync()
+        matching = (
+            line
+            for line in self._mirror.newest_first()
+            if (before is None or line.place < before)
+            and owner in (None, line.owner)
+            and state in (None, line.state)
+            and view.get(records.STUDIES + line.id) is not None
+        )
+        lines = [*islice(matching, limit + 1)]
+        studies = tuple(self.status(_find(view, line.id, None)) for line in lines[:limit])
+        return api.Listing(studies=studies, before=lines[limit - 1].place if len(lines) > limit else None)
+
+    async def cancel(self, caller: Identity, study: str) -> Found:
+        while not (found := await self._owned(caller, study)).latest.closed and not found.latest.version:
+            stage = found.latest.ended("cancelled", f"It was cancelled by {caller.name}.")
+            await self._parts.stages.write(study, found.number, stage)
+        if found.latest.state == "published":
+            raise Denied(
+                409, f"Study {study} has published, and its estimate stands. You can close it instead."
+            )
+        return found
+
+    async def close(self, caller: Identity, study: str) -> Found:
+        while not (found := await self._owned(caller, study)).latest.closed:
+            if found.latest.state == "pending":
+                raise Denied(409, f"Study {study} has not published yet. You can cancel it instead.")
+            await self._parts.stages.write(study, found.number, found.latest.ended("published"))
+        return found
+
+    async def export(self, caller: Identity, study: str, version: int | None, nonce: str) -> Found:
+        """The version to export, once the export is in the log."""
+        found = await self.published(study, version)
+        if caller.role != "auditor" and caller != Identity("analyst", found.submitted.owner):
+            raise Denied(
+                403, f"Only {found.submitted.owner}, who owns study {study}, or an auditor may export it."
+            )
+        line = api.Export(
+            role=caller.role, name=caller.name, version=found.shown.version, time=self._parts.calendar()
+        )
+        await self._parts.ledger.create(f"{records.EXPORTS}{study}/{nonce}", records.encode(line))
+        log.info("export", extra={"study": study, "version": line.version, "by": caller.name})
+        return found
+
+    async def exports(self, study: str) -> api.Exports:
+        view = await self._mirror.sync()
+        _find(view, study, None)
+        lines = (msgspec.json.decode(v, type=api.Export) for _, v in view.scan(f"{records.EXPORTS}{study}/"))
+        return api.Exports(exports=tuple(sorted(lines, key=lambda line: line.time)))
+
+    async def published(self, study: str, version: int | None) -> Found:
+        found = await self.find(study, version)
+        if not found.shown.version:
+            what = "a dry run" if found.submitted.dry_run else found.latest.state
+            raise Denied(409, f"Study {study} is {what}, so it has no estimate.")
+        return found
+
+    def status(self, found: Found) -> api.Status:
+        stage, submitted = found.latest, found.submitted
+        waiting_for, progress = self._progress(found) if stage.state == "pending" else ((), None)
+        return api.Status(
+            study=found.id,
+            state=stage.state,
+            title=submitted.title,
+            owner=submitted.owner,
+            submitted=submitted.time,
+            dry_run=submitted.dry_run,
+            waiting_for=waiting_for,
+            reason=stage.reason,
+            progress=progress,
+            versions=stage.version,
+            closed=stage.closed,
+        )
+
+    def _progress(self, found: Found) -> tuple[tuple[str, ...], api.Progress]:
+        live = self._mirror.live.get(found.id)
+        if live is None or live.stage.round is None:
+            sites = live.seats if live else self._mirror.roster.members()
+            return tuple(sorted(sites)), api.Progress(step="queued", asked=len(sites))
+        round, answered = live.stage.round, len(live.answers)
+        progress = api.Progress(
+            step=round.step, round=round.number, answered=answered, asked=answered + len(live.silent)
+        )
+        return tuple(sorted(live.silent)), progress
+
+    async def _queue(self, id: str, owner: str, study: Study, dry_run: bool) -> None:
+        seats = self._mirror.roster.seats()
+        if not seats:
+            raise Denied(409, "No site has joined the network yet.")
+        check_columns(study.question(), self._mirror.roster.columns.catalog)
+        check_sites(study.coverage, seats)
+        definition = canonical_json(study)
+        if len(definition) > MAX_VALUE_BYTES // 2:
+            raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
+        self._check_room(id, owner)
+        place = (len(self._mirror.lines) << 20) + int(id[:5], 16)
+        self._submitting[id] = owner
+        try:
+            roll = await self._parts.ledger.put_file(records.encode(Roll(seats=seats)))
+            submitted = Submitted(
+                owner=owner,
+                title=study.title,
+                study=msgspec.Raw(definition),
+                dry_run=dry_run,
+                roll=roll,
+                place=place,
+                time=self._parts.calendar(),
+            )
+            await self._parts.ledger.create(records.STUDIES + id, records.encode(submitted), [roll])
+        finally:
+            self._submitting.pop(id, None)
+        log.info("submitted", extra={"study": id, "owner": owner})
+
+    def _check_room(self, id: str, owner: str) -> None:
+        owners = {study: line.owner for study, line in self._mirror.pending.items()} | self._submitting
+        owners.pop(id, None)
+        if len(owners) >= api.MAX_PENDING_STUDIES:
+            raise Denied(429, f"The queue is full, with {len(owners)} pending studies. Try again later.")
+        if (own := sum(other == owner for other in owners.values())) >= api.MAX_PENDING_STUDIES_EACH:
+            raise Denied(429, f"You have {own} pending studies, which is the limit. Wait, or cancel some.")
+
+    async def _owned(self, caller: Identity, study: str) -> Found:
+        found = await self.find(study)
+        if caller.role != "operator" and caller.name != found.submitted.owner:
+            raise Denied(403, f"Study {study} belongs to {found.submitted.owner}.")
+        return found
+
+
+def _find(view: View, study: str, version: int | None) -> Found:
+    if (value := view.get(records.STUDIES + study)) is None:
+        raise Denied(404, f"There is no study {study!r}.")
+    submitted = records.decode_submitted(value)
+    number, latest = records.latest_stage(view, study, submitted)
+    shown: Stage | None = latest
+    if version is not None and (version != latest.version or version == 0):
+        shown = records.stage_of_version(view, study, version) if version > 0 else None
+    if shown is None:
+        has = f"its latest is {latest.version}" if latest.version else f"it is {latest.state}"
+        raise Denied(404, f"Study {study} has no version {version}: {has}.")
+    return Found(study, submitted, number, latest, shown)

@@ -1,0 +1,76 @@
+"""One call from a known caller, and the forms that its answer can take."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from fedeffect.coordinator.denied import Denied
+from fedeffect.wire import api
+from fedeffect.wire.pki import Identity
+
+T = TypeVar("T")
+
+SLICE_BYTES = 256 << 10
+JSON = {"Content-Type": "application/json"}
+FILE = {"Content-Type": "application/octet-stream"}
+
+
+@dataclass(frozen=True)
+class Call:
+    request: web.Request
+    caller: Identity
+
+    @property
+    def study(self) -> str:
+        return self.request.match_info["study"]
+
+    @property
+    def round(self) -> int:
+        return _convert("round", self.request.match_info["round"], api.Count)
+
+    def query(self, name: str, default: Any = None) -> Any:
+        text = self.request.query.get(name)
+        return default if text is None else _convert(name, text, api.QUERY[name][0])
+
+    async def body(self, kind: type[T]) -> T:
+        try:
+            return msgspec.json.decode(await self.request.read(), type=kind)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise Denied(400, f"The body is not a valid {kind.__name__}: {error}.") from error
+        except web.HTTPRequestEntityTooLarge as error:
+            raise Denied(
+                413, f"The body is larger than the limit of {api.MAX_JSON_BYTES >> 20} MiB."
+            ) from error
+
+
+Handler = Callable[[Call], Awaitable[web.StreamResponse | msgspec.Struct | None]]
+
+
+def message(value: msgspec.Struct, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, headers=JSON)
+
+
+def content(pieces: Sequence[bytes | memoryview], headers: Mapping[str, str]) -> web.Response:
+    """A large body goes out in slices, so that encrypting it never holds up other callers."""
+    size = sum(map(len, pieces))
+    if size <= SLICE_BYTES:
+        return web.Response(body=b"".join(pieces), headers=headers)
+
+    async def slices() -> AsyncIterator[bytes]:
+        for piece in pieces:
+            for start in range(0, len(piece), SLICE_BYTES):
+                yield bytes(piece[start : start + SLICE_BYTES])
+                await asyncio.sleep(0)
+
+    return web.Response(body=slices(), headers={**headers, "Content-Length": str(size)})
+
+
+def _convert(name: str, text: str, kind: Any) -> Any:
+    try:
+        return msgspec.convert(text, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise Denied(400, f"`{name}` cannot be {text[:80]!r}: {error}.") from error

@@ -1,0 +1,162 @@
+"""The API's routes, each a few lines between HTTP and a desk."""
+
+import asyncio
+import secrets
+import tempfile
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import BinaryIO
+
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.replica import Coordinator
+from fedeffect.coordinator.results import Results
+from fedeffect.coordinator.study_desk import Found
+from fedeffect.coordinator.web.call import FILE, JSON, SLICE_BYTES, Call, Handler, content
+from fedeffect.coordinator.web.metrics import Metrics
+from fedeffect.ledger import Unavailable
+from fedeffect.wire import api
+
+UPLOAD_SILENCE_S = 60.0
+
+
+class Handlers:
+    def __init__(self, coordinator: Coordinator, results: Results, metrics: Metrics, scratch: Path) -> None:
+        self._sites, self._studies, self._network = (
+            coordinator.sites,
+            coordinator.studies,
+            coordinator.network,
+        )
+        self._parts, self._results, self._metrics, self._scratch = (
+            coordinator.parts,
+            results,
+            metrics,
+            scratch,
+        )
+
+    def reads(self) -> dict[api.Route, Handler]:
+        return {
+            api.POLL: self._poll,
+            api.SHOW: self._show,
+            api.LIST: self._list,
+            api.DEFINITION: self._definition,
+            api.ESTIMATE: self._estimate,
+            api.EXPORTS: lambda call: self._studies.exports(call.study),
+            api.COLUMNS: lambda _: self._network.columns(),
+            api.SITES: lambda _: self._network.sites(),
+            api.HEALTH: lambda _: self._network.health(),
+            api.PING: self._ping,
+            api.METRICS: self._prometheus,
+        }
+
+    def changes(self) -> dict[api.Route, Handler]:
+        return {
+            api.REGISTER: self._register,
+            api.REQUEST: self._request,
+            api.SUMMARY: self._summary,
+            api.REFUSE: self._refuse,
+            api.WITHDRAW: self._withdraw,
+            api.SUBMIT: self._submit,
+            api.BUNDLE: self._bundle,
+            api.CANCEL: self._cancel,
+            api.CLOSE: self._close,
+            api.REVOKE: self._revoke,
+        }
+
+    async def _register(self, call: Call) -> None:
+        await self._sites.register(call.caller.name, await call.body(api.Registration))
+
+    async def _poll(self, call: Call) -> api.Work:
+        return await self._sites.poll(call.caller.name, await call.body(api.Poll))
+
+    async def _request(self, call: Call) -> web.Response:
+        digest = await self._sites.request(call.caller.name, call.study, call.round)
+        return content([await self._results.file(digest)], FILE)
+
+    async def _summary(self, call: Call) -> api.Receipt:
+        if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
+            raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
+        upload = _upload(call.request)
+        return await self._sites.summarise(
+            call.caller.name, call.study, call.round, upload, call.query("pin")
+        )
+
+    async def _refuse(self, call: Call) -> api.Receipt:
+        refusal = await call.body(api.Refusal)
+        return await self._sites.refuse(call.caller.name, call.study, call.round, refusal, call.query("pin"))
+
+    async def _withdraw(self, call: Call) -> None:
+        site = call.request.match_info["site"]
+        if call.caller.role == "site" and call.caller.name != site:
+            raise Denied(403, f"{call.caller.name} can withdraw only itself.")
+        await self._sites.withdraw(site)
+
+    async def _submit(self, call: Call) -> web.Response:
+        return await self._shown(
+            await self._studies.submit(call.caller.name, await call.body(api.Submission))
+        )
+
+    async def _show(self, call: Call) -> web.Response:
+        version, wait_s, after = call.query("version"), call.query("wait_s", 0.0), call.query("after", 0)
+        return await self._shown(await self._studies.wait(call.study, version, wait_s, after))
+
+    async def _list(self, call: Call) -> api.Listing:
+        filters = call.query("before"), call.query("owner"), call.query("state")
+        return await self._studies.list(call.query("limit", api.PAGE), *filters)
+
+    async def _definition(self, call: Call) -> web.Response:
+        return content([bytes((await self._studies.find(call.study)).submitted.study)], JSON)
+
+    async def _estimate(self, call: Call) -> web.Response:
+        found = await self._studies.published(call.study, call.query("version"))
+        assert found.shown.result is not None
+        return content([await self._results.file(found.shown.result)], FILE)
+
+    async def _bundle(self, call: Call) -> web.Response:
+        found = await self._studies.export(
+            call.caller, call.study, call.query("version"), secrets.token_hex(8)
+        )
+        with tempfile.TemporaryDirectory(dir=self._scratch) as folder:
+            path = Path(folder) / "bundle"
+            await self._results.write_bundle(found, path)
+            headers = {"Content-Type": "application/zip", "Content-Length": str(path.stat().st_size)}
+            return web.Response(body=_download(path.open("rb")), headers=headers)
+
+    async def _cancel(self, call: Call) -> web.Response:
+        return await self._shown(await self._studies.cancel(call.caller, call.study))
+
+    async def _close(self, call: Call) -> web.Response:
+        return await self._shown(await self._studies.close(call.caller, call.study))
+
+    async def _revoke(self, call: Call) -> None:
+        await self._network.revoke(await call.body(api.Revocation), call.caller.name)
+
+    async def _ping(self, _: Call) -> None:
+        if not self._parts.gossip.ready:
+            raise Unavailable(self._parts.ledger.status().waiting_for or "this coordinator is starting")
+
+    async def _prometheus(self, _: Call) -> web.Response:
+        return content([self._metrics.text()], {"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _shown(self, found: Found) -> web.Response:
+        return content(await self._results.shown(found), JSON)
+
+
+async def _upload(request: web.Request) -> AsyncIterator[bytes]:
+    while True:
+        try:
+            async with asyncio.timeout(UPLOAD_SILENCE_S):
+                chunk = await request.content.readany()
+        except (TimeoutError, ConnectionError, web.RequestPayloadError) as error:
+            raise Unavailable("the upload was cut short") from error
+        if not chunk:
+            return
+        yield chunk
+
+
+async def _download(file: BinaryIO) -> AsyncIterator[bytes]:
+    with file:
+        while chunk := await asyncio.to_thread(file.read, SLICE_BYTES):
+            yield chunk

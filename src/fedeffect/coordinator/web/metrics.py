@@ -1,0 +1,58 @@
+"""Prometheus metrics. docs/operating.md says which of them to alert on."""
+
+from collections.abc import Callable
+
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
+
+from fedeffect.coordinator.replica import Coordinator
+from fedeffect.coordinator.waiting import now
+
+BUCKETS_S = (0.001, 0.005, 0.02, 0.05, 0.2, 1.0, 5.0, 30.0)
+
+
+class Metrics:
+    def __init__(self, coordinator: Coordinator, certificate_expires: float) -> None:
+        self._registry = registry = CollectorRegistry()
+        ProcessCollector(registry=registry)
+        self._calls = Counter("fedeffect_calls", "Calls answered.", ["route", "status"], registry=registry)
+        self._seconds = Histogram(
+            "fedeffect_call_seconds", "Time to answer.", ["route"], buckets=BUCKETS_S, registry=registry
+        )
+        parts = coordinator.parts
+        mirror = parts.mirror
+
+        def oldest_pending_s() -> float:
+            return max(
+                (now() - live.born for live in mirror.live.values() if not live.published), default=0.0
+            )
+
+        gauges: dict[str, tuple[str, Callable[[], float]]] = {
+            "ready": ("1 while this coordinator has a majority.", lambda: parts.gossip.ready),
+            "coordinators_alive": (
+                "Coordinators heard, this one included.",
+                lambda: len(parts.gossip.alive()),
+            ),
+            "ledger_epoch": ("Grows when a coordinator rejoins.", lambda: parts.ledger.status().epoch),
+            "sites": ("Sites in the network.", lambda: len(mirror.roster.members())),
+            "sites_online": ("Sites heard in the last few seconds.", coordinator.network.sites_online),
+            "studies": ("Studies ever submitted.", lambda: len(mirror.lines)),
+            "studies_pending": ("Studies queued or running.", lambda: len(mirror.pending)),
+            "studies_driven": (
+                "Stages that this coordinator is working out.",
+                lambda: len(parts.gossip.busy),
+            ),
+            "oldest_pending_seconds": ("Age of the oldest pending study.", oldest_pending_s),
+            "certificate_expiry_seconds": (
+                "Unix time of its certificate's end.",
+                lambda: certificate_expires,
+            ),
+        }
+        for name, (meaning, value) in gauges.items():
+            Gauge(f"fedeffect_{name}", meaning, registry=registry).set_function(value)
+
+    def served(self, route: str, status: int, took_s: float) -> None:
+        self._calls.labels(route, status).inc()
+        self._seconds.labels(route).observe(took_s)
+
+    def text(self) -> bytes:
+        return generate_latest(self._registry)

@@ -1,0 +1,140 @@
+"""Runs the statistics in worker processes, so that no reader waits for a planner or a combiner."""
+
+import asyncio
+import logging
+import multiprocessing
+import os
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fedeffect import estimation
+from fedeffect.coordinator import jobs
+from fedeffect.coordinator.compute import ComputeError, Plan
+from fedeffect.coordinator.recent import Recent
+from fedeffect.coordinator.records import Round
+from fedeffect.estimation.protocol import BadSummary, Bystander
+from fedeffect.exact.message import Message
+from fedeffect.ledger import Ledger, MissingFile, Unavailable
+from fedeffect.study.model import Question
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+REQUEST_CACHE_BYTES = 128 << 20
+FILES_AT_ONCE = 16
+
+
+class Pool:
+    """Worker processes, started as they are needed, and again if one dies."""
+
+    def __init__(self, size: int) -> None:
+        self._size = size
+        self._executor = self._new()
+
+    def warm(self) -> None:
+        self._executor.submit(os.getpid)
+
+    async def run(self, job: Callable[..., T], *arguments: Any) -> T:
+        executor = self._executor
+        try:
+            return await asyncio.wrap_future(executor.submit(job, *arguments))
+        except BrokenProcessPool as error:
+            if executor is self._executor:
+                log.error("a worker process died; is this machine short of memory?")
+                self._executor = self._new()
+            raise Unavailable("a worker process died") from error
+        except (OSError, MemoryError) as error:
+            raise Unavailable(f"a worker could not finish: {error!r}") from error
+
+    def close(self) -> None:
+        """Jobs have no effect until a stage is written, so nothing is lost by ending them."""
+        self._executor.shutdown(wait=False, cancel_futures=True)
+        for child in multiprocessing.active_children():
+            child.kill()
+
+    def _new(self) -> ProcessPoolExecutor:
+        return ProcessPoolExecutor(self._size, multiprocessing.get_context("spawn"), jobs.begin)
+
+
+class Workers:
+    """The real `Compute`."""
+
+    def __init__(self, ledger: Ledger, pool: Pool) -> None:
+        self._ledger, self._pool = ledger, pool
+        self._requests: Recent[tuple[Message, int]] = Recent(REQUEST_CACHE_BYTES, lambda pair: pair[1])
+
+    async def first(self, question: Question) -> Plan:
+        return await self._run(jobs.first, question)
+
+    async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan:
+        request, memo = await self._ledger.file_path(round.request), await self._ledger.file_path(round.memo)
+        return await self._run(
+            jobs.following, round, request, memo, await file_paths(self._ledger, summaries)
+        )
+
+    async def combine(
+        self, round: Round, summaries: Mapping[str, str], bystanders: Sequence[Bystander]
+    ) -> bytes:
+        request = await self._ledger.file_path(round.request)
+        return await self._run(jobs.estimate, request, await file_paths(self._ledger, summaries), bystanders)
+
+    async def attrition(self, summaries: Mapping[str, str]) -> dict[str, Any]:
+        return await self._run(jobs.attrition, await file_paths(self._ledger, summaries))
+
+    async def summary_bytes(self, round: Round, site: str) -> int:
+        return estimation.summary_bytes(await self._request(round), site)
+
+    async def inspect(self, round: Round, site: str, summary: str) -> int | None:
+        """In a thread: it is quick, and an upload must not queue behind a planner."""
+        request, path = await self._request(round), await self._ledger.file_path(summary)
+        return await asyncio.to_thread(_inspect, round, request, site, path)
+
+    async def _request(self, round: Round) -> Message:
+        async def read() -> tuple[Message, int]:
+            content = await self._ledger.read_file(round.request)
+            return Message.decode(content), len(content)
+
+        return (await self._requests.get(round.request, read))[0]
+
+    async def _run(self, job: Callable[..., T], *arguments: Any) -> T:
+        try:
+            return await self._pool.run(job, *arguments)
+        except Unavailable:
+            raise
+        except Exception as error:
+            log.exception("the statistics failed")
+            raise ComputeError(str(error) or type(error).__name__) from error
+
+
+async def file_paths(ledger: Ledger, digests: Mapping[str, str]) -> dict[str, Path]:
+    """Bring files to this disk. `MissingFile` names all that are lost, not only the first."""
+    paths: dict[str, Path] = {}
+    missing: list[str] = []
+    wanted = iter(digests.items())
+
+    async def fetch() -> None:
+        for site, digest in wanted:
+            try:
+                paths[site] = await ledger.file_path(digest)
+            except MissingFile:
+                missing.append(digest)
+
+    await asyncio.gather(*(fetch() for _ in range(FILES_AT_ONCE)))
+    if missing:
+        raise MissingFile(missing)
+    return {site: paths[site] for site in digests}
+
+
+def _inspect(round: Round, request: Message, site: str, path: Path) -> int | None:
+    content = path.read_bytes()
+    try:
+        summary = Message.decode(content)
+        estimation.check_summary(request, site, summary)
+        return estimation.cohort_rows(summary) if round.final or round.number == 1 else None
+    except (BadSummary, MemoryError):
+        raise
+    except Exception as error:  # the bytes are a stranger's, so whatever they trip is their fault
+        raise BadSummary(str(error) or type(error).__name__) from error
