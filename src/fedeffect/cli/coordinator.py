@@ -1,0 +1,55 @@
+"""The commands that run on a coordinator's machine."""
+
+from pathlib import Path
+
+import click
+
+from fedeffect import coordinator as node
+from fedeffect import ledger
+from fedeffect.cli import options
+from fedeffect.cli.terminal import note
+from fedeffect.console.wording import plural
+from fedeffect.wire.home import Home
+
+
+@options.node_command
+def coordinator(home: Path) -> None:
+    """Run a coordinator until Ctrl-C or SIGTERM."""
+    node.serve(home)
+
+
+@coordinator.command()
+@options.node_home
+def found(home: Path) -> None:
+    """Make this coordinator a founder of a new, empty network.
+
+    Run it once on each coordinator before the network's first start, and never on a replacement machine.
+    """
+    node.found(home)
+    note(f"Now start it: fedeffect coordinator --home {home}")
+
+
+@coordinator.command()
+@options.node_home
+@click.option("--out", type=options.FOLDER, required=True, help="A new folder for the copy.")
+def backup(home: Path, out: Path) -> None:
+    """Copy this coordinator's records and files, checking every hash. It may be running."""
+    files = ledger.back_up(_ledger(home), out)
+    note(f"Copied the records and {plural(files, 'file')} to {out}. Keys and settings are not in the copy.")
+
+
+@coordinator.command()
+@click.argument("copy", metavar="BACKUP", type=options.EXISTING_FOLDER)
+@options.node_home
+def restore(copy: Path, home: Path) -> None:
+    """Fill a stopped coordinator's empty data folder from a BACKUP.
+
+    This is for when a majority of coordinators have lost their disks: restore on at least a majority.
+    A single coordinator with an empty disk needs no backup, since it copies from the others.
+    """
+    files = ledger.restore(copy, _ledger(home))
+    note(f"Restored the records and {plural(files, 'file')}. Now: fedeffect coordinator --home {home}")
+
+
+def _ledger(home: Path) -> Path:
+    return Home(home).data / "ledger"

@@ -1,0 +1,52 @@
+"""`demo`: a study on synthetic hospitals, on real processes, beside the truth."""
+
+import tempfile
+from pathlib import Path
+
+import click
+
+from fedeffect.cli import options
+from fedeffect.cli.local import run_once, stoppable
+from fedeffect.cli.results import Truths, finish
+from fedeffect.cli.synth import seed, write_tables
+from fedeffect.cli.terminal import note
+from fedeffect.client.progress import Steps
+from fedeffect.console.wording import CONTRIBUTED
+from fedeffect.ledger import find_etcd
+from fedeffect.study.parse import parse_study
+from fedeffect.synth import Truth, make_world
+from fedeffect.wire.shown import Shown
+
+
+@click.command()
+@options.replicas
+@seed
+@click.option("--report", type=options.NEW_FILE, help="Also write the result page, as one HTML file.")
+@options.as_json
+def demo(replicas: int | None, seed: int, report: Path | None, as_json: bool) -> None:
+    """Make a synthetic network, run a study on real processes, and print the estimate beside the truth.
+
+    It uses three coordinator replicas if etcd is on the PATH, and otherwise one embedded coordinator.
+    """
+    if replicas is None and not find_etcd():
+        note("etcd is not on the PATH, so the demo uses one embedded coordinator, without replication.")
+    replicas = replicas or (3 if find_etcd() else 1)
+    world = make_world("demo", seed=seed)
+    coordinators = f"{replicas} coordinator replicas" if replicas > 1 else "one embedded coordinator"
+    note(f"{len(world.sites)} synthetic hospitals and {coordinators}, each in a process of its own.")
+    with stoppable(), Steps() as steps, tempfile.TemporaryDirectory(prefix="fedeffect-") as folder:
+        truth = write_tables(world, Path(folder), [site.name for site in world.sites], steps)
+        study = parse_study(world.study.document())
+        result = run_once(study, Path(folder), steps, replicas=replicas, report=report)
+    finish(result, as_json, _truths(truth, result) if result.has_estimate else None)
+    note("\nNext: `fedeffect synth demo --out demo` writes these tables and the study file, to try your own.")
+
+
+def _truths(truth: Truth, result: Shown) -> Truths:
+    """The estimate is for the patients of the sites that contributed, so the truth is too."""
+    truth = truth.over(site.site for site in result.estimate.sites if site.status in CONTRIBUTED)
+    return Truths(
+        truth.effect,
+        {name: sums.effect for name, sums in truth.subgroups.items() if sums.rows},
+        {name: site.cohort.effect for name, site in truth.sites.items()},
+    )

@@ -1,0 +1,88 @@
+"""A member's side of joining a network. Its private key is made here, and never leaves."""
+
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from fedeffect.cli import options
+from fedeffect.cli.exits import BAD_INPUT, Failure
+from fedeffect.cli.terminal import note
+from fedeffect.console.wording import moment
+from fedeffect.site.policy import POLICY_TEMPLATE
+from fedeffect.wire.api import Role
+from fedeffect.wire.home import Grant, Home, read_toml
+from fedeffect.wire.pki import Identity
+
+_NEXT = {
+    "site": "Name your table in {home}/site.toml and your columns in {home}/policy.toml. Then:\n"
+    "  fedeffect site check --home {home}\n  fedeffect site --home {home}",
+    "coordinator": "For a new network, once: fedeffect coordinator found --home {home}\n"
+    "Then, or for a replacement machine: fedeffect coordinator --home {home}",
+}
+_SITE_TEMPLATE = """\
+# Where this hospital's table is. docs/tables.md lists the other settings.
+[source]
+path = "patients.parquet"
+"""
+
+
+@click.group()
+def enrol() -> None:
+    """Get or renew this machine's certificate: send a request to the network's operator, accept the grant."""
+
+
+@enrol.command()
+@click.argument("role", type=click.Choice(get_args(Role)))
+@click.argument("name")
+@click.option(
+    "--home", type=options.FOLDER, required=True, help="The folder for this member's key and settings."
+)
+@options.out
+def request(role: Role, name: str, home: Path, out: Path) -> None:
+    """Make a private key in the home, and write a request to join as NAME."""
+    member, identity = Home(home), Identity(role, name)
+    if _is_enrolled(member) and (current := member.credential().identity) != identity:
+        raise Failure(
+            f"{home} belongs to the {current.role} {current.name!r}. Choose another folder.", BAD_INPUT
+        )
+    _write_request(member, identity, out)
+
+
+@enrol.command()
+@options.home
+@options.out
+def renew(home: Path, out: Path) -> None:
+    """Write a request for a new key and certificate. The old ones work until the grant is accepted."""
+    _write_request(Home(home), Home(home).credential().identity, out)
+
+
+@enrol.command()
+@click.argument("grant", type=options.EXISTING_FILE)
+@options.home
+def accept(grant: Path, home: Path) -> None:
+    """Install the GRANT that the operator sent back."""
+    is_renewal = _is_enrolled(Home(home))
+    credential = Home(home).accept(read_toml(grant, Grant))
+    role, name = credential.identity.role, credential.identity.name
+    if role == "site":
+        for file, template in (("policy.toml", POLICY_TEMPLATE), ("site.toml", _SITE_TEMPLATE)):
+            if not (home / file).exists():
+                (home / file).write_text(template, encoding="utf-8")
+    note(f"{home} is the home of the {role} {name!r} until {moment(credential.expires)}.")
+    if not is_renewal:
+        note(_NEXT.get(role, "Try it: fedeffect status --home {home}").format(home=home))
+    elif role in _NEXT:
+        note(f"Restart the {role} to use the new certificate.")
+
+
+def _is_enrolled(member: Home) -> bool:
+    return (member.keys / "key.pem").exists()
+
+
+def _write_request(member: Home, identity: Identity, out: Path) -> None:
+    out.write_text(member.request_enrolment(identity), encoding="utf-8")
+    note(
+        f"Send {out} to the network's operator; it holds no secret. With the grant that comes back:\n"
+        f"  fedeffect enrol accept GRANT --home {member.path}"
+    )

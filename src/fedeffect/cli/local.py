@@ -1,0 +1,147 @@
+"""`run` and `up`: a whole network on this machine."""
+
+import signal
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from types import FrameType
+
+import click
+
+from fedeffect.cli import options
+from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
+from fedeffect.cli.results import finish
+from fedeffect.cli.terminal import note
+from fedeffect.client import Result, Unreachable
+from fedeffect.client.progress import Steps
+from fedeffect.console.wording import plural, some_of
+from fedeffect.local.network import LocalNetwork, NodeDied, local_network
+from fedeffect.local.processes import STOP_SIGNALS
+from fedeffect.study.model import Study
+from fedeffect.study.parse import read_study
+from fedeffect.wire.api import Status
+
+_sites = click.option(
+    "--sites",
+    type=options.EXISTING_FOLDER,
+    required=True,
+    help="A folder with one table for each hospital, named after it.",
+)
+_policy = click.option(
+    "--policy",
+    type=options.EXISTING_FILE,
+    help="Every site's policy.toml. Without it: the default limits, and every column but patient_id.",
+)
+
+
+@click.command()
+@options.study_file
+@_sites
+@options.replicas
+@_policy
+@click.option("--bundle", type=options.NEW_FILE, help="Also write a bundle, for `audit` and `predict`.")
+@click.option("--report", type=options.NEW_FILE, help="Also write the result page, as one HTML file.")
+@options.as_json
+def run(
+    study: Path,
+    sites: Path,
+    replicas: int | None,
+    policy: Path | None,
+    bundle: Path | None,
+    report: Path | None,
+    as_json: bool,
+) -> None:
+    """Start a local network, run the study in the file STUDY, print the result and stop everything."""
+    checked = read_study(study)
+    with stoppable(), Steps() as steps:
+        result = run_once(
+            checked, sites, steps, replicas=replicas, policy=policy, bundle=bundle, report=report
+        )
+    finish(result, as_json)
+
+
+@click.command()
+@_sites
+@click.option("--home", type=options.FOLDER, required=True, help="Where the network keeps its state.")
+@options.replicas
+@_policy
+def up(sites: Path, home: Path, replicas: int | None, policy: Path | None) -> None:
+    """Start, or restart, a local network. Prints `ready`, and stays until Ctrl-C or SIGTERM.
+
+    HOME/processes.json lists the nodes. One that dies is not restarted.
+    """
+    with suppress(KeyboardInterrupt), stoppable(), ExitStack() as stack:
+        with Steps() as steps:
+            network = stack.enter_context(local_network(sites, home, steps, replicas=replicas, policy=policy))
+        _introduce(network, home)
+        click.echo("ready")
+        while True:
+            time.sleep(0.05)
+            for death in network.processes.reap():
+                note(f"The {death}. Its `argv` in processes.json starts it again.")
+
+
+def run_once(
+    study: Study,
+    sites: Path,
+    steps: Steps,
+    *,
+    replicas: int | None,
+    policy: Path | None = None,
+    bundle: Path | None = None,
+    report: Path | None = None,
+) -> Result:
+    with (
+        tempfile.TemporaryDirectory(prefix="fedeffect-") as home,
+        local_network(sites, Path(home), steps, replicas=replicas, policy=policy) as network,
+    ):
+
+        def watch(status: Status) -> None:
+            network.require_quorum_and_sites()
+            steps.follow(status)
+
+        try:
+            result = network.client.wait(network.client.submit(study), progress=watch)
+        except Unreachable:
+            if deaths := network.processes.reap():
+                note(str(NodeDied(deaths)))
+            raise
+        if bundle and result.has_estimate:
+            network.client.export(result, bundle)
+        if report and result.has_estimate:
+            network.client.report(result, report)
+        return result
+
+
+@contextmanager
+def stoppable() -> Iterator[None]:
+    """Unwind on SIGTERM as on Ctrl-C, once: a second signal must not cut the cleaning up short."""
+
+    def stop(number: int, frame: FrameType | None) -> None:
+        for each in STOP_SIGNALS:
+            signal.signal(each, signal.SIG_IGN)
+        raise KeyboardInterrupt
+
+    for number in STOP_SIGNALS:
+        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # respect nohup
+            signal.signal(number, stop)
+    try:
+        yield
+    except NodeDied as error:
+        raise Failure(error, BAD_INPUT if error.bad_input else FAILED) from error
+
+
+def _introduce(network: LocalNetwork, home: Path) -> None:
+    started = {node.name for node in network.nodes if node.role == "site"}
+    if gone := [s.site for s in network.client.sites() if s.site not in started and s.state == "offline"]:
+        note(
+            f"Studies will wait for {some_of(gone, 5)}, which joined earlier but now have no table. "
+            f"To drop one: fedeffect network remove NAME --home {home / 'operator'}"
+        )
+    note(
+        f"{plural(len(started), 'site')} and {plural(network.replicas, 'coordinator')} are running. "
+        f"In another terminal:\n  fedeffect submit STUDY --home {home} --wait\n"
+        f"  fedeffect console --home {home}"
+    )

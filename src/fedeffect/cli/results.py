@@ -1,0 +1,142 @@
+"""A result, as a terminal shows it: the headline and its warnings come last, where the eye lands."""
+
+import sys
+from collections.abc import Iterator, Mapping
+from typing import TYPE_CHECKING, NamedTuple
+
+import click
+from rich.console import Group, RenderableType
+from rich.panel import Panel
+from rich.table import Table
+
+from fedeffect.cli.exits import FAILED
+from fedeffect.cli.terminal import Cell, note, show, table, text
+from fedeffect.console import wording
+from fedeffect.console.wording import count, interval, plural
+from fedeffect.wire.api import Status
+from fedeffect.wire.shown import Shown
+
+if TYPE_CHECKING:
+    from fedeffect.estimation.estimate.types import Estimate
+
+MOST_SITES = 50
+_STYLES = {
+    "included": "green",
+    "published": "green",
+    "online": "green",
+    "pending": "cyan",
+    "cancelled": "dim",
+}
+
+
+class Truths(NamedTuple):
+    """The true effects of a synthetic network, to print beside the estimates."""
+
+    effect: float
+    subgroups: Mapping[str, float]
+    sites: Mapping[str, float]
+
+
+def finish(result: Shown, as_json: bool, truths: Truths | None = None) -> None:
+    """Print a result, and exit with 1 if the study failed."""
+    if as_json:
+        click.echo(result.json)
+    elif result.has_estimate:
+        show(*_published(result, truths))
+    else:
+        show(*_unpublished(result.status))
+    if result.state == "failed":
+        if as_json:
+            note(f"The study failed: {result.status.reason}")
+        sys.exit(FAILED)
+
+
+def state_cell(state: str) -> Cell:
+    return text(state.replace("_", " "), _STYLES.get(state, "bold red"))
+
+
+def _unpublished(status: Status) -> Iterator[RenderableType]:
+    if status.counts is not None:
+        rows = ([c.site, state_cell(c.status), count(c.rows), c.reason or ""] for c in status.counts)
+        yield table(["Site", "Status", ">Cohort", "Reason"], rows)
+        counted = [c.rows or 0 for c in status.counts if c.status == "included"]
+        sites = f"{len(counted):,} of {plural(len(status.counts), 'site')}"
+        yield f"\nThe cohort has {plural(sum(counted), 'row')} at {sites}."
+        return
+    yield (
+        f"Study {status.study} is {status.state}."
+        if status.state != "failed"
+        else f"Study {status.study} failed."
+    )
+    if status.reason:
+        yield status.reason
+    if status.state == "pending" and (progress := status.progress):
+        answers = f": {progress.answered:,} of {progress.asked:,} sites have answered" * bool(progress.asked)
+        yield f"{wording.step_name(progress.step)}{answers}."
+    if status.state == "pending" and status.waiting_for:
+        yield f"Waiting for {wording.some_of(status.waiting_for, 20)}."
+
+
+def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]:
+    estimate, publication = result.estimate, result.publication
+    yield ""
+    yield from _sites(estimate, truths)
+    if estimate.subgroups:
+        yield ""
+        yield _subgroups(estimate, truths)
+    yield ""
+    title = text(result.status.title or "Result", "bold")
+    yield Panel(_headline(estimate, truths), title=title, title_align="left", expand=False)
+    if alerts := wording.alerts(estimate):
+        lines = Table.grid(padding=(0, 1))
+        for alert in alerts:
+            lines.add_row(text("!", "bold red"), text(alert, "bold"))
+        title = text(plural(len(alerts), "warning").upper(), "bold white on red")
+        yield Panel(lines, title=title, title_align="left", border_style="red", expand=False)
+    yield (
+        f"Study {result.id}, version {publication.version}; {plural(estimate.features, 'feature')}; "
+        f"{plural(publication.replicas, 'coordinator')}.\nDigest {publication.digest}"
+    )
+
+
+def _headline(estimate: "Estimate", truths: Truths | None) -> Group:
+    places = wording.decimals(estimate.effect)
+    grid = Table.grid(padding=(0, 2))
+    grid.add_row(text("Effect (95% interval)", "bold"), text(interval(estimate.effect), "bold cyan"))
+    if truths:
+        grid.add_row(text("True effect", "bold"), text(wording.number(truths.effect, places), "bold green"))
+    for name, value in wording.key_figures(estimate):
+        grid.add_row(text(name, "dim"), text(value))
+    return Group(grid, "", text(wording.in_words(estimate.effect, estimate.outcome_type)))
+
+
+def _subgroups(estimate: "Estimate", truths: Truths | None) -> Table:
+    places = wording.decimals(*estimate.subgroups.values())
+    omits = any(subgroup.omitted for subgroup in estimate.subgroups.values())
+    rows = (
+        [name, count(subgroup.rows), interval(subgroup, places)]
+        + ([wording.number(truths.subgroups.get(name), places)] if truths else [])
+        + ([wording.some_of(subgroup.omitted, 3)] if omits else [])
+        for name, subgroup in estimate.subgroups.items()
+    )
+    return table(["Subgroup", ">Rows", ">Effect"] + [">Truth"] * bool(truths) + ["Leaves out"] * omits, rows)
+
+
+def _sites(estimate: "Estimate", truths: Truths | None) -> Iterator[RenderableType]:
+    """In a large network, every site that needs attention comes before any that does not."""
+    ranked = sorted(estimate.sites, key=lambda site: (site.status == "included", -(site.rows or 0)))
+    listed = sorted(ranked[:MOST_SITES], key=lambda site: (site.status != "included", -(site.rows or 0)))
+    places = wording.decimals(*(site.effect for site in listed))
+    rows = (
+        [site.site, state_cell(site.status), count(site.rows)]
+        + [interval(each, places) if each else wording.NOTHING for each in (site.own, site.effect)]
+        + ([wording.number(truths.sites.get(site.site), places)] if truths else [])
+        for site in listed
+    )
+    headings = ["Site", "Status", ">Rows", ">Own patients alone", ">After borrowing"]
+    yield table(headings + [">Truth"] * bool(truths), rows)
+    if more := len(ranked) - len(listed):
+        yield f"... and {more:,} more. `--json` and `fedeffect report` list every site."
+    for site in listed:
+        if site.reason:
+            yield f"{site.site}: {site.reason}"

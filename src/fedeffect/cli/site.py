@@ -1,0 +1,122 @@
+"""A hospital's commands: run its node, and see and control what leaves."""
+
+import sys
+from pathlib import Path
+
+import click
+import msgspec
+import tomli_w
+
+from fedeffect.cli import options
+from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
+from fedeffect.cli.terminal import note, show, table, text
+from fedeffect.console.wording import count, plural
+from fedeffect.site import operator, serve
+
+_SEVERITY_STYLES = {"error": "bold red", "warning": "yellow", "note": "dim"}
+
+
+@options.node_command
+def site(home: Path) -> None:
+    """Run a hospital's node until Ctrl-C or SIGTERM. It only dials out."""
+    serve(home)
+
+
+@site.command()
+@options.node_home
+@options.as_json
+def check(home: Path, as_json: bool) -> None:
+    """Say what is wrong with the table or the policy. Nothing leaves the site."""
+    findings = operator.check_table(home)
+    errors = sum(finding.severity == "error" for finding in findings)
+    if as_json:
+        options.print_json(findings)
+    else:
+        rows = ((text(f.severity, _SEVERITY_STYLES[f.severity]), f.column or "", f.message) for f in findings)
+        verdict = f"Fix {plural(errors, 'error')} before joining." if errors else "The site can join."
+        show(table(["", "Column", "Finding"], rows), f"\n{verdict}")
+    sys.exit(BAD_INPUT if errors else 0)
+
+
+@site.command()
+@options.node_home
+@click.option("--study", metavar="ID", help="Only what left for this study.")
+@click.option(
+    "--show", "sha256", metavar="SHA256", help="Write this message's exact bytes to standard output."
+)
+@click.option("--all", "everything", is_flag=True, help="List the polls for work too, as --json always does.")
+@options.as_json
+def log(home: Path, study: str | None, sha256: str | None, everything: bool, as_json: bool) -> None:
+    """List everything that has left this site, with its size. --json gives each message's hash too."""
+    if sha256:
+        return click.echo(operator.released_bytes(home, sha256), nl=False)
+    try:
+        entries = [entry for entry in operator.release_log(home) if study in (None, entry.study)]
+    except operator.LogBroken as error:
+        raise Failure(error, FAILED) from error
+    if as_json:
+        return options.print_json(entries)
+    listed = [entry for entry in entries if everything or entry.kind != "poll"]
+    rows = (
+        [count(e.number), e.time, e.kind, e.study or "", e.analyst or "", count(e.bytes), e.note[:60]]
+        for e in listed
+    )
+    polls, size = len(entries) - len(listed), sum(entry.bytes for entry in entries)
+    return show(
+        table([">No.", "Time", "Kind", "Study", "Analyst", ">Bytes", "Note"], rows),
+        f"\n{plural(len(entries), 'message')}, {plural(size, 'byte')} in all."
+        + f" Of these, {polls:,} only asked for work; --all lists them." * bool(polls),
+    )
+
+
+@site.command()
+@options.node_home
+@options.as_json
+def held(home: Path, as_json: bool) -> None:
+    """List the studies that wait for this hospital's approval, and what each asks."""
+    studies = operator.held_studies(home)
+    if as_json:
+        return options.print_json(studies)
+    for study in studies:
+        asked = {key: value for key, value in msgspec.to_builtins(study.question).items() if value}
+        for section in asked.keys() & {"follow_up", "proxies"}:
+            asked[section] = {key: value for key, value in asked[section].items() if value is not None}
+        heading = f"{study.study}  {study.title}  (from {study.analyst}, held since {study.since})"
+        show(text(heading, "bold"), tomli_w.dumps(asked))
+    return note(
+        "Answer with `fedeffect site approve ID` or `reject ID`." if studies else "No study is waiting."
+    )
+
+
+@site.command()
+@options.study_id
+@options.node_home
+def approve(study: str, home: Path) -> None:
+    """Let a held study run here."""
+    operator.approve(home, study)
+    note(f"Approved {study}.")
+
+
+@site.command()
+@options.study_id
+@options.node_home
+def reject(study: str, home: Path) -> None:
+    """Decline a held study. Its result will list this site as declined."""
+    operator.reject(home, study)
+    note(f"Declined {study}.")
+
+
+@site.command()
+@options.node_home
+def withdraw(home: Path) -> None:
+    """Stop answering at once, and leave the network. What was already released stays released."""
+    operator.withdraw(home)
+    note("This site has withdrawn. `fedeffect site rejoin` undoes that.")
+
+
+@site.command()
+@options.node_home
+def rejoin(home: Path) -> None:
+    """Undo `withdraw`."""
+    operator.rejoin(home)
+    note("This site takes part again whenever its node is running.")

@@ -1,0 +1,162 @@
+"""An analyst's commands, over the Python client."""
+
+import sys
+from itertools import islice
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from fedeffect.cli import options
+from fedeffect.cli.exits import FAILED
+from fedeffect.cli.results import finish, state_cell
+from fedeffect.cli.terminal import note, show, table
+from fedeffect.client import Client
+from fedeffect.console import wording
+from fedeffect.console.wording import count
+from fedeffect.wire.api import State
+
+
+@click.command()
+@options.study_file
+@options.home
+@click.option("--key", metavar="K", help="Your name for this submission. The same key never queues it twice.")
+@click.option("--wait", is_flag=True, help="Wait until the study has an estimate, or has ended without one.")
+@options.as_json
+def submit(study: Path, home: Path, key: str | None, wait: bool, as_json: bool) -> None:
+    """Queue the study in the file STUDY, and print its result, pending or not."""
+    with Client(home) as client:
+        result = client.submit(study, key=key)
+        if wait and result.state == "pending":
+            note(f"Queued as {result.id}. It goes on if you stop waiting.")
+            result = client.wait(result)
+    finish(result, as_json)
+    if wait and result.state == "cancelled":
+        sys.exit(FAILED)
+
+
+@click.command("dry-run")
+@options.study_file
+@options.home
+@options.as_json
+def dry_run(study: Path, home: Path, as_json: bool) -> None:
+    """Check the study in the file STUDY and count each site's cohort, without fitting anything."""
+    with Client(home) as client:
+        finish(client.wait(client.submit(study, dry_run=True)), as_json)
+
+
+@click.command("show")
+@options.study_id
+@options.home
+@options.version
+@click.option("--wait", is_flag=True, help="If the study is pending, wait until it is not.")
+@options.as_json
+def show_study(study: str, home: Path, version: int | None, wait: bool, as_json: bool) -> None:
+    """Print the latest acknowledged estimate of a study, or an explicit pending state."""
+    with Client(home) as client:
+        result = client.show(study, version=version)
+        finish(client.wait(study) if wait and result.state == "pending" else result, as_json)
+
+
+@click.command("list")
+@options.home
+@click.option("--state", type=click.Choice(get_args(State)), help="Only studies in this state.")
+@click.option("--owner", metavar="NAME", help="Only this analyst's studies.")
+@click.option("--limit", type=click.IntRange(min=1), default=50, metavar="N", show_default=True)
+@options.as_json
+def list_studies(home: Path, state: State | None, owner: str | None, limit: int, as_json: bool) -> None:
+    """List studies, newest first."""
+    with Client(home) as client:
+        studies = list(islice(client.studies(owner=owner, state=state), limit))
+    if as_json:
+        return options.print_json(studies)
+    rows = (
+        [s.study, state_cell(s.state), wording.moment(s.submitted), s.owner, s.title, wording.standing(s)]
+        for s in studies
+    )
+    return show(table(["Study", "State", "Submitted", "Owner", "Title", "Note"], rows))
+
+
+@click.command()
+@options.study_id
+@options.home
+@options.as_json
+def cancel(study: str, home: Path, as_json: bool) -> None:
+    """Stop a pending study, at the sites too."""
+    with Client(home) as client:
+        status = client.cancel(study)
+    options.print_json(status) if as_json else show(f"Study {status.study} is {status.state}.")
+
+
+@click.command()
+@options.study_id
+@options.home
+@options.as_json
+def close(study: str, home: Path, as_json: bool) -> None:
+    """Make a published study's latest version its last: late sites no longer add to it."""
+    with Client(home) as client:
+        status = client.close(study)
+    options.print_json(status) if as_json else show(
+        f"Study {status.study} is closed at version {status.versions}."
+    )
+
+
+@click.command()
+@options.study_id
+@options.home
+@options.out
+@options.version
+def export(study: str, home: Path, out: Path, version: int | None) -> None:
+    """Write a bundle: the estimate, with all that is needed to recompute it.
+
+    For the study's owner and auditors only. Each export is logged.
+    """
+    with Client(home) as client:
+        client.export(study, out, version=version)
+    note(f"Wrote {out}. `fedeffect audit` recomputes it, on any machine.")
+
+
+@click.command()
+@options.study_id
+@options.home
+@options.out
+@options.version
+@click.option("--hide-names", is_flag=True, help="Call the hospitals Site 1, Site 2, ... everywhere.")
+def report(study: str, home: Path, out: Path, version: int | None, hide_names: bool) -> None:
+    """Write a study's result page as one self-contained HTML file, with its methods and digest."""
+    with Client(home) as client:
+        client.report(study, out, version=version, hide_names=hide_names)
+    note(f"Wrote {out}.")
+
+
+@click.command()
+@options.home
+@options.as_json
+def columns(home: Path, as_json: bool) -> None:
+    """List the columns that the hospitals offer to studies."""
+    with Client(home) as client:
+        offered = client.columns()
+    if as_json:
+        return options.print_json(offered)
+    rows = ([c.name, ", ".join(c.kinds), count(c.sites), wording.some_of(c.missing_at, 4)] for c in offered)
+    return show(table(["Column", "Holds", ">Sites", "Not offered by"], rows))
+
+
+@click.command()
+@options.home
+@options.as_json
+def status(home: Path, as_json: bool) -> None:
+    """Show the health of the coordinators and the sites. Exits with 3 unless a majority answers."""
+    with Client(home) as client:
+        health, sites = client.health(), client.sites()
+    if as_json:
+        return options.print_json({"health": health, "sites": sites})
+    rows = (
+        [s.site, state_cell(s.state), count(s.rows), s.extract_date or "", wording.workload(s)]
+        for s in sorted(sites, key=lambda site: site.state != "online")
+    )
+    return show(
+        table(["Site", "State", ">Rows", "Extracted", "Note"], rows),
+        f"\n{health.sites_online:,} of {len(sites):,} sites are online, and {len(health.reachable)} of "
+        f"{health.replicas} coordinators. Pending studies: {health.pending_studies:,}.",
+    )

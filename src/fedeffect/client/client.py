@@ -1,0 +1,213 @@
+"""An analyst's calls. Each goes to whichever coordinator answers, and is safe to repeat.
+
+What needs NumPy or Jinja is imported where it is used, so that `fedeffect show` starts quickly.
+"""
+
+import math
+import secrets
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Mapping
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self, TypeAlias
+
+import msgspec
+
+from fedeffect.client.connection import Connection
+from fedeffect.client.result import Result
+from fedeffect.study.model import Study
+from fedeffect.wire import api
+from fedeffect.wire.dial import Body, Query
+from fedeffect.wire.home import Home
+
+if TYPE_CHECKING:
+    from pandas import DataFrame
+
+File: TypeAlias = str | PathLike[str]
+StudyLike: TypeAlias = File | Mapping[str, Any] | Study
+"""A study file's path, its keys as a dictionary, or a `Study`."""
+Named: TypeAlias = str | Result | api.Status
+"""A study's id, or anything that carries it."""
+Watcher: TypeAlias = Callable[[api.Status], None]
+
+WATCH_EVERY_S = 0.25
+
+
+class StudyFailed(Exception):
+    """The study ended without an estimate. `result.status.reason` says why."""
+
+    def __init__(self, result: Result) -> None:
+        super().__init__(f"Study {result.id} {result.state}. {result.status.reason or ''}".strip())
+        self.result = result
+
+
+class Client:
+    """A connection to a network, with the credentials in `home`.
+
+    A call raises `Rejected` if the network says no, and `Unreachable` if no majority of coordinators
+    has answered after `patience_s`.
+    """
+
+    def __init__(self, home: File, *, patience_s: float = 10.0) -> None:
+        self._connection = Connection(Home(Path(home).expanduser()), patience_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self.disconnect()
+
+    def disconnect(self) -> None:
+        self._connection.close()
+
+    def run(self, study: StudyLike, *, key: str | None = None, progress: bool = True) -> Result:
+        """Submit a study and wait for its estimate. Raises `StudyFailed` if it ends without one."""
+        return _published(self.wait(self.submit(study, key=key), progress=progress))
+
+    def dry_run(self, study: StudyLike, *, progress: bool = True) -> Result:
+        """Check a study and count each site's cohort, without fitting anything. See `Result.counts`."""
+        return _published(self.wait(self.submit(study, dry_run=True), progress=progress))
+
+    def submit(self, study: StudyLike, *, key: str | None = None, dry_run: bool = False) -> Result:
+        """Queue a study. The same `key` never queues it twice."""
+        from fedeffect.study.parse import parse_study, read_study
+
+        if isinstance(study, str | PathLike):
+            checked = read_study(Path(study).expanduser())
+        else:
+            checked = parse_study(msgspec.to_builtins(study if isinstance(study, Study) else dict(study)))
+        submission = api.Submission(
+            key=secrets.token_hex(16) if key is None else key,
+            study=msgspec.to_builtins(checked),
+            dry_run=dry_run,
+        )
+        status = self.call(api.SUBMIT, submission)
+        return self.show(status) if status.state == "published" else Result(msgspec.json.encode(status))
+
+    def show(self, study: Named, *, version: int | None = None) -> Result:
+        """The latest acknowledged estimate, or an explicit pending state."""
+        return self._show(study, {"version": version})
+
+    def wait(
+        self,
+        study: Named,
+        *,
+        after: int | None = None,
+        timeout_s: float = math.inf,
+        progress: bool | Watcher = True,
+    ) -> Result:
+        """Wait until a study is no longer pending, or has a version later than `after` or is closed.
+
+        `progress` may be a function, which gets the status a few times a second. A `TimeoutError`
+        leaves the study running.
+        """
+        if progress is True:
+            from fedeffect.client.progress import Steps
+
+            with Steps() as steps:
+                return self.wait(study, after=after, timeout_s=timeout_s, progress=steps.follow)
+        deadline = time.monotonic() + timeout_s
+        hold_s = WATCH_EVERY_S if progress and after is None else api.MAX_WAIT_S
+        while True:
+            wait_s = max(0.0, min(hold_s, deadline - time.monotonic()))
+            result = self._show(study, {"wait_s": wait_s, "after": after})
+            status = result.status
+            awaited = after is not None and status.versions <= after and not status.closed
+            if not (status.state == "pending" or (status.state == "published" and awaited)):
+                return result
+            if progress:
+                progress(status)
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"Study {status.study} is still running after {timeout_s:g} seconds.")
+
+    def studies(self, *, owner: str | None = None, state: api.State | None = None) -> Iterator[api.Status]:
+        """Every study, newest first. Pages are fetched as they are needed."""
+        query: dict[str, str | int | None] = {"owner": owner, "state": state, "limit": 100}
+        while True:
+            listing = self.call(api.LIST, query=query)
+            yield from listing.studies
+            if listing.before is None:
+                return
+            query["before"] = listing.before
+
+    def cancel(self, study: Named) -> api.Status:
+        """Stop a pending study, at the sites too."""
+        return self.call(api.CANCEL, study=_id(study))
+
+    def close(self, study: Named) -> api.Status:
+        """Make a published study's latest version its last: late sites no longer add to it."""
+        return self.call(api.CLOSE, study=_id(study))
+
+    def columns(self) -> tuple[api.OfferedColumn, ...]:
+        return self.call(api.COLUMNS).columns
+
+    def sites(self) -> tuple[api.SiteHealth, ...]:
+        return self.call(api.SITES).sites
+
+    def health(self) -> api.Health:
+        return self.call(api.HEALTH)
+
+    def definition(self, study: Named) -> Study:
+        return msgspec.convert(self.call(api.DEFINITION, study=_id(study)), Study)
+
+    def export(self, study: Named, out: File, *, version: int | None = None) -> None:
+        """Write a bundle for `fedeffect audit`. For the study's owner and auditors only, and logged."""
+        query = {"version": _version(study, version)}
+        self._connection.run(
+            self._connection.dialler.download(api.BUNDLE, Path(out).expanduser(), query, study=_id(study))
+        )
+
+    def report(
+        self, study: Named, out: File, *, version: int | None = None, hide_names: bool = False
+    ) -> None:
+        """Write the result page as one self-contained HTML file."""
+        from fedeffect.console.pages import report_page
+
+        result = self.show(study, version=_version(study, version))
+        page = report_page(result, self.definition(study), hide_names=hide_names)
+        Path(out).expanduser().write_text(page, encoding="utf-8")
+
+    def predict(
+        self, study: Named, profiles: "DataFrame", *, site: str | None = None, version: int | None = None
+    ) -> "DataFrame":
+        """`profiles`, a row of modifiers for each patient, with the effect for each beside it.
+
+        It is computed here from the study's bundle, so the profiles never leave this machine.
+        """
+        from fedeffect.client.frames import with_effects
+        from fedeffect.estimation.bundle import read_bundle
+
+        with tempfile.TemporaryDirectory() as folder:
+            self.export(study, path := Path(folder, "bundle"), version=version)
+            return with_effects(read_bundle(path), profiles, site)
+
+    def call(
+        self, route: api.Route, body: Body = None, query: Query | None = None, **parts: str | int
+    ) -> Any:
+        """Any call in `fedeffect.wire.api`."""
+        return self._connection.run(self._connection.dialler.call(route, body, query or {}, **parts))
+
+    def _show(self, study: Named, query: Query) -> Result:
+        return Result(
+            self._connection.run(self._connection.dialler.fetch(api.SHOW, None, query, study=_id(study)))
+        )
+
+
+def _id(study: Named) -> str:
+    if isinstance(study, str):
+        return study
+    return study.id if isinstance(study, Result) else study.study
+
+
+def _version(study: Named, version: int | None) -> int | None:
+    """A result in hand stands for its own version, though a late site may have added another since."""
+    if version is None and isinstance(study, Result) and study.has_estimate:
+        return study.publication.version
+    return version
+
+
+def _published(result: Result) -> Result:
+    if result.state != "published":
+        raise StudyFailed(result)
+    return result

@@ -1,0 +1,39 @@
+"""The effect for given patients, computed on this machine from a bundle."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from fedeffect.estimation.bundle import Bundle
+from fedeffect.estimation.estimate import Interval, PredictionError, predict
+from fedeffect.site.tables.mapping import MappedSource
+from fedeffect.site.tables.source import Source
+from fedeffect.study.memory import MemoryTable
+
+_POSITION = "\0position"
+
+
+def read_profiles(path: Path) -> pa.Table:
+    """Read as a hospital's table is, so that the same text gives the same values."""
+    source = MappedSource(Source(path=str(path)))
+    profiles = pa.concat_tables(pa.table(batch) for batch in source.batches())
+    for column, problem in source.problems.items():
+        raise PredictionError(f"Column {column!r} of {path} {problem}.")
+    return profiles
+
+
+def effects(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | None]:
+    """One interval for each profile, in the profiles' order."""
+    columns = {
+        name: _cells(column) for name, column in zip(profiles.column_names, profiles.columns, strict=True)
+    }
+    table = MemoryTable.of(columns | {_POSITION: np.arange(profiles.num_rows)})
+    intervals = predict(bundle.request, bundle.summaries, table, site)
+    return [intervals[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
+
+
+def _cells(column: pa.ChunkedArray) -> np.ndarray:
+    is_number = (pa.types.is_integer, pa.types.is_floating, pa.types.is_boolean, pa.types.is_null)
+    kind = pa.float64() if any(test(column.type) for test in is_number) else pa.string()
+    return column.cast(kind, safe=False).to_numpy()

@@ -1,0 +1,70 @@
+"""Progress on standard error: bars in a terminal or a notebook, and one line a step in a log."""
+
+from types import TracebackType
+from typing import Self
+
+from rich.console import Console
+from rich.progress import BarColumn, Progress, SpinnerColumn, TaskID, TextColumn, TimeElapsedColumn
+
+from fedeffect.console.wording import plain, some_of, step_name
+from fedeffect.wire.api import Status
+
+
+class Steps:
+    """One bar for each step so far. It draws only when told to, so it starts no thread before a fork."""
+
+    def __init__(self, *, quiet: bool = False) -> None:
+        self._console = Console(stderr=True, quiet=quiet, markup=False, highlight=False, emoji=False)
+        self._draws = not quiet and (self._console.is_interactive or self._console.is_jupyter)
+        self._bars = Progress(
+            SpinnerColumn(finished_text="[green]✓"),
+            TextColumn("{task.description:<28}", markup=False),
+            BarColumn(bar_width=24),
+            TimeElapsedColumn(),
+            TextColumn("{task.fields[note]}", style="dim", markup=False),
+            console=self._console,
+            auto_refresh=False,
+            redirect_stdout=False,
+            redirect_stderr=False,
+        )
+        self._name: str | None = None
+        self._bar: TaskID | None = None
+
+    def __enter__(self) -> Self:
+        if self._draws:
+            self._bars.start()
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
+        if error is None:
+            self._finish_bar()
+        if self._draws:
+            self._bars.stop()
+
+    def show(self, name: str, done: int = 0, total: int | None = None, note: str = "") -> None:
+        """Move the bar called `name`. A new name finishes the bar before it."""
+        if name != self._name or self._bar is None:
+            self._finish_bar()
+            self._name, self._bar = name, self._bars.add_task(name, total=None, note="")
+            if not self._draws:
+                self._console.print(f"{name}...")
+        # A bar that has once been full stays finished, and one step may take several rounds.
+        completed = min(done, total - 1e-6) if total else 0
+        self._bars.update(self._bar, completed=completed, total=total or None, note=plain(note))
+        if self._draws:
+            self._bars.refresh()
+
+    def follow(self, status: Status) -> None:
+        """Show where a pending study is."""
+        if (progress := status.progress) is None:
+            return
+        note = f"{progress.answered:,} of {progress.asked:,} sites" if progress.asked else ""
+        if status.waiting_for and progress.answered:
+            note += f"; waiting for {some_of(status.waiting_for, 2)}"
+        self.show(step_name(progress.step), progress.answered, progress.asked, note)
+
+    def _finish_bar(self) -> None:
+        if self._bar is not None:
+            self._bars.update(self._bar, completed=1, total=1, note="")

@@ -1,0 +1,51 @@
+"""A study's state and estimate, with data frames and plots for notebooks."""
+
+import html
+import importlib
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+from fedeffect.wire.shown import Shown
+
+if TYPE_CHECKING:
+    from fedeffect.client.frames import Frames
+    from fedeffect.client.plots import Plots
+
+
+@dataclass(frozen=True, repr=False)
+class Result(Shown):
+    """`status` is always there. `estimate` and `publication` raise `NotPublished` unless `has_estimate`."""
+
+    @property
+    def frame(self) -> "Frames":
+        """pandas data frames, such as `result.frame.sites()`."""
+        return _notebook_module("frames").Frames(self)
+
+    @property
+    def plot(self) -> "Plots":
+        """Matplotlib plots, such as `result.plot.sites()`."""
+        return _notebook_module("plots").Plots(self.estimate)
+
+    def __repr__(self) -> str:
+        from fedeffect.console.wording import interval
+
+        if not self.has_estimate:
+            return f"<Study {self.id}: {self.state}{f'. {self.status.reason}' if self.status.reason else ''}>"
+        head = f"<Study {self.id}, version {self.publication.version}: {interval(self.estimate.effect)}>"
+        return "\n".join([head, *(f"Warning: {warning}" for warning in self.estimate.warnings)])
+
+    def _repr_html_(self) -> str:
+        """The result page, in a frame so that its style and the notebook's stay apart."""
+        from fedeffect.console.pages import notebook_page
+
+        height = 720 if self.has_estimate else 320
+        page = html.escape(notebook_page(self))
+        style = f"width:100%;height:{height}px;border:0"
+        return f'<div><iframe sandbox srcdoc="{page}" style="{style}"></iframe></div>'
+
+
+def _notebook_module(name: str) -> Any:
+    try:
+        return importlib.import_module(f"fedeffect.client.{name}")
+    except ModuleNotFoundError as error:
+        raise ModuleNotFoundError(f'{error}. Install it with: pip install "fedeffect[notebook]"') from error

@@ -1,0 +1,125 @@
+"""Where things go in a plot. Positions are percentages, so that the templates' SVG fits any width."""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+
+from fedeffect.console.wording import Bounded, number
+from fedeffect.estimation.estimate.types import Balance, Estimate, Interval, ModifierPoint, Site
+
+MOST_BANDS = 40
+BALANCE_LIMIT = 0.1
+
+
+@dataclass(frozen=True)
+class Axis:
+    low: float
+    high: float
+
+    @classmethod
+    def over(cls, values: Iterable[float | None], margin: float = 0.05) -> "Axis":
+        known = [value for value in values if value is not None] or [0.0]
+        low, high = min(known), max(known)
+        pad = margin * (high - low) or (0 if high > low else max(abs(high), 1.0))
+        return cls(low - pad, high + pad)
+
+    def x(self, value: float) -> float:
+        """From the left. What lies outside the axis stops at its end."""
+        return round(100 * min(1.0, max(0.0, (value - self.low) / (self.high - self.low))), 1)
+
+    def y(self, value: float) -> float:
+        """From the top."""
+        return round(100 - self.x(value), 1)
+
+    def ticks(self, most: int = 6) -> list[tuple[float, str]]:
+        """Round values, each with its label."""
+        rough = (self.high - self.low) / most
+        power = math.floor(math.log10(rough))
+        step = next(size * 10.0**power for size in (1, 2, 5, 10) if size * 10.0**power >= rough)
+        places = max(0, -math.floor(math.log10(step) + 1e-9))
+        multiples = range(math.ceil(self.low / step - 1e-9), math.floor(self.high / step + 1e-9) + 1)
+        return [(k * step, number(k * step, places) if k else "0") for k in multiples]
+
+
+def effect_axis(spans: Iterable[Bounded | None]) -> Axis:
+    """Holds every interval, and zero."""
+    return Axis.over([0.0, *(end for span in spans if span for end in (span.low, span.high))])
+
+
+def site_axis(estimate: Estimate) -> Axis:
+    """Holds every borrowed estimate and most intervals. One tiny site must not squash all the others."""
+    values = [0.0, *(site.effect.estimate for site in estimate.sites if site.effect)]
+    if estimate.effect:
+        values += [estimate.effect.low, estimate.effect.high]
+    if own := [site.own for site in estimate.sites if site.own]:
+        values.append(float(np.quantile([interval.low for interval in own], 0.15)))
+        values.append(float(np.quantile([interval.high for interval in own], 0.85)))
+    values += [site.own.estimate for site in estimate.sites if site.own and site.status == "discordant"]
+    return Axis.over(values)
+
+
+def by_urgency(sites: Iterable[Site]) -> list[Site]:
+    """Discordant sites, then those that did not contribute, then the rest; within each, the largest first."""
+    rank = {"discordant": 0, "included": 2}
+    return sorted(sites, key=lambda s: (rank.get(s.status, 1), -(s.rows or s.expected_rows or 0)))
+
+
+def worst_balance(balance: Iterable[Balance], most: int) -> list[Balance]:
+    """Those over the limit after weighting come first, then those that began furthest apart."""
+    known = (each for each in balance if each.before is not None or each.after is not None)
+    return sorted(known, key=lambda b: (-max(abs(b.after or 0), BALANCE_LIMIT), -abs(b.before or 0)))[:most]
+
+
+def line(xs: Iterable[float], ys: Iterable[float], across: Axis, up: Axis) -> str:
+    """An SVG `points` attribute, in a box of 100 by 100."""
+    return " ".join(f"{across.x(x)},{up.y(y)}" for x, y in zip(xs, ys, strict=True))
+
+
+def band(xs: Sequence[float], intervals: Sequence[Interval], across: Axis, up: Axis) -> str:
+    """Out along the intervals' low ends, and back along their high ends."""
+    ys = [*(each.low for each in intervals), *(each.high for each in reversed(intervals))]
+    return line([*xs, *reversed(xs)], ys, across, up)
+
+
+class HeatMap(NamedTuple):
+    """`weights[i][j]` is what a site of band i takes from all of band j, on average. Rows sum to 1."""
+
+    labels: list[str]
+    weights: list[list[float]]
+    family_starts: list[int]
+    banded: bool
+
+
+def heat_map(estimate: Estimate) -> HeatMap:
+    """Sites by family and then by size. A large network's are merged into bands, none across two families."""
+    names, sites = estimate.transfer.sites, {site.site: site for site in estimate.sites}
+    family = [sites[name].family or 0 for name in names]
+    order = sorted(range(len(names)), key=lambda i: (family[i], -(sites[names[i]].rows or 0)))
+    size = max(1, math.ceil(len(order) / MOST_BANDS))
+    bands: list[list[int]] = []
+    family_starts = []
+    for _, group in groupby(order, key=family.__getitem__):
+        members = list(group)
+        family_starts.append(len(bands))
+        bands += [members[start : start + size] for start in range(0, len(members), size)]
+    member_of = np.zeros((len(names), len(bands)))
+    for column, members in enumerate(bands):
+        member_of[members, column] = 1
+    weights = np.array(estimate.transfer.weights).reshape(len(names), len(names))
+    merged = (member_of / member_of.sum(axis=0)).T @ weights @ member_of
+    labels = [names[first] + (f" +{len(rest)}" if rest else "") for first, *rest in bands]
+    return HeatMap(labels, merged.tolist(), family_starts[1:], size > 1)
+
+
+def shade(weight: float) -> float:
+    """An opacity. The square root keeps small loans visible beside a site's own large share."""
+    return round(math.sqrt(min(1.0, abs(weight))), 2)
+
+
+def is_curve(points: Sequence[ModifierPoint]) -> bool:
+    """Whether a modifier is a measurement, and not a flag or a category."""
+    return len(points) > 2 and not any(isinstance(point.value, str) for point in points)

@@ -1,0 +1,76 @@
+"""A paragraph for a paper's methods section, with this study's own particulars."""
+
+from collections.abc import Iterator
+
+from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural, some_of
+from fedeffect.estimation.estimate.types import Estimate
+from fedeffect.study.model import Study
+from fedeffect.wire.shown import Publication
+
+
+def methods(study: Study, estimate: Estimate, publication: Publication) -> str:
+    return " ".join(
+        [*_question(study, estimate), *_estimator(study, estimate), *_record(estimate, publication)]
+    )
+
+
+def _question(study: Study, estimate: Estimate) -> Iterator[str]:
+    contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
+    horizon = f" at {study.follow_up.time} = {study.follow_up.horizon:g}" if study.follow_up else ""
+    cohort = f" with {study.cohort}" if study.cohort else ""
+    yield (
+        f"We estimated the average effect of treatment ({study.treatment}) on the outcome ({study.outcome}), "
+        f"as a {MEASURES[study.outcome_type]}{horizon}, in {plural(estimate.rows, 'patient record')}{cohort} "
+        f"at {contributed:,} of the network's {plural(len(estimate.sites), 'hospital')}."
+    )
+    yield "No record left its hospital: each released only summaries of a fixed size."
+    if study.follow_up:
+        yield "Censored records were kept, and weighted by their probability of remaining under observation."
+        if study.follow_up.competing:
+            yield f"The competing event was {study.follow_up.competing}."
+        if study.follow_up.landmark is not None:
+            yield f"Follow-up began at a landmark of {study.follow_up.landmark:g}."
+
+
+def _estimator(study: Study, estimate: Estimate) -> Iterator[str]:
+    adjusted = f"{plural(len(study.covariates), 'covariate')} ({some_of(study.covariates, 20)})"
+    adjusted = adjusted if study.covariates else "no covariates"
+    if study.proxies:
+        yield (
+            f"To allow for an unmeasured confounder we used doubly robust proximal inference, with "
+            f"{', '.join(study.proxies.treatment)} as treatment proxies and "
+            f"{', '.join(study.proxies.outcome)} as outcome proxies, adjusting for {adjusted}."
+        )
+    else:
+        yield (
+            f"We used cross-fitted doubly robust scores, adjusting for {adjusted}, "
+            "and assumed no unmeasured confounding."
+        )
+    yield f"The models were fitted across hospitals on {plural(estimate.features, 'shared feature')}."
+    varying = f" by {', '.join(study.modifiers)}" if study.modifiers else ""
+    yield f"Each hospital's effect{varying} borrowed from similar hospitals through an empirical-Bayes model."
+    if discordant := sum(site.status == "discordant" for site in estimate.sites):
+        yield (
+            f"For {plural(discordant, 'hospital')} that disagreed with the rest, the estimate uses what the "
+            "others imply for the same patients, and its interval spans both readings."
+        )
+    yield "Intervals are at 95%" + (
+        ", and allow for the models' remaining bias." if estimate.bias_allowance else "."
+    )
+
+
+def _record(estimate: Estimate, publication: Publication) -> Iterator[str]:
+    if dates := _extract_dates(estimate, publication):
+        yield f"The hospitals' tables were extracted {dates}."
+    yield (
+        f"The analysis used fedeffect (method version {estimate.method}), and can be recomputed from the "
+        f"stored summaries; its SHA-256 digest is {publication.digest}."
+    )
+
+
+def _extract_dates(estimate: Estimate, publication: Publication) -> str:
+    used = (publication.extract_dates.get(s.site) for s in estimate.sites if s.status in CONTRIBUTED)
+    dates = sorted(set(filter(None, used)))
+    if len(dates) > 1:
+        return f"between {dates[0]} and {dates[-1]}"
+    return f"on {dates[0]}" if dates else ""

@@ -1,0 +1,123 @@
+"""The console's pages. Each is one HTML document with no script, and nothing fetched from anywhere.
+
+They sit side by side under `ROOT` and link to each other relatively, so they work behind any prefix.
+"""
+
+import base64
+import hashlib
+from collections.abc import Mapping
+from http import HTTPStatus
+from importlib.resources import files
+from typing import Any, get_args
+
+import jinja2
+import msgspec
+from markupsafe import Markup
+
+from fedeffect.console import charts, wording
+from fedeffect.console.methods import methods
+from fedeffect.console.pseudonyms import Pseudonyms
+from fedeffect.estimation.estimate.types import Estimate
+from fedeffect.study.model import Study
+from fedeffect.wire import api
+from fedeffect.wire.shown import Publication, Shown
+
+ROOT = "/console/"
+PAGES = ("", "study", "sites", "columns")
+
+_STYLE = files(__package__).joinpath("templates/style.css").read_text(encoding="utf-8")
+_STYLE_HASH = base64.b64encode(hashlib.sha256(_STYLE.encode()).digest()).decode()
+_POLICY = (
+    f"default-src 'none'; style-src 'sha256-{_STYLE_HASH}'; img-src data:; "
+    "base-uri 'none'; form-action 'none'"
+)
+
+HEADERS = {
+    "Content-Type": "text/html; charset=utf-8",
+    "Content-Security-Policy": f"{_POLICY}; frame-ancestors 'none'",
+    "Cache-Control": "no-store",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+
+_templates = jinja2.Environment(
+    loader=jinja2.PackageLoader(__package__),
+    autoescape=True,
+    undefined=jinja2.StrictUndefined,
+    trim_blocks=True,
+    lstrip_blocks=True,
+    auto_reload=False,
+    extensions=["jinja2.ext.do"],
+)
+_templates.globals.update(w=wording, charts=charts, style=Markup(_STYLE), policy=_POLICY)
+
+
+def queue_page(listing: api.Listing, state: str | None = None) -> str:
+    return _render("queue", listing=listing, state=state, states=get_args(api.State))
+
+
+def sites_page(sites: api.Sites, health: api.Health) -> str:
+    ordered = sorted(sites.sites, key=lambda site: (site.state != "offline", site.site))
+    return _render("sites", sites=ordered, health=health)
+
+
+def columns_page(catalogue: api.Catalogue) -> str:
+    return _render("columns", columns=catalogue.columns)
+
+
+def study_page(shown: bytes, definition: Mapping[str, Any]) -> str:
+    """A study's progress or result, from the answers to `api.SHOW` and `api.DEFINITION`."""
+    return _study(Shown(shown), msgspec.convert(definition, Study), live=True)
+
+
+def report_page(shown: Shown, study: Study, *, hide_names: bool = False) -> str:
+    """The result page as a file that stands alone. Raises `NotPublished` if there is no estimate."""
+    parts = (shown.status, study, shown.estimate, shown.publication)
+    if hide_names:
+        parts = Pseudonyms(shown.estimate).apply(parts)
+    return _result(*parts, live=False, names_hidden=hide_names)
+
+
+def notebook_page(shown: Shown) -> str:
+    return _study(shown, None, live=False)
+
+
+def problem_page(status: int, message: str) -> str:
+    return _render("problem", title=HTTPStatus(status).phrase, message=message, passing=status >= 500)
+
+
+def forwarding_page(address: str) -> str:
+    return Markup('<meta http-equiv="refresh" content="0;url={0}"><a href="{0}">fedeffect</a>').format(
+        address
+    )
+
+
+def _study(shown: Shown, study: Study | None, *, live: bool) -> str:
+    if not shown.has_estimate:
+        return _render("study", status=shown.status, study=study, live=live)
+    return _result(shown.status, study, shown.estimate, shown.publication, live=live)
+
+
+def _result(
+    status: api.Status,
+    study: Study | None,
+    estimate: Estimate,
+    publication: Publication,
+    *,
+    live: bool,
+    names_hidden: bool = False,
+) -> str:
+    return _render(
+        "result",
+        status=status,
+        study=study,
+        e=estimate,
+        publication=publication,
+        methods=study and methods(study, estimate, publication),
+        names_hidden=names_hidden,
+        live=live,
+    )
+
+
+def _render(template: str, *, live: bool = True, **values: object) -> str:
+    return _templates.get_template(f"{template}.html").render(live=live, **values)

@@ -1,0 +1,195 @@
+"""How numbers, names and times read. The terminal, the console and notebooks all use these."""
+
+import math
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
+from typing import TYPE_CHECKING, Protocol
+
+if TYPE_CHECKING:
+    from fedeffect.estimation.estimate.types import Estimate
+    from fedeffect.wire.api import SiteHealth, Status
+
+NOTHING = "\N{EN DASH}"
+CONTRIBUTED = ("included", "discordant")
+MEASURES = {"binary": "risk difference", "continuous": "mean difference", "survival": "risk difference"}
+
+_STEPS = {
+    "queued": "Queued",
+    "profile": "Counting the cohort",
+    "map": "Learning shared features",
+    "fit": "Fitting the models",
+    "score": "Scoring every patient",
+}
+
+
+class Bounded(Protocol):
+    @property
+    def low(self) -> float | None: ...
+    @property
+    def high(self) -> float | None: ...
+
+
+class Estimated(Bounded, Protocol):
+    @property
+    def estimate(self) -> float | None: ...
+
+
+def decimals(*spans: Bounded | None) -> int:
+    """Enough places for two digits of the narrowest interval's half-width, since more would be noise."""
+    widths = [s.high - s.low for s in spans if s and s.low is not None and s.high is not None]
+    narrowest = min((width for width in widths if width > 0), default=0.1)
+    return max(0, min(12, 1 - math.floor(math.log10(narrowest / 2))))
+
+
+def number(value: float | None, places: int | None = None) -> str:
+    if value is None:
+        return NOTHING
+    if places is not None:
+        return f"{value:z,.{places}f}"
+    return f"{value:,.0f}" if abs(value) >= 1000 else f"{value:z.3g}"
+
+
+def count(value: int | None) -> str:
+    return NOTHING if value is None else f"{value:,}"
+
+
+def level(value: float | str) -> str:
+    return value if isinstance(value, str) else f"{value:g}"
+
+
+def percent(share: float | None, places: int = 0) -> str:
+    return NOTHING if share is None else f"{share:z.{places}%}"
+
+
+def p_value(p: float) -> str:
+    return "p < 0.001" if p < 0.001 else f"p = {p:.2g}"
+
+
+def span(bounds: Bounded | None, places: int | None = None) -> str:
+    if bounds is None or bounds.low is None:
+        return NOTHING
+    places = decimals(bounds) if places is None else places
+    return f"{number(bounds.low, places)} to {number(bounds.high, places)}"
+
+
+def interval(value: Estimated | None, places: int | None = None) -> str:
+    if value is None or value.estimate is None:
+        return "not estimable"
+    places = decimals(value) if places is None else places
+    return f"{number(value.estimate, places)} ({span(value, places)})"
+
+
+def in_words(effect: Estimated | None, outcome_type: str) -> str:
+    """The headline for someone who does not read intervals."""
+    if effect is None or effect.estimate is None or effect.low is None or effect.high is None:
+        return "The effect could not be estimated."
+    places, lower = decimals(effect), effect.estimate < 0
+    if outcome_type == "continuous":
+        size = f"The outcome is {number(abs(effect.estimate), places)} {'lower' if lower else 'higher'}"
+    else:
+        per_thousand = number(abs(effect.estimate) * 1000, max(0, places - 3))
+        size = f"{per_thousand} {'fewer' if lower else 'more'} events per 1,000 patients"
+    doubt = " The interval includes no effect." if effect.low <= 0 <= effect.high else ""
+    return f"{size} with treatment.{doubt}"
+
+
+def plural(amount: int, noun: str) -> str:
+    return f"{amount:,} {noun}{'' if amount == 1 else 's'}"
+
+
+def some_of(names: Sequence[str], most: int) -> str:
+    more = f" and {len(names) - most:,} more" if len(names) > most else ""
+    return ", ".join(names[:most]) + more
+
+
+def step_name(step: str) -> str:
+    return _STEPS.get(step, label(step))
+
+
+def label(name: str) -> str:
+    """One of our own identifiers, such as `not_estimable`, as words."""
+    return name[:1].upper() + name[1:].replace("_", " ")
+
+
+def moment(unix_s: float) -> str:
+    return datetime.fromtimestamp(unix_s, UTC).strftime("%Y-%m-%d %H:%M UTC")
+
+
+def duration(seconds: float | None) -> str:
+    if seconds is None:
+        return NOTHING
+    for unit, length in (("day", 86_400), ("hour", 3600), ("minute", 60)):
+        if seconds >= length:
+            return plural(int(seconds // length), unit)
+    return f"{seconds:.0f} s"
+
+
+def plain(text: str) -> str:
+    """Other people's text without the control characters that a terminal would obey."""
+    return "".join(c if c.isprintable() or c == "\n" else "\N{REPLACEMENT CHARACTER}" for c in text)
+
+
+def alerts(estimate: "Estimate") -> list[str]:
+    """The estimate's warnings, and any failed check that they leave out."""
+    failed = (check.sentence for check in estimate.diagnostics if check.verdict == "fail")
+    return [*estimate.warnings, *(s for s in failed if not any(s in w for w in estimate.warnings))]
+
+
+def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
+    """What stands beside the headline. Other readings of it appear only where they differ from it."""
+    places = decimals(estimate.effect)
+    contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
+    yield "Patients", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
+    yield "With treatment", interval(estimate.arms.treated.outcome, places)
+    yield "Without treatment", interval(estimate.arms.control.outcome, places)
+    if estimate.estimands.risk_ratio:
+        yield "Risk ratio", interval(estimate.estimands.risk_ratio)
+    if estimate.survival:
+        yield "Time free of the event, difference", interval(estimate.survival.restricted_mean)
+    if any(site.status == "discordant" for site in estimate.sites):
+        yield "Every site at face value", interval(estimate.face_value, places)
+        yield "Discordant sites replaced", interval(estimate.consensus, places)
+    if contributed < len(estimate.sites):
+        yield "Allowing for missing sites", span(estimate.whole_network, places)
+
+
+def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
+    """Every other statement of the effect that the estimate has."""
+    others = estimate.estimands
+    intervals = {
+        "Effect in all patients": estimate.effect,
+        "Effect on the treated": others.treated,
+        "Effect where either arm is likely": others.overlap,
+        "Effect with hospitals weighted equally": others.equal_hospitals,
+        "Risk ratio": others.risk_ratio,
+        "Odds ratio": others.odds_ratio,
+    }
+    yield from ((name, interval(value)) for name, value in intervals.items() if value)
+    if needed := others.number_needed_to_treat:
+        most = "no effect" if needed.high is None else number(needed.high)
+        name = f"Patients to treat for one event {needed.events}"
+        yield name, f"{number(needed.estimate)} ({number(needed.low)} to {most})"
+    for name, arm in (("Treated", estimate.arms.treated), ("Control", estimate.arms.control)):
+        events = "" if arm.events is None else f", with {plural(arm.events, 'event')}"
+        yield f"{name} patients", count(arm.rows) + events
+    yield "Standard error from sampling", number(estimate.standard_error)
+    yield "Allowance for the models' bias", number(estimate.bias_allowance)
+
+
+def standing(status: "Status") -> str:
+    """What a list of studies says beside a study's state."""
+    if status.state == "pending":
+        step = step_name(status.progress.step if status.progress else "queued")
+        return step + (f"; waiting for {some_of(status.waiting_for, 3)}" if status.waiting_for else "")
+    if status.state != "published":
+        return status.reason or ""
+    if status.dry_run:
+        return "Dry run"
+    return f"Version {status.versions}" + ("" if status.closed else "; late sites may add another")
+
+
+def workload(site: "SiteHealth") -> str:
+    if site.state == "offline":
+        return "not heard from" if site.silent_s is None else f"silent for {duration(site.silent_s)}"
+    tasks = {"computing": site.computing, "queued": site.queued, "held for approval": site.held}
+    return ", ".join(f"{amount:,} {state}" for state, amount in tasks.items() if amount)
