@@ -2,4 +2,5 @@
 
 from fedeffect.cli import main
 
-main(prog_name="fedeffect")
+if __name__ == "__main__":
+    main(prog_name="fedeffect")

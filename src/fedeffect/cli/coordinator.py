@@ -9,6 +9,7 @@ from fedeffect import ledger
 from fedeffect.cli import options
 from fedeffect.cli.terminal import note
 from fedeffect.console.wording import plural
+from fedeffect.coordinator.node import ledger_folder
 from fedeffect.wire.home import Home
 
 
@@ -34,7 +35,7 @@ def found(home: Path) -> None:
 @click.option("--out", type=options.FOLDER, required=True, help="A new folder for the copy.")
 def backup(home: Path, out: Path) -> None:
     """Copy this coordinator's records and files, checking every hash. It may be running."""
-    files = ledger.back_up(_ledger(home), out)
+    files = ledger.back_up(ledger_folder(Home(home)), out)
     note(f"Copied the records and {plural(files, 'file')} to {out}. Keys and settings are not in the copy.")
 
 
@@ -47,9 +48,5 @@ def restore(copy: Path, home: Path) -> None:
     This is for when a majority of coordinators have lost their disks: restore on at least a majority.
     A single coordinator with an empty disk needs no backup, since it copies from the others.
     """
-    files = ledger.restore(copy, _ledger(home))
+    files = ledger.restore(copy, ledger_folder(Home(home)))
     note(f"Restored the records and {plural(files, 'file')}. Now: fedeffect coordinator --home {home}")
-
-
-def _ledger(home: Path) -> Path:
-    return Home(home).data / "ledger"
