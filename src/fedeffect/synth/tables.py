@@ -18,7 +18,7 @@ import pyarrow.parquet as pq
 
 from fedeffect.synth.model import Rows, Site, World
 from fedeffect.synth.study import Study
-from fedeffect.synth.truth import RowTruth, SiteTruth, Truth, chunk_truth, row_truth
+from fedeffect.synth.truth import RowTruth, SiteTruth, Truth, chunk_truths, row_truth
 
 T = TypeVar("T")
 
@@ -38,11 +38,12 @@ class Sample:
 def sample(world: World, site: str, study: Study | None = None) -> Sample:
     """The same rows that ``write`` gives this site."""
     study = study or world.study
-    tables, hidden, truths = [], [], []
+    tables, hidden = [], []
+    truths: list[SiteTruth] = []
     for rows in world.chunks(world.site(site)):
         tables.append(_table(rows))
         hidden.append(row_truth(rows, study))
-        truths.append(chunk_truth(rows, study))
+        truths.extend(chunk_truths(rows, [study]))
     joined = (np.concatenate([getattr(part, item.name) for part in hidden]) for item in fields(RowTruth))
     return Sample(pa.concat_tables(tables), RowTruth(*joined), Truth(study, {site: _total(truths)}))
 
@@ -75,7 +76,7 @@ def truths(
     """The truth of any studies on this world's tables, in one pass that writes nothing."""
 
     def of_site(site: Site) -> list[SiteTruth]:
-        chunks = ([chunk_truth(rows, study) for study in studies] for rows in world.chunks(site))
+        chunks = (list(chunk_truths(rows, studies)) for rows in world.chunks(site))
         return reduce(lambda so_far, chunk: list(map(operator.add, so_far, chunk)), chunks)
 
     parts = _each_site(of_site, _chosen(world, sites), workers)
@@ -99,7 +100,7 @@ def _total(truths: Iterable[SiteTruth]) -> SiteTruth:
 def _write_site(world: World, site: Site, folder: Path, progress: Callable[[int], object]) -> SiteTruth:
     """The table takes its name only when whole, so an interrupted run leaves no short one."""
     partial = folder / f".{site.name}.partial"
-    truths = []
+    truths: list[SiteTruth] = []
     with pq.ParquetWriter(
         partial,
         _table(Rows(world, site, 0, 1)).schema,
@@ -109,7 +110,7 @@ def _write_site(world: World, site: Site, folder: Path, progress: Callable[[int]
     ) as writer:
         for rows in world.chunks(site):
             writer.write_table(_table(rows))
-            truths.append(chunk_truth(rows, world.study))
+            truths.extend(chunk_truths(rows, [world.study]))
             progress(rows.size)
     partial.replace(folder / f"{site.name}.parquet")
     return _total(truths)

@@ -7,14 +7,14 @@ outcome under arm a. It is conditional on those patients and free of outcome noi
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import astuple, dataclass
 from typing import Any
 
 import numpy as np
 
 from fedeffect.synth.model import Array, Rows, Site, World
-from fedeffect.synth.study import Study, holds
+from fedeffect.synth.study import Condition, Study, holds
 
 FORMAT_VERSION = 1
 
@@ -24,9 +24,9 @@ class Sums:
     """Totals over a group of patients, from which each of its estimands follows."""
 
     rows: int = 0
+    rows_treated: int = 0
     control: float = 0.0
     treated: float = 0.0
-    rows_treated: int = 0
     gain_of_treated: float = 0.0
     overlap_weight: float = 0.0
     gain_in_overlap: float = 0.0
@@ -154,22 +154,39 @@ def row_truth(rows: Rows, study: Study) -> RowTruth:
     else:
         residual = rows[study.outcome] - rows[f"{study.outcome}.mean"]
         score = treated - control + residual / np.where(rows[study.treatment], propensity, propensity - 1)
-    return RowTruth(holds(study.cohort, rows) & rows["eligible"], propensity, control, treated, score)
+    return RowTruth(_in_cohort(rows, study), propensity, control, treated, score)
 
 
-def chunk_truth(rows: Rows, study: Study) -> SiteTruth:
+def chunk_truths(rows: Rows, studies: Iterable[Study]) -> Iterator[SiteTruth]:
+    """Studies of one treatment and outcome share their terms, and those of one cohort their groups."""
+    terms: dict[tuple[str, str], Array] = {}
+    groups: dict[tuple[Condition, ...], Array] = {}
+    for study in studies:
+        pair, rules = (study.treatment, study.outcome), (study.cohort, *study.subgroups.values())
+        if pair not in terms:
+            terms[pair] = _terms(rows, study)
+        if rules not in groups:
+            cohort = _in_cohort(rows, study)
+            groups[rules] = np.array([cohort & holds(rule, rows) for rule in rules], np.float64)
+        whole, *parts = (
+            Sums(int(count), int(treated), *rest)
+            for count, treated, *rest in (groups[rules] @ terms[pair].T).tolist()
+        )
+        subgroups = dict(zip(study.subgroups, parts, strict=True))
+        yield SiteTruth(whole, subgroups, _profile_effects(rows.world, rows.site, study))
+
+
+def _in_cohort(rows: Rows, study: Study) -> Array:
+    return holds(study.cohort, rows) & rows["eligible"]
+
+
+def _terms(rows: Rows, study: Study) -> Array:
+    """What each row adds to each field of `Sums`, in the fields' order."""
     truth = row_truth(rows, study)
     arm, gain = rows[study.treatment], truth.treated - truth.control
     overlap = truth.propensity * (1 - truth.propensity)
-    terms = [truth.control, truth.treated, arm, arm * gain, overlap, overlap * gain, truth.score]
-    table = np.stack([*terms, truth.score**2], axis=1)
-
-    def sums(chosen: Array) -> Sums:
-        control, treated, rows_treated, *rest = np.compress(chosen, table, axis=0).sum(axis=0).tolist()
-        return Sums(int(chosen.sum()), control, treated, int(rows_treated), *rest)
-
-    subgroups = {name: sums(truth.in_cohort & holds(rule, rows)) for name, rule in study.subgroups.items()}
-    return SiteTruth(sums(truth.in_cohort), subgroups, _profile_effects(rows.world, rows.site, study))
+    effects = [truth.control, truth.treated, arm * gain, overlap, overlap * gain]
+    return np.stack([rows.constant(1), arm, *effects, truth.score, truth.score**2])
 
 
 def _profile_effects(world: World, site: Site, study: Study) -> tuple[float, ...]:
