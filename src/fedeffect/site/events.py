@@ -8,6 +8,8 @@ from pathlib import Path
 import msgspec
 from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, start_http_server
 
+from fedeffect.site.tables.source import TableError
+
 
 class Events:
     def __init__(self, site: str) -> None:
@@ -36,6 +38,13 @@ class Events:
             sys.stderr.flush()
         except OSError:
             self._count.labels("line_lost").inc()  # a full log disk must not stop the node
+
+
+def cause(error: Exception) -> str:
+    """The text of an expected error. A reader's complaint about a table may quote a row, so is left out."""
+    if isinstance(error, TableError):
+        return "the table cannot be read; `fedeffect site check` says why"
+    return str(error)
 
 
 def fault(error: BaseException) -> dict[str, object]:

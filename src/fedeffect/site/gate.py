@@ -19,7 +19,7 @@ from fedeffect.exact.message import Message, canonical_json
 from fedeffect.site.database import Database
 from fedeffect.site.history import Clearance, History
 from fedeffect.site.outbox import Outbox
-from fedeffect.site.policy import Policy, Release
+from fedeffect.site.policy import ROLES, Policy, Release
 from fedeffect.site.release_log import Kind, ReleaseLog
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
@@ -163,7 +163,7 @@ def _safe_reason(refusal: Refusal, release: Release) -> str:
 def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
     """A column that no study may use is not even named."""
     columns = tuple(
-        msgspec.structs.replace(column, roles=roles)
+        msgspec.structs.replace(column, roles=None if roles == ROLES else roles)
         for column in registration.columns
         if (roles := policy.columns.roles(column.name))
     )

@@ -7,6 +7,7 @@ from typing import Any
 
 from fedeffect.exact.message import sha256
 from fedeffect.site.database import Database
+from fedeffect.site.events import Events
 from fedeffect.site.gate import Gate, Parcel
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release_log import ReleaseLog
@@ -37,13 +38,15 @@ def open_gate(home: SiteHome) -> Iterator[tuple[Gate, Database]]:
 
 
 class Link:
-    def __init__(self, site: str, dialler: Dialler) -> None:
-        self._site, self._dialler = site, dialler
+    def __init__(self, site: str, dialler: Dialler, events: Events) -> None:
+        self._site, self._dialler, self._events = site, dialler, events
 
     async def send(self, parcel: Parcel) -> Any:
         task = parcel.task
         parts: dict[str, Any] = {"study": task.study, "round": task.round} if task else {"site": self._site}
-        return await self._dialler.call(parcel.route, parcel.body, parcel.query, **parts)
+        reply = await self._dialler.call(parcel.route, parcel.body, parcel.query, **parts)
+        self._events.sent_bytes.labels(parcel.kind).inc(len(parcel.body))
+        return reply
 
     async def request(self, task: api.Task) -> bytes:
         body = await self._dialler.fetch(api.REQUEST, study=task.study, round=task.round)

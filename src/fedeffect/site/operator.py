@@ -8,6 +8,7 @@ from pathlib import Path
 from fedeffect.site.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.check import Finding, check_table
 from fedeffect.site.database import Database
+from fedeffect.site.events import Events
 from fedeffect.site.gate import Withdrawal
 from fedeffect.site.home import SiteHome
 from fedeffect.site.link import AlreadyRunning, Link, open_gate
@@ -75,8 +76,8 @@ def withdraw(home: Path) -> None:
     async def tell_network() -> None:
         with open_gate(site) as (gate, _):
             async with Dialler(site) as dialler:
-                link = Link(site.credential().identity.name, dialler)
-                await link.send(gate.release(Withdrawal(), site.policy()))
+                name = site.credential().identity.name
+                await Link(name, dialler, Events(name)).send(gate.release(Withdrawal(), site.policy()))
 
     try:
         asyncio.run(tell_network())

@@ -57,7 +57,7 @@ class Responder:
         self._home = home
         self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
         self._offers: dict[tuple[str, int], tuple[api.Column, ...]] = {}
-        self.pins = Pins(database, self._snapshots, home.pin_secret())
+        self._pins = Pins(database, self._snapshots, home.pin_secret())
         self.approvals = Approvals(database)
         self._history, self._outbox = History(database), Outbox(database)
         self._workspaces = Workspaces(home.work_folder)
@@ -82,8 +82,8 @@ class Responder:
             question = estimation.question_of(request)
             if reason := denied_use(question, policy) or self._rejection(task, question, policy):
                 return Refusal(task, pin, "declined", reason, question)
-            table = self.pins.snapshot(task)
-            pin = self.pins.token(task.study, table.version)
+            table = self._pins.snapshot(task)
+            pin = self._pins.token(task.study, table.version)
             workspace = self._workspaces.lend(task.study, table.version, policy.resources, wanted)
             clearance = self._clearance(question, table, policy.release, workspace)
             limits = Limits(
@@ -113,11 +113,15 @@ class Responder:
             reason = "The site met an unexpected fault, which its own log locates."
         return Refusal(task, pin, "declined", reason, question)
 
+    def open_studies(self) -> list[str]:
+        """Those that something is kept for, until the coordinators say that they have finished."""
+        return [*self._pins.studies(), *self.approvals.waiting()]
+
     def forget(self, studies: Iterable[str]) -> None:
         for study in studies:
             self._workspaces.drop(study)
             self.approvals.forget_undecided(study)
-            self.pins.drop(study)
+            self._pins.drop(study)
 
     def make_room(self, policy: Policy) -> None:
         limit_bytes = policy.resources.disk_mb * MB
@@ -126,7 +130,7 @@ class Responder:
 
     def drop_old_tables(self) -> None:
         """Delete each version of the table that no study is pinned to, and all that was derived from it."""
-        versions = {*self.pins.versions(), self._snapshots.current().version}
+        versions = {*self._pins.versions(), self._snapshots.current().version}
         self._workspaces.keep_versions(versions)
         self._snapshots.prune(versions)
 
