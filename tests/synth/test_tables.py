@@ -22,8 +22,9 @@ def test_files_hold_the_same_rows_and_truth_as_memory(tmp_path):
     assert pq.read_table(tmp_path / f"{site.name}.parquet").equals(in_memory.table)
     assert truth == in_memory.truth
     assert sum(reported) == site.rows
-    assert {path.name for path in tmp_path.iterdir()} == {f"{site.name}.parquet", "study.toml", "truth.json"}
-    assert json.loads((tmp_path / "truth.json").read_text())["effect"] == truth.effect
+    told = tmp_path / f"{site.name}.truth.json"
+    assert {path.name for path in tmp_path.iterdir()} == {f"{site.name}.parquet", "study.toml", told.name}
+    assert json.loads(told.read_text())["effect"] == truth.effect
 
 
 def test_sites_written_apart_give_the_whole_network(tmp_path):
@@ -34,6 +35,7 @@ def test_sites_written_apart_give_the_whole_network(tmp_path):
         write(world, tmp_path / "parts", sites=part, workers=1) for part in (names[3:], names[:3])
     )
     assert (later | earlier).document() == whole.document()
+    assert json.loads((tmp_path / "whole" / "truth.json").read_text())["effect"] == whole.effect
     for name in names:
         files = (tmp_path / folder / f"{name}.parquet" for folder in ("whole", "parts"))
         assert len({file.read_bytes() for file in files}) == 1
@@ -106,3 +108,24 @@ def test_an_unknown_site_writes_nothing(tmp_path):
     with pytest.raises(ValueError, match="hospital_08"):
         write(make_world("demo"), tmp_path / "out", sites=["hospital_09"])
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("name", ["hospital_09.parquet", "study.toml"])
+def test_a_folder_with_other_work_in_it_is_left_alone(tmp_path, name):
+    (tmp_path / name).write_text("precious")
+    with pytest.raises(ValueError, match=name):
+        write(make_world("demo", 0.01), tmp_path)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["precious"]
+
+
+def test_a_failure_stops_the_other_sites_and_leaves_no_short_table(tmp_path):
+    world = make_world("demo")
+    endless, brief = replace(world.sites[0], rows=10**10), replace(world.sites[1], rows=100)
+
+    def progress(rows):
+        if rows == brief.rows:
+            raise OSError("The disk is full")
+
+    with pytest.raises(OSError, match="disk is full"):
+        write(replace(world, sites=(endless, brief)), tmp_path, workers=2, progress=progress)
+    assert not list(tmp_path.glob("*.parquet"))

@@ -5,8 +5,9 @@ from __future__ import annotations
 import json
 import operator
 import os
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import CancelledError, ThreadPoolExecutor, as_completed
 from dataclasses import dataclass, fields
 from functools import reduce
 from pathlib import Path
@@ -56,18 +57,33 @@ def write(
     workers: int | None = None,
     progress: Callable[[int], object] = lambda rows: None,
 ) -> Truth:
-    """Write SITE.parquet for each site, study.toml, and truth.json for the sites written.
+    """Write SITE.parquet for each site, study.toml and truth.json.
 
+    Naming ``sites`` writes SITE.truth.json for each instead, so that a part is never taken for the whole.
     ``progress`` is told how many rows each chunk added, from the workers' threads.
     """
     chosen = _chosen(world, sites)
+    _check_folder(world, folder)
     folder.mkdir(parents=True, exist_ok=True)
-    truths = _each_site(lambda site: _write_site(world, site, folder, progress), chosen, workers)
-    truth = Truth(world.study, truths)
+    parts = _each_site(
+        world, chosen, workers, lambda site, chunks: _write_site(world, site, chunks, folder, progress)
+    )
+    truth = Truth(world.study, parts)
+    files = {"truth.json": truth} if sites is None else {f"{n}.truth.json": truth.over([n]) for n in parts}
+    for name, part in files.items():
+        document = {**part.document(), "marks": dict(world.marks)}
+        (folder / name).write_text(json.dumps(document, indent=2) + "\n", encoding="utf-8")
     (folder / "study.toml").write_text(world.study.toml(), encoding="utf-8")
-    document = {**truth.document(), "marks": dict(world.marks)}
-    (folder / "truth.json").write_text(json.dumps(document, indent=2) + "\n", encoding="utf-8")
     return truth
+
+
+def _check_folder(world: World, folder: Path) -> None:
+    """Another network's table would join this one's studies unseen, and a user's study would be lost."""
+    strays = sorted({path.stem for path in folder.glob("*.parquet")} - {site.name for site in world.sites})
+    if strays:
+        raise ValueError(f"{folder} holds {strays[0]}.parquet, from another network. Choose an empty folder.")
+    if (folder / "study.toml").exists() and not any(folder.glob("*truth.json")):
+        raise ValueError(f"{folder} holds a study.toml that would be overwritten. Choose an empty folder.")
 
 
 def truths(
@@ -75,11 +91,11 @@ def truths(
 ) -> list[Truth]:
     """The truth of any studies on this world's tables, in one pass that writes nothing."""
 
-    def of_site(site: Site) -> list[SiteTruth]:
-        chunks = (list(chunk_truths(rows, studies)) for rows in world.chunks(site))
-        return reduce(lambda so_far, chunk: list(map(operator.add, so_far, chunk)), chunks)
+    def of_site(site: Site, chunks: Iterator[Rows]) -> list[SiteTruth]:
+        pieces = (list(chunk_truths(rows, studies)) for rows in chunks)
+        return reduce(lambda so_far, chunk: list(map(operator.add, so_far, chunk)), pieces)
 
-    parts = _each_site(of_site, _chosen(world, sites), workers)
+    parts = _each_site(world, _chosen(world, sites), workers, of_site)
     return [Truth(study, {name: part[i] for name, part in parts.items()}) for i, study in enumerate(studies)]
 
 
@@ -87,17 +103,35 @@ def _chosen(world: World, names: Iterable[str] | None) -> Sequence[Site]:
     return world.sites if names is None else [world.site(name) for name in names]
 
 
-def _each_site(work: Callable[[Site], T], sites: Sequence[Site], workers: int | None) -> dict[str, T]:
-    """Threads suffice, as NumPy and Arrow release the interpreter's lock."""
+def _each_site(
+    world: World, sites: Sequence[Site], workers: int | None, work: Callable[[Site, Iterator[Rows]], T]
+) -> dict[str, T]:
+    """Threads suffice, as NumPy and Arrow release the lock. Ctrl-C or a failure stops all within a chunk."""
+    over = threading.Event()
+
+    def chunks(site: Site) -> Iterator[Rows]:
+        for rows in world.chunks(site):
+            if over.is_set():
+                raise CancelledError
+            yield rows
+
     with ThreadPoolExecutor(workers or min(os.cpu_count() or 1, MAX_WORKERS)) as pool:
-        return dict(zip((site.name for site in sites), pool.map(work, sites), strict=True))
+        try:
+            futures = {site.name: pool.submit(work, site, chunks(site)) for site in sites}
+            for future in as_completed(futures.values()):
+                future.result()
+            return {name: future.result() for name, future in futures.items()}
+        finally:
+            over.set()
 
 
 def _total(truths: Iterable[SiteTruth]) -> SiteTruth:
     return reduce(operator.add, truths)
 
 
-def _write_site(world: World, site: Site, folder: Path, progress: Callable[[int], object]) -> SiteTruth:
+def _write_site(
+    world: World, site: Site, chunks: Iterator[Rows], folder: Path, progress: Callable[[int], object]
+) -> SiteTruth:
     """The table takes its name only when whole, so an interrupted run leaves no short one."""
     partial = folder / f".{site.name}.partial"
     truths: list[SiteTruth] = []
@@ -108,7 +142,7 @@ def _write_site(world: World, site: Site, folder: Path, progress: Callable[[int]
         use_dictionary=[name for name in world.columns if name != "patient_id"],
         column_encoding={"patient_id": "DELTA_BINARY_PACKED"},
     ) as writer:
-        for rows in world.chunks(site):
+        for rows in chunks:
             writer.write_table(_table(rows))
             truths.extend(chunk_truths(rows, [world.study]))
             progress(rows.size)
