@@ -78,3 +78,13 @@ def test_a_bad_condition_is_refused_with_its_cause(text, cause):
 def test_a_column_of_the_wrong_kind_is_named(text):
     with pytest.raises(ColumnMismatch, match=text.split()[0]):
         parse_condition(text).evaluate(COLUMNS)
+
+
+def test_dates_compare_only_when_the_year_comes_first():
+    def holds(text, dates):
+        return parse_condition(text).evaluate({"day": MemoryTable.of({"day": dates}).read("day", 0, 9)}).holds
+
+    assert holds("day >= '2020-02-01'", ["2020-01-31", "2020-02-01", "2021-01-01"]).sum() == 2
+    for text, dates in [("day >= '2020-02-01'", ["31/01/2020"]), ("day >= '01/02/2020'", ["2020-01-31"])]:
+        with pytest.raises(ColumnMismatch, match="YYYY-MM-DD"):
+            holds(text, dates)

@@ -5,6 +5,7 @@ case or outer spaces.
 """
 
 import operator
+import re
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -25,6 +26,7 @@ COMPARISONS: Mapping[str, Callable[[Any, Any], Any]] = {
     ">": operator.gt,
     ">=": operator.ge,
 }
+_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 
 
 class ColumnMismatch(StudyError):
@@ -74,6 +76,7 @@ class Test(Condition):
             return Truth(known, known)
         self.check_kind("text" if isinstance(values, Labels) else "number")
         if isinstance(values, Labels):
+            self._check_dates(values.levels)
             holds = self._compare(np.array(values.levels, dtype=object), self.constants)[values.codes]
         elif self.operator == "flag":
             holds = values == 1
@@ -95,6 +98,13 @@ class Test(Condition):
                 tuple(map(float, self.constants))
             except ValueError:
                 raise self._mismatch("numbers, but is compared with text") from None
+
+    def _check_dates(self, levels: tuple[str, ...]) -> None:
+        """Text compares letter by letter, which is right for dates only when both sides put the year first."""
+        ordered = self.operator not in ("=", "in")
+        dated = any(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels[:ordered]))
+        if dated and not all(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels)):
+            raise self._mismatch("text that is compared as a date, so both must be written as YYYY-MM-DD")
 
     def _mismatch(self, holds: str) -> ColumnMismatch:
         return ColumnMismatch(f"Column {self.column!r} holds {holds}.")

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedeffect.exact.random import GOLDEN, Keys, hash64, mix
-from fedeffect.study.table import Labels, Values
+from fedeffect.study.table import Labels, Values, fold
 
 
 def text_hashes(texts: Any) -> Keys:
@@ -25,7 +25,10 @@ def text_hashes(texts: Any) -> Keys:
 
 def fold_texts(texts: Any) -> Any:
     """`fold`, for an Arrow array of any type that has a text form."""
-    return pc.utf8_lower(pc.utf8_trim_whitespace(pc.cast(texts, pa.string())))
+    texts = pc.utf8_trim_whitespace(pc.cast(texts, pa.string()))
+    if pc.string_is_ascii(texts).false_count == 0:
+        return pc.ascii_lower(texts)
+    return pa.array([text and fold(text) for text in texts.to_pylist()], pa.string())
 
 
 def content_hashes(columns: Iterable[tuple[str, Values]], rows: int) -> Keys:

@@ -1,5 +1,6 @@
 """One fixed version of a hospital's rows, as conditions and estimators see it."""
 
+import unicodedata
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Literal, Protocol
@@ -38,7 +39,7 @@ Values = NDArray[np.float64] | Labels
 
 def fold(text: str) -> str:
     """The form in which names and text values are compared: letter case and outer spaces don't count."""
-    return "".join(letter.lower()[0] for letter in text.strip())  # letter by letter, as Arrow does it
+    return unicodedata.normalize("NFC", text.strip().lower())
 
 
 def to_precision(numbers: ArrayLike) -> NDArray[np.floating]:

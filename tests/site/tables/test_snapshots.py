@@ -1,4 +1,5 @@
 import gzip
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -80,6 +81,8 @@ SAVED_FORMS = {
     "spaces": lambda: csv_text("|").replace('"', "").replace("|", " | "),
     "na": lambda: csv_text().replace("nan", "NA").replace('""', "N/A"),
     "empty rows": lambda: csv_text().replace("\n", "\n\n,,,,,\n  \n", 9),
+    "spelt-out identifier": lambda: csv_text().replace("patient_id", "Patient ID"),
+    "whole numbers with points": lambda: re.sub(r"\n(\d+),(\d+),", r"\n\1.0,\2.0,", csv_text()),
     "title": lambda: "Extract of 3 May, final\n\n" + csv_text(),
     "padded title": lambda: "Extract,,,,,\n,,,,,\n" + csv_text(),
     "saved index": lambda: "".join(f"{i or ''},{row}\n" for i, row in enumerate(csv_text().splitlines())),
@@ -146,6 +149,7 @@ def test_a_stray_word_among_numbers_spoils_only_its_column(tmp_path):
         ("t.csv", b"a,b,c\n1,2,3\n4,5,6\n7,8\n", "Row 4 .* has 2 cells"),
         ("t.csv", b"a,A\n1,2\n", "two columns named 'a'"),
         ("t.csv", b"1,2\n3,4\n", "no header"),
+        ("t.csv", b"a,b\nx,1\nTotal,1\n", "is a total"),
         ("t.csv", b"", "no header"),
         ("t.csv", b"a,b\n1,\xe9\n", "`encoding`"),
         ("t.csv", b"a,b\n" + b"1,x\n" * 9000 + b"1,\xe9\n", "`encoding`"),

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.csv
 
 from fedeffect.site.tables.source import Source, TableError
+from fedeffect.study.table import fold
 
 _SEPARATORS = ",;\t|"
 _SAMPLE_LINES = 200
@@ -31,6 +32,7 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
 
     names = [str(position) for position in range(len(header))]
     yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
+    last_cell = ""
     try:
         for batch in pyarrow.csv.open_csv(
             path,
@@ -47,6 +49,7 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
         ):
             yield batch.rename_columns(header)
+            last_cell = batch.column(0)[-1].as_py() if len(batch) else last_cell
     except (pa.ArrowInvalid, UnicodeError) as error:
         if ragged:
             raise TableError(
@@ -56,6 +59,8 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
             ) from None
         if "Empty CSV" not in str(error):
             raise _not_text(path, source) if "UTF" in str(error).upper() else error from None
+    if fold(last_cell) in ("total", "totals", "grand total", "sum"):
+        raise TableError(f"The last row of {path} is a total, not a patient. Remove it.")
 
 
 def _not_text(path: Path, source: Source) -> TableError:

@@ -39,6 +39,7 @@ class Tally:
     def add(self, cells: Any) -> None:
         numeric = cells = cells.drop_null()
         try:
+            to_numbers(cells[:8], self.decimal)  # a failed cast is slow, so fail early
             to_numbers(cells, self.decimal)
         except pa.ArrowInvalid:
             plain = pc.match_substring_regex(_with_points(cells, self.decimal), _NUMBER)

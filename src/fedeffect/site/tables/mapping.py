@@ -1,6 +1,7 @@
 """Gives a source's batches the network's names, codes and units, as plain numbers and folded text."""
 
 import functools
+import re
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -52,11 +53,11 @@ class MappedSource:
             yield {name: batch.column(position) for name, position in names.items()}
 
     def _positions(self, header: list[str]) -> dict[str, int]:
-        own = [fold(name) for name in header]
+        own = [_column_name(name) for name in header]
         for name, count in Counter(own).items():
             if count > 1 and name not in _SAVED_INDEXES:
                 raise TableError(f"The table has two columns named {name!r}.")
-        renamed = {fold(ours): fold(theirs) for ours, theirs in self._source.columns.items()}
+        renamed = {fold(ours): _column_name(theirs) for ours, theirs in self._source.columns.items()}
         for theirs in set(renamed.values()) - set(own):
             raise TableError(unknown("column in [columns]", theirs, own))
         dropped = {*_SAVED_INDEXES, *renamed.values()}
@@ -86,6 +87,8 @@ class MappedSource:
             cells = self._recoded(name, self._folded(cells))
         elif name in self._written_numbers:
             cells = to_numbers(self._folded(cells), self._source.decimal)
+        elif name == IDENTIFIER and is_text(self._source):
+            return pc.replace_substring_regex(self._folded(cells), r"^(\d+)\.0+$", r"\1")
         elif name in self._text:
             return self._folded(cells)
         elif pa.types.is_dictionary(cells.type) and _is_number(cells.type.value_type):
@@ -117,6 +120,11 @@ class MappedSource:
         if any(isinstance(code, str) for code in ours):
             ours = [f"{code:g}" if isinstance(code, float) else code and fold(code) for code in ours]
         return pa.array(ours).take(position)
+
+
+def _column_name(written: str) -> str:
+    """The identifier is known by any spelling, so that it is never taken for an ordinary column."""
+    return IDENTIFIER if re.fullmatch(r"patient[ _.-]?id", fold(written)) else fold(written)
 
 
 def _is_number(kind: Any) -> bool:

@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Installs fedeffect into .venv and etcd beside it, then runs the fedeffect command that is given.
+#   ./setup.sh demo
+set -euo pipefail
+root=$(cd "$(dirname "$0")" && pwd)
+venv=$root/.venv
+
+as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
+apt_install() { as_root apt-get update -qq && as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y "$@"; }
+
+install_etcd() {
+  local conda
+  if conda=$(type -P micromamba mamba conda | head -n 1) && [ -n "$conda" ]; then
+    "$conda" create -q -y -p "$root/.tools" --override-channels -c conda-forge etcd
+    ln -sf "$root/.tools/bin/etcd" "$venv/bin/etcd"
+  elif command -v apt-get >/dev/null; then
+    apt_install etcd-server
+  elif command -v dnf >/dev/null; then
+    as_root dnf install -y etcd
+  else
+    echo "Install etcd 3.4 or later with your package manager, and run this again." >&2
+    return 1
+  fi
+}
+
+{
+  python3 -c 'import sys; sys.exit("fedeffect needs Python 3.11 or later." if sys.version_info < (3, 11) else 0)'
+  python3 -c 'import ensurepip' 2>/dev/null || apt_install python3-venv
+  [ -x "$venv/bin/pip" ] || python3 -m venv "$venv"
+  export PATH=$venv/bin:$PATH
+  echo "Installing fedeffect into $venv"
+  pip install -q --disable-pip-version-check -e "$root${EXTRAS:+[$EXTRAS]}"
+  python -m compileall -q "$root/src"
+  command -v etcd >/dev/null || install_etcd
+} >&2
+
+[ $# = 0 ] || exec fedeffect "$@"
