@@ -19,14 +19,17 @@ pytestmark = pytest.mark.skipif(INITDB is None, reason="PostgreSQL is not instal
 OMOP = [
     "CREATE TABLE person AS SELECT * FROM (VALUES (1, 8507, 1950), (2, 8532, 1940), (3, 8532, 1930))"
     " t(person_id, gender_concept_id, year_of_birth)",
-    "CREATE TABLE visit_occurrence AS SELECT * FROM (VALUES (1, 1, 9201, date '2020-01-01', date '2020-01-05'),"
+    "CREATE TABLE visit_occurrence AS SELECT * FROM (VALUES"
+    " (1, 1, 9201, date '2020-01-01', date '2020-01-05'),"
     " (2, 1, 9201, '2020-02-04', '2020-02-06'), (3, 2, 9201, '2020-03-01', '2020-03-02'),"
     " (4, 3, 9201, '2020-03-01', '2020-03-09'))"
     " t(visit_occurrence_id, person_id, visit_concept_id, visit_start_date, visit_end_date)",
-    "CREATE TABLE death AS SELECT * FROM (VALUES (2, date '2020-03-12'), (3, '2020-03-09')) t(person_id, death_date)",
+    "CREATE TABLE death AS SELECT * FROM (VALUES (2, date '2020-03-12'), (3, '2020-03-09'))"
+    " t(person_id, death_date)",
     "CREATE TABLE observation_period AS SELECT person_id, date '2019-01-01' AS observation_period_start_date,"
     " date '2020-04-06' AS observation_period_end_date FROM person",
-    "CREATE TABLE measurement AS SELECT 1 AS measurement_id, 1 AS person_id, 3016723 AS measurement_concept_id,"
+    "CREATE TABLE measurement AS SELECT 1 AS measurement_id, 1 AS person_id,"
+    " 3016723 AS measurement_concept_id,"
     " 8840 AS unit_concept_id, date '2020-01-02' AS measurement_date, 1.25::numeric AS value_as_number",
     "CREATE TABLE drug_exposure AS SELECT 1 AS person_id, 7 AS drug_concept_id,"
     " date '2020-01-07' AS drug_exposure_start_date",

@@ -31,13 +31,13 @@ class MappedSource:
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
 
-    def batches(self) -> Iterator[dict[str, Any]]:
-        """Columns by name, without the rows that are wholly blank."""
+    def batches(self, keep_blank_rows: bool = False) -> Iterator[dict[str, Any]]:
+        """Columns by name."""
         if is_text(self._source):
             self._infer_numbers()
         for columns in self._named_batches():
             cleaned = {name: self._clean(name, cells) for name, cells in columns.items()}
-            if all(cells.null_count for cells in cleaned.values()):
+            if not keep_blank_rows and all(cells.null_count for cells in cleaned.values()):
                 filled = functools.reduce(pc.or_, (cells.is_valid() for cells in cleaned.values()))
                 cleaned = {name: cells.filter(filled) for name, cells in cleaned.items()}
             yield cleaned
