@@ -38,6 +38,7 @@ class CatchUp:
         self._drop: list[str] = []
         self._add: list[bytes] = []
         self._lost: list[str] = []
+        self.installing = False
 
     async def run(self, headway: Callable[[], None]) -> None:
         await self._copies.spare()
@@ -50,8 +51,9 @@ class CatchUp:
         await self._copies.files.flush()
         if self._lost:  # a donor that has restarted since may have denied a file that it once held
             await self._mesh.ask_all(self._donors, Sums(self._nonce))
-        await self._disk(self._store.install, self._nonce, self._drop, self._add)
         self._copies.wanted.update(dict.fromkeys(self._lost))
+        self.installing = True
+        await self._disk(self._store.install, self._nonce, self._drop, self._add)
 
     async def _copy_buckets(self, buckets: tuple[int, ...]) -> None:
         indexes = await self._mesh.ask_all(self._donors, Index(self._nonce, buckets))

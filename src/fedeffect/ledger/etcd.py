@@ -14,8 +14,9 @@ import ssl
 import subprocess
 from base64 import b64decode, b64encode
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from itertools import cycle
 
 import aiohttp
 from msgspec import msgpack
@@ -32,7 +33,7 @@ HEARTBEAT_MS, ELECTION_MS = 50, 400
 QUOTA_BYTES = 256 << 20
 """A cluster that fills this is replaced, like one that fails."""
 HEDGE_S, ATTEMPTS = 0.2, 8
-STAGGER_S = 0.05
+TURN_S = 0.15
 MAX_REST_S = 30.0
 _PR_SET_PDEATHSIG = 1
 
@@ -73,8 +74,7 @@ class EtcdArbiter:
     async def run(self, term: Term) -> None:
         clock = asyncio.get_running_loop().time
         began = clock()
-        # Members that start at one instant each wait a second for the other to answer.
-        await asyncio.sleep(STAGGER_S * list(term.epoch.members).index(self._mesh.name))
+        await self._await_turn(term)
         async with self._ports, self._started(term) as member:
             while member.process.poll() is None:
                 await asyncio.sleep(0.1)
@@ -82,6 +82,22 @@ class EtcdArbiter:
         self._rest_s = 0.0 if clock() - began > MAX_REST_S else min(MAX_REST_S, 2 * self._rest_s + 0.25)
         await asyncio.sleep(self._rest_s)
         raise Unavailable(f"etcd exited with {member.process.returncode}; see {self._folder}.log")
+
+    async def _await_turn(self, term: Term) -> None:
+        """A starting member asks the others about itself, in the order of their addresses.
+
+        Two that start together each wait a second for the other's answer. So the first goes first.
+        """
+        urls = {p.name: address(p.host, p.arbiter_port) for p in self._config.peers}
+        earlier = sorted(urls[name] for name in term.epoch.members if urls[name] < urls[self._mesh.name])
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(TURN_S * len(earlier)):
+                    for url in cycle(earlier):
+                        with suppress(aiohttp.ClientError):
+                            async with session.get(f"{url}/version"):
+                                return
+                        await asyncio.sleep(0.01)
 
     @asynccontextmanager
     async def _started(self, term: Term) -> AsyncIterator[_Member]:

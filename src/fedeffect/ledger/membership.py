@@ -132,7 +132,7 @@ class Membership:
             )
             await self._confirm(epoch, witnesses)
             agreed = Begin(replace(epoch, sources=rules.sources_among(witnesses)))
-            await mesh.quorum(epoch.members, lambda name: mesh.ask(name, agreed))
+            await mesh.gather(epoch.members, lambda n: mesh.ask(n, agreed), lambda r: len(r) >= mesh.majority)
         finally:
             self._proposing = False
 

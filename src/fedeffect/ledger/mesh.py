@@ -43,12 +43,12 @@ class Mesh:
         except TimeoutError:
             raise Unavailable(f"{name} did not answer") from None
 
-    async def gather(
+    def gather(
         self,
         names: Collection[str],
         call: Callable[[str], Coroutine[Any, Any, T]],
         until: Callable[[dict[str, T]], bool],
-    ) -> dict[str, T]:
+    ) -> asyncio.Future[dict[str, T]]:
         """The first replies that satisfy `until`. Slower calls carry on, and delay nobody."""
         outcome: asyncio.Future[dict[str, T]] = asyncio.get_running_loop().create_future()
         replies: dict[str, T] = {}
@@ -70,11 +70,7 @@ class Mesh:
 
         for name in names:
             self.tasks.spawn(call(name)).add_done_callback(partial(note, name))
-        return await outcome
+        return outcome
 
     async def ask_all(self, names: Collection[str], request: Request[T]) -> dict[str, T]:
         return await self.gather(names, lambda n: self.ask(n, request), lambda got: len(got) == len(names))
-
-    async def quorum(self, names: Collection[str], call: Callable[[str], Coroutine[Any, Any, T]]) -> list[T]:
-        """Replies from a majority of the configured replicas, however few `names` there are."""
-        return list((await self.gather(names, call, lambda got: len(got) >= self.majority)).values())

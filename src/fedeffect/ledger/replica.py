@@ -11,7 +11,7 @@ from fedeffect.ledger.catch_up import CatchUp, Index, Sums
 from fedeffect.ledger.copies import AT_ONCE, Copies, Hold
 from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.interface import DiskFull, Status, Unavailable, View
-from fedeffect.ledger.membership import BEAT_S, TURN_S, Membership
+from fedeffect.ledger.membership import BEAT_S, Membership
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
 from fedeffect.ledger.rows import Damaged, Snapshot
@@ -56,32 +56,50 @@ class Replica:
     # Epochs
 
     async def _serve(self, epoch: Epoch) -> None:
-        await self._catch_up(epoch)
+        while not await self._catch_up(epoch):
+            await asyncio.sleep(RETRY_S if self.membership.able else BEAT_S)
         self.copies.note_install()
-        self._term = Term(epoch, self.mesh, self.store, self._disk, self._note_stored)
+        self._term = term = Term(epoch, self.mesh, self.store, self._disk, self._note_stored)
         self._news.set()
         log.info("caught up in epoch %d", epoch.number)
-        await self._arbiter.run(self._term)
-        await asyncio.Future()
+        try:
+            await self._arbiter.run(term)
+            await asyncio.Future()
+        finally:
+            term.end()
 
-    async def _catch_up(self, epoch: Epoch) -> None:
+    async def _catch_up(self, epoch: Epoch) -> bool:
+        """One attempt, given up as soon as a donor falls silent or a better one appears."""
+        membership = self.membership
+
+        def caught_up() -> list[str]:
+            return [name for name, card in membership.heard.items() if card.caught_up_in(epoch)]
+
         def headway() -> None:
-            if self.membership.epoch is epoch:
-                self.membership.able = True
+            if membership.epoch is epoch:
+                membership.able = True
 
-        while True:
-            self.store.check_sealed(epoch.nonce)
-            installed = [name for name, card in self.membership.heard.items() if card.caught_up_in(epoch)]
-            donors = [self.mesh.random.choice(installed)] if installed else epoch.sources
-            try:
-                await CatchUp(epoch.nonce, donors, self.mesh, self.store, self._disk, self.copies).run(
-                    headway
-                )
-                return headway()
-            except Unavailable as error:
-                log.info("catching up in epoch %d: %s", epoch.number, error)
-                self.membership.able = False
-                await asyncio.sleep(TURN_S if isinstance(error, DiskFull) else BEAT_S)
+        self.store.check_sealed(epoch.nonce)
+        donors = [self.mesh.random.choice(caught_up())] if caught_up() else epoch.sources
+        work = CatchUp(epoch.nonce, donors, self.mesh, self.store, self._disk, self.copies)
+        attempt = self.mesh.tasks.spawn(work.run(headway))
+        try:
+            while not (await asyncio.wait([attempt], timeout=BEAT_S))[0]:
+                if work.installing:
+                    continue
+                if any(donor in self.mesh.others and donor not in membership.heard for donor in donors):
+                    raise Unavailable("a donor has fallen silent")
+                if donors is epoch.sources and caught_up():
+                    return False
+            attempt.result()
+        except Unavailable as error:
+            log.debug("catching up in epoch %d: %s", epoch.number, error)
+            membership.able = False
+            return False
+        finally:
+            attempt.cancel()
+        headway()
+        return True
 
     def _current(self, nonce: str | None = None) -> Term:
         if self._term is None or nonce not in (None, self._term.nonce):

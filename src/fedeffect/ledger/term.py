@@ -1,12 +1,14 @@
 """A replica's work within one installed epoch: majority writes, and learning what is durable."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any, Protocol, TypeVar
 
 from fedeffect.ledger.epoch import Epoch
-from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Disk, Request
 from fedeffect.ledger.store import Store
@@ -15,6 +17,7 @@ from fedeffect.ledger.tasks import Shared
 T = TypeVar("T")
 
 TAIL_PAGE = 1000
+INSIST_S = 0.03
 
 
 class Put(Request[None], frozen=True):
@@ -51,6 +54,7 @@ class Term:
     ) -> None:
         self.epoch, self.nonce, self.mesh, self.store = epoch, epoch.nonce, mesh, store
         self._disk, self._stored = disk, stored
+        self._waiting: dict[asyncio.Future[Any], None] = {}
         self._unwritten: list[Record] = []
         self._commit = Shared(mesh.tasks, self._write)
         self._pulls = {name: Shared(mesh.tasks, partial(self._pull, name)) for name in epoch.members}
@@ -71,7 +75,38 @@ class Term:
         return record
 
     async def quorum(self, call: Callable[[str], Coroutine[Any, Any, T]]) -> list[T]:
-        return await self.mesh.quorum(self.epoch.members, call)
+        """Replies from a majority of the configured replicas.
+
+        A member that refuses may only be a moment behind, so it is asked again. Waiting on the others
+        instead would let one silent member hold everything up.
+        """
+        clock = asyncio.get_running_loop().time
+        deadline = clock() + CALL_S
+
+        async def insist(name: str) -> T:
+            while True:
+                try:
+                    return await call(name)
+                except DiskFull:
+                    raise
+                except Unavailable:
+                    await asyncio.sleep(INSIST_S)
+                    if outcome.done() or clock() > deadline:
+                        raise
+
+        self.check()
+        outcome = self.mesh.gather(self.epoch.members, insist, lambda got: len(got) >= self.mesh.majority)
+        self._waiting[outcome] = None
+        try:
+            return list((await outcome).values())
+        finally:
+            del self._waiting[outcome]
+
+    def end(self) -> None:
+        """Sends callers on to the next epoch, rather than leave them waiting for this one's stragglers."""
+        for outcome in self._waiting:
+            if not outcome.done():
+                outcome.set_exception(Unavailable("the epoch has changed"))
 
     async def put(self, records: Sequence[Record]) -> None:
         """Makes decided records durable: on a majority's disks, within this epoch."""
