@@ -69,6 +69,11 @@ def sources_among(witnesses: Mapping[str, Standing]) -> tuple[str, ...]:
     return tuple(name for name, witness in witnesses.items() if witness.installed == latest)
 
 
+def next_number(sealed: int, rank: int, replicas: int) -> int:
+    """Each replica has its own numbers, so of two rival proposals the higher can still win everyone."""
+    return (sealed // replicas + 1) * replicas + rank
+
+
 def may_join(epoch: Epoch, name: str, standing: Standing) -> bool:
     return epoch.members.get(name) == standing.ticket and standing.sealed < epoch.number
 

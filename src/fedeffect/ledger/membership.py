@@ -99,12 +99,12 @@ class Membership:
         return any(at <= self._clock() for at in due) and not rules.would_drop_a_member(self.epoch, cards)
 
     async def _watch(self) -> None:
-        calm_at = self._clock()
+        calm_at, was = self._clock(), self._store.standing()
         while True:
             with suppress(Unavailable):
                 cards = {self._mesh.name: await self._greet(Greet()), **self.heard}
-                if not self._wants_epoch(cards):
-                    calm_at = self._clock()
+                if not self._wants_epoch(cards) or was != self._store.standing():
+                    calm_at, was = self._clock(), self._store.standing()
                 elif self._clock() - calm_at >= self._turn(cards):
                     try:
                         await self._propose(cards)
@@ -121,14 +121,15 @@ class Membership:
 
     async def _propose(self, cards: dict[str, Card]) -> None:
         mesh = self._mesh
-        number = 1 + max(card.standing.sealed for card in cards.values())
+        sealed = max(card.standing.sealed for card in cards.values())
+        number = rules.next_number(sealed, mesh.names.index(mesh.name), len(mesh.names))
         epoch = Epoch(number, mesh.token(), {name: cards[name].standing.ticket for name in sorted(cards)})
         self._proposing = True
         try:
             witnesses = await mesh.gather(
                 epoch.members,
                 lambda name: mesh.ask(name, Seal(epoch)),
-                lambda sealed: rules.enough(sealed.values(), len(mesh.names)),
+                lambda replies: rules.enough(replies.values(), len(mesh.names)),
             )
             await self._confirm(epoch, witnesses)
             agreed = Begin(replace(epoch, sources=rules.sources_among(witnesses)))
@@ -138,7 +139,7 @@ class Membership:
 
     async def _confirm(self, epoch: Epoch, witnesses: dict[str, Standing]) -> None:
         """Shows that all were sealed at one moment: none lost its seal, with its disk, before the last."""
-        await self._mesh.ask_all(witnesses, Seal(epoch))
+        await self._mesh.ask_all(witnesses, Seal(epoch), SILENCE_S)
 
     # Taking part
 

@@ -1,0 +1,221 @@
+"""A simulated machine: a disk that can be slow, full, rolled back or emptied, and a replica on it.
+
+Only the seams are simulated. The replica and its SQLite store are the production code.
+"""
+
+import asyncio
+import hashlib
+import sqlite3
+from collections import defaultdict
+
+from fedeffect.ledger import DiskFull, Unavailable
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.paxos import PaxosArbiter
+from fedeffect.ledger.replica import Replica
+from fedeffect.ledger.rows import SCHEMA, Rows
+from fedeffect.ledger.store import Store
+from fedeffect.ledger.term import SoleArbiter
+from tests.simulation.loop import now
+
+
+def digest_of(content):
+    return hashlib.sha256(content).hexdigest()
+
+
+class Machine:
+    def __init__(self, world, name):
+        self.world, self.name, self.run = world, name, None
+        self.db = sqlite3.connect(":memory:")
+        self.db.executescript(SCHEMA)
+        self._blank = self.db.serialize(), {}
+        Store(self.db, self.db, "").found()
+        self.files, self.unflushed = {}, set()
+        self.images = [self.image()]
+        self.rolled_back, self.rotted = False, set()
+        self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
+
+    def image(self):
+        kept = {d: c for d, c in self.files.items() if self.has_file(d)}
+        return self.db.serialize(), kept
+
+    def load(self, image=None):
+        """Puts back an earlier disk, or a blank one. The machine is down."""
+        records, files = image or self._blank
+        self.db.deserialize(records)
+        self.files, self.unflushed, self.rolled_back = dict(files), set(), True
+
+    def has_file(self, digest):
+        """Whether a sound copy would survive a power loss."""
+        return (
+            digest in self.files and digest not in self.unflushed and digest_of(self.files[digest]) == digest
+        )
+
+    def value(self, key):
+        record = Rows(self.db).record(key)
+        return record and record.value
+
+    @property
+    def damaged(self):
+        self.rotted = {digest for digest in self.rotted if not self.has_file(digest)}
+        return self.rolled_back or bool(self.rotted)
+
+    def boot(self):
+        if self.run is None:
+            self.run = Run(self)
+
+    def crash(self, power_loss=False):
+        if self.run:
+            self.run.stop()
+        self.run, self.paused_until = None, 0.0
+        if power_loss:
+            for digest in sorted(self.unflushed):
+                if self.world.random.random() < 0.8:
+                    self.files.pop(digest, None)
+            self.unflushed.clear()
+
+
+class Run:
+    """One life of the replica's process. It is the replica's `Disk` and `Transport`."""
+
+    def __init__(self, machine):
+        self.machine, self.world, self.name = machine, machine.world, machine.name
+        self.began, self.stopped, self._queue = now(), False, asyncio.Lock()
+        mesh = self.mesh = Mesh(self.name, list(self.world.machines), self, self.world.random)
+        self.files = Files(self)
+        store = Store(machine.db, machine.db, mesh.token())
+        self.ledger = Replica(mesh, store, self, self.files, self.world.arbiter(self))
+        mesh.tasks.spawn(self.ledger.start())
+        self.world.on_boot(self)
+
+    def stop(self):
+        self.stopped = True
+        self.mesh.tasks.cancel()
+
+    async def delay(self, seconds):
+        await asyncio.sleep(seconds)
+        while (pause := self.machine.paused_until - now()) > 1e-6:
+            await asyncio.sleep(pause)
+        if self.stopped:
+            raise asyncio.CancelledError
+
+    async def disk_delay(self):
+        await self.delay(self.machine.disk_s * self.world.random.uniform(0.2, 1))
+
+    async def __call__(self, work, *arguments):
+        """As with a thread, the work goes on even if its caller gives up."""
+        return await asyncio.shield(self.mesh.tasks.spawn(self._on_disk(work, arguments)))
+
+    async def _on_disk(self, work, arguments):
+        async with self._queue:
+            writes = work.__name__ in ("seal", "stage", "install", "put")
+            await (self.disk_delay() if writes else self.delay(0))
+            self.machine.db.execute(f"pragma query_only = {self.machine.full}")
+            try:
+                result = work(*arguments)
+            finally:
+                self.machine.db.execute("pragma query_only = false")
+            if work.__name__ == "install":
+                self.machine.rolled_back = False
+            self.world.on_event(self, work.__name__)
+            await self.delay(0)
+            return result
+
+    async def call(self, peer, request):
+        return await self.world.network.call(self, peer, lambda run: run.mesh.answer(request))
+
+    async def copy_file(self, peer, digest):
+        try:
+            async with asyncio.timeout(3):
+                content = await self.world.network.call(self, peer, lambda run: run.files.read(digest))
+        except TimeoutError:
+            raise Unavailable("the copy stalled") from None
+        return content is not None and bool(await self.files.put(content))
+
+
+class Files:
+    def __init__(self, run):
+        self._run, self._machine = run, run.machine
+
+    def check_room(self):
+        if self._machine.full:
+            raise DiskFull("full")
+
+    async def put(self, content):
+        if not isinstance(content, bytes):
+            content = b"".join([chunk async for chunk in content])
+        await self._run.disk_delay()
+        self.check_room()
+        if not self._machine.has_file(digest := digest_of(content)):
+            self._machine.files[digest] = content
+            self._machine.unflushed.add(digest)
+        return digest
+
+    async def flush(self):
+        if pending := set(self._machine.unflushed):
+            await self._run.disk_delay()
+            self._machine.unflushed -= pending
+
+    async def lacking(self, digests):
+        await self._run.delay(0)
+        return [digest for digest in dict.fromkeys(digests) if digest not in self._machine.files]
+
+    async def read(self, digest):
+        await self._run.delay(0)
+        if digest_of(self._machine.files.get(digest, b"?")) != digest:
+            self._machine.files.pop(digest, None)
+        return self._machine.files.get(digest)
+
+    async def verify(self, digest):
+        return await self.read(digest) is not None
+
+    def path(self, digest):
+        return SimulatedPath(digest, self._machine.files[digest])
+
+    async def shelf(self, shelf):
+        return [digest for digest in self._machine.files if digest[0] == shelf]
+
+    async def remove(self, digests):
+        await self._run.disk_delay()
+        for digest in digests:
+            self._machine.files.pop(digest, None)
+            self._machine.rotted.discard(digest)
+
+
+class SimulatedPath:
+    def __init__(self, name, content):
+        self.name, self.read_bytes = name, lambda: content
+
+
+class IdealEtcd:
+    """What etcd's documentation promises: one value for a key, while most of its members are running."""
+
+    def __init__(self, run, clusters):
+        self._run, self._clusters = run, clusters
+
+    async def run(self, term):
+        members = self._clusters[term.nonce]["members"]
+        await self._run.delay(self._run.world.random.uniform(0.05, 0.5))
+        members[self._run.name] = self._run
+        try:
+            await asyncio.Future()
+        finally:
+            del members[self._run.name]
+
+    async def decide(self, term, record):
+        cluster, network = self._clusters[term.nonce], self._run.world.network
+        await self._run.delay(network.latency() * 2)
+        reached = [name for name in cluster["members"] if network.connected(self._run.name, name)]
+        if 2 * len(reached) <= len(term.epoch.members):
+            raise Unavailable("etcd has no leader")
+        winner = cluster["values"].setdefault(record.key, record)
+        await self._run.delay(network.latency() * 2)
+        return winner
+
+
+def arbiters(kind):
+    clusters = defaultdict(lambda: {"members": {}, "values": {}})
+    return {
+        "sole": lambda run: SoleArbiter(),
+        "paxos": lambda run: PaxosArbiter(run.mesh),
+        "etcd": lambda run: IdealEtcd(run, clusters),
+    }[kind]
