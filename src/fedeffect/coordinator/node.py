@@ -16,7 +16,6 @@ import uvloop
 from aiohttp import web
 
 from fedeffect import ledger
-from fedeffect.coordinator.logs import log_as_json
 from fedeffect.coordinator.notebook import FileNotebook
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
@@ -25,8 +24,10 @@ from fedeffect.coordinator.web import peers
 from fedeffect.coordinator.web.door import Door
 from fedeffect.coordinator.web.handlers import Handlers
 from fedeffect.coordinator.web.metrics import Metrics
+from fedeffect.coordinator.web.pages import Pages
 from fedeffect.coordinator.workers import Pool, Workers
 from fedeffect.wire.home import Home, HomeError, Replica
+from fedeffect.wire.logs import log_as_json
 
 log = logging.getLogger(__name__)
 
@@ -51,7 +52,7 @@ def serve(path: Path) -> None:
     if identity.role != "coordinator":
         raise HomeError(f"{path} is the home of the {identity.role} {identity.name!r}, not of a coordinator")
     settings = read_settings(home)
-    log_as_json(identity.name, settings.log_level)
+    log_as_json(identity.role, identity.name, settings.log_level)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -114,6 +115,7 @@ async def _listen(
     door = Door(coordinator.parts.mirror, metrics)
     door.add(handlers.changes(), sync_first=True)
     door.add(handlers.reads() | peers.peer_handlers(coordinator.gossip), sync_first=False)
+    door.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
     runner = web.AppRunner(door.app, access_log=None, shutdown_timeout=DRAIN_S, auto_decompress=False)
     await runner.setup()
     stack.push_async_callback(runner.cleanup)

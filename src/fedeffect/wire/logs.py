@@ -1,4 +1,4 @@
-"""Log lines as JSON on standard error. A coordinator never holds a patient's value, so it can log none."""
+"""A node's log: one JSON object a line, on standard error."""
 
 import logging
 import sys
@@ -6,13 +6,13 @@ import sys
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
 
-def log_as_json(coordinator: str, level: str) -> None:
+def log_as_json(role: str, name: str, level: str) -> None:
     handler = logging.StreamHandler(sys.stderr)
     handler.setFormatter(
         MsgspecFormatter(
             "%(levelname)s %(message)s",
             rename_fields={"levelname": "level", "message": "event"},
-            static_fields={"coordinator": coordinator},
+            static_fields={role: name},
             timestamp="time",
         )
     )

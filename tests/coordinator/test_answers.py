@@ -1,0 +1,153 @@
+"""Retries, duplicates, conflicts and bad summaries never change a count."""
+
+import asyncio
+
+import pytest
+
+from fedeffect.coordinator.denied import Denied
+from fedeffect.exact.message import sha256
+from fedeffect.wire import api
+from fedeffect.wire.pki import Identity
+from tests.coordinator.toy import ToySite, summary_of
+
+THREE = {name: {"rows": 1000} for name in ("s1", "s2", "s3")}
+
+
+async def open_round(net, **study):
+    """A study whose first round waits for s1, which the test speaks for, and for s2."""
+    await net.start(THREE)
+    site = net.sites["s1"]
+    site.stop()
+    net.sites["s2"].stop()
+    await net.analyst.submit("k", **study)
+    await asyncio.sleep(1)
+    (task,) = (await site.work()).tasks
+    return site, task, summary_of("s1", task.request, 1000)
+
+
+async def status_of(call):
+    with pytest.raises(Denied) as denied:
+        await call
+    assert "s1" in str(denied.value)
+    return denied.value.status
+
+
+def test_a_summary_counts_once_and_other_bytes_are_refused_on_every_coordinator(simulated):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net)
+        assert (await site.send(task, summary)).outcome == "accepted"
+        for round_is_open in (True, False):
+            for name in net.world.machines:
+                site.reaches = [name]
+                assert await status_of(site.send(task, summary_of("s1", task.request, 999))) == 409
+                assert (await site.send(task, summary)).outcome == "duplicate"
+            if round_is_open:
+                assert (await net.analyst.status(task.study)).progress.answered == 2
+                net.sites["s2"].start()
+                await asyncio.sleep(2)
+                assert (await net.analyst.status(task.study)).progress.round > 1
+
+
+def test_of_two_answers_sent_at_once_one_is_accepted_and_it_is_the_one_counted(simulated):
+    @simulated
+    async def _(net):
+        _, task, _ = await open_round(net)
+        twins = [ToySite(net.world, "s1", rows) for rows in (10, 20)]
+        twins[0].reaches, twins[1].reaches = ["a"], ["b"]
+        summaries = [summary_of("s1", task.request, twin.rows) for twin in twins]
+        sends = (twin.send(task, summary) for twin, summary in zip(twins, summaries, strict=True))
+        outcomes = await asyncio.gather(*sends, return_exceptions=True)
+        (winner,) = (
+            s for s, outcome in zip(summaries, outcomes, strict=True) if isinstance(outcome, api.Receipt)
+        )
+        await asyncio.sleep(1)
+        for machine in net.world.machines.values():
+            assert machine.run.coordinator.parts.mirror.live[task.study].answers["s1"].summary == sha256(
+                winner
+            )
+
+
+def test_an_accepted_summary_outlives_a_restart_of_every_coordinator(simulated):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net)
+        await site.send(task, summary)
+        for machine in net.world.machines.values():
+            machine.crash()
+        net.world.boot_all()
+        assert await status_of(site.send(task, summary_of("s1", task.request, 999))) == 409
+        assert (await net.analyst.until(task.study, lambda s: s.progress.answered == 2)).waiting_for == (
+            "s2",
+        )
+
+
+def test_a_summary_whose_file_is_lost_everywhere_is_asked_for_again(simulated):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net)
+        await site.send(task, summary)
+        await asyncio.sleep(1)
+        for machine in net.world.machines.values():
+            del machine.files[sha256(summary)]
+        net.sites["s2"].start()
+        await net.analyst.until(task.study, lambda status: status.waiting_for == ("s1",))
+        site.start()
+        assert (await net.analyst.until(task.study)).state == "published"
+
+
+def test_a_bad_or_oversize_summary_is_refused_by_name_and_a_good_one_may_follow(simulated):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net)
+        assert await status_of(site.send(task, b"\xff nonsense")) == 400
+        assert await status_of(site.send(task, summary + b" ")) == 413
+        assert "s1" in (await net.analyst.status(task.study)).waiting_for
+        assert (await site.send(task, summary)).outcome == "accepted"
+
+
+def test_a_summary_for_a_closed_round_changes_nothing(simulated):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net, coverage={"min_patient_share": 0.3, "wait_s": 0})
+        await net.analyst.until(task.study)
+        before = await net.analyst.result(task.study)
+        assert (await site.send(task, summary)).outcome == "closed"
+        await asyncio.sleep(10)
+        assert await net.analyst.result(task.study) == before
+
+
+def test_a_site_outside_the_study_is_not_counted(simulated):
+    @simulated
+    async def _(net):
+        _, task, summary = await open_round(net)
+        newcomer = ToySite(net.world, "newcomer", 1000)
+        await newcomer.register()
+        assert (await newcomer.work()).tasks == ()
+        assert (await newcomer.send(task, summary)).outcome == "closed"
+
+
+def test_a_site_cannot_mix_two_versions_of_its_table(simulated):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net)
+        await site.send(task, summary, pin="january")
+        net.sites["s2"].start()
+        await asyncio.sleep(2)
+        (task,) = (await site.work()).tasks
+        assert task.pin == "january"
+        assert await status_of(site.send(task, summary_of("s1", task.request, 1000), pin="june")) == 409
+
+
+def test_cancelling_shows_at_once_and_stops_the_work_though_a_site_is_cut_off(simulated):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net)
+        with pytest.raises(Denied, match="belongs to ann"):
+            await net.analyst.call(lambda c: c.studies.cancel(Identity("analyst", "bob"), task.study))
+        await net.analyst.call(lambda c: c.studies.cancel(Identity("analyst", "ann"), task.study))
+        for name in net.world.machines:
+            net.analyst.reaches = site.reaches = [name]
+            assert (await net.analyst.status(task.study)).state == "cancelled"
+            assert (await site.work()).tasks == ()
+            assert (await site.send(task, summary)).outcome == "closed"

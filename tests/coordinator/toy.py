@@ -1,0 +1,246 @@
+"""Statistics small enough to check by eye, and coordinators and sites that use them in virtual time.
+
+Everything between the two is the production code, on the ledger's simulated machines.
+"""
+
+import asyncio
+import json
+from contextlib import suppress
+
+from fedeffect.coordinator.compute import ComputeError, Plan
+from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.replica import Coordinator
+from fedeffect.coordinator.settings import Settings
+from fedeffect.estimation.protocol import BadSummary
+from fedeffect.exact.message import canonical_json
+from fedeffect.ledger import MissingFile, Unavailable
+from fedeffect.wire import api
+from tests.simulation.loop import now
+
+STEPS = ("profile", "map", "fit", "score")
+STUDY = {"treatment": "a", "outcome": "y", "outcome_type": "binary", "covariates": ["x"]}
+COLUMNS = tuple(api.Column(name=name, kind="number") for name in "axy")
+SUMMARY_BYTES = 200
+
+
+def summary_of(site, request, rows):
+    return canonical_json({"site": site, "request": request, "rows": rows}).ljust(SUMMARY_BYTES)
+
+
+class ToyCompute:
+    """An estimate lists what it was given. Only the largest site is asked in the map round."""
+
+    def __init__(self, ledger, took_s=0.05):
+        self._ledger, self.took_s = ledger, took_s
+
+    async def _read(self, summaries):
+        await asyncio.sleep(self.took_s)
+        return {site: json.loads(await self._ledger.read_file(d)) for site, d in summaries.items()}
+
+    async def first(self, question):
+        return Plan("profile", canonical_json([question]), b"memo", None, False)
+
+    async def next(self, round, summaries):
+        read = await self._read(summaries)
+        step = STEPS[round.number]
+        asked = tuple(sorted(read, key=lambda site: -read[site]["rows"])[:1]) if step == "map" else None
+        return Plan(step, canonical_json([round.request, summaries]), b"memo", asked, step == "score")
+
+    async def combine(self, round, summaries, bystanders):
+        read = await self._read(summaries)
+        if any(summary["rows"] == 666 for summary in read.values()):
+            raise ComputeError("singular")
+        return canonical_json({"round": round.request, "summaries": summaries, "bystanders": bystanders})
+
+    async def attrition(self, summaries):
+        return {site: [["table", summary["rows"]]] for site, summary in (await self._read(summaries)).items()}
+
+    async def summary_bytes(self, round, site):
+        return SUMMARY_BYTES
+
+    async def inspect(self, round, site, summary):
+        try:
+            return json.loads(await self._ledger.read_file(summary))["rows"]
+        except (ValueError, KeyError) as error:
+            raise BadSummary("it is not a toy summary") from error
+
+
+class ListNotebook:
+    def __init__(self):
+        self.entries = []
+
+    def read(self):
+        return list(self.entries)
+
+    def add(self, entry):
+        self.entries.append(entry)
+
+    def drop(self, study, round):
+        self.entries = [e for e in self.entries if (e.study, e.round) != (study, round)]
+
+
+class SimulatedPeers:
+    def __init__(self, run):
+        self._run = run
+
+    async def _call(self, peer, handle, timeout_s):
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self._run.world.network.call(self._run, peer, handle)
+        except TimeoutError:
+            raise Unavailable("no answer") from None
+
+    async def news(self, peer, ask):
+        return await self._call(peer, lambda run: run.coordinator.gossip.news(ask), 2)
+
+    async def claim(self, peer, entry):
+        return await self._call(peer, lambda run: run.coordinator.gossip.claim(entry), 60)
+
+
+def install(world, **settings):
+    """Runs a coordinator, as `run.coordinator`, on every machine that boots. Their calendars disagree."""
+    notebooks = {name: ListNotebook() for name in world.machines}
+
+    def boot(run):
+        skew_s = world.random.choice([0, -1e7, 1e7])
+        run.compute = ToyCompute(run.ledger)
+        run.coordinator = Coordinator(
+            run.ledger,
+            run.compute,
+            SimulatedPeers(run),
+            notebooks[run.name],
+            run=run.mesh.token(),
+            settings=Settings(**settings),
+            calendar=lambda: 1e9 + now() + skew_s,
+        )
+        run.mesh.tasks.spawn(run.coordinator.run())
+
+    world.boot_hooks.append(boot)
+    return notebooks
+
+
+class Caller:
+    """As the dialler does, it moves to the next coordinator when one fails or stays silent."""
+
+    stopped = False
+
+    def __init__(self, world, name):
+        self.world, self.name = world, name
+        self.reaches = list(world.machines)
+        world.random.shuffle(self.reaches)
+
+    async def call(self, work, timeout_s=1.3):
+        async def serve(run):
+            try:
+                return await work(run.coordinator)
+            except Denied as denied:
+                return denied
+
+        while True:
+            with suppress(Unavailable, MissingFile, TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    reply = await self.world.network.call(self, self.reaches[0], serve)
+                if isinstance(reply, Denied):
+                    raise reply
+                return reply
+            self.reaches.append(self.reaches.pop(0))
+            await asyncio.sleep(0.05)
+
+
+async def chunks(content):
+    yield content
+
+
+class ToySite(Caller):
+    """It does one task at a time, each in `took_s`, and answers again if it is asked again."""
+
+    def __init__(self, world, name, rows, took_s=0.1, refusal=None):
+        super().__init__(world, name)
+        self.rows, self.took_s, self.refusal, self.holds = rows, took_s, refusal, False
+        self.tasks, self.answered, self._computing, self._loops = (), [], None, []
+        self._stirred, self._answered_at = asyncio.Event(), {}
+
+    async def register(self):
+        registration = api.Registration(rows=self.rows, columns=COLUMNS)
+        await self.call(lambda c: c.sites.register(self.name, registration))
+
+    def start(self):
+        self._loops = self._loops or [asyncio.create_task(loop()) for loop in (self._poll, self._work)]
+
+    def stop(self):
+        while self._loops:
+            self._loops.pop().cancel()
+        self.tasks, self._computing = (), None
+
+    async def send(self, task, content, pin="pin"):
+        return await self.call(
+            lambda c: c.sites.summarise(self.name, task.study, task.round, chunks(content), pin)
+        )
+
+    async def work(self, poll=None):
+        return await self.call(lambda c: c.sites.poll(self.name, poll or api.Poll()), 2.3)
+
+    def _activity(self, task):
+        state = "held" if self.holds else "computing" if task == self._computing else "queued"
+        return api.Activity(study=task.study, round=task.round, state=state)
+
+    async def _poll(self):
+        cursor = ""
+        while True:
+            asked_at = now()
+            work = await self.work(api.Poll(cursor=cursor, activity=tuple(map(self._activity, self.tasks))))
+            cursor = work.cursor
+            self.tasks = tuple(
+                t for t in work.tasks if self._answered_at.get((t.study, t.round), -1) < asked_at
+            )
+            self._stirred.set()
+            await asyncio.sleep(0)
+
+    async def _work(self):
+        while True:
+            while not self.tasks or self.holds:
+                self._stirred.clear()
+                await self._stirred.wait()
+            task = self._computing = self.tasks[0]
+            done_at = now() + self.took_s
+            while now() < done_at - 1e-6 and task.request in (t.request for t in self.tasks):
+                await asyncio.sleep(min(0.25, done_at - now()))
+            if now() >= done_at - 1e-6:
+                await self._answer(task)
+            self.tasks, self._computing = tuple(t for t in self.tasks if t != task), None
+
+    async def _answer(self, task):
+        with suppress(Denied):
+            if self.refusal:
+                await self.call(
+                    lambda c: c.sites.refuse(self.name, task.study, task.round, self.refusal, "pin")
+                )
+            else:
+                await self.send(task, summary_of(self.name, task.request, self.rows))
+            self.answered.append((task.study, task.step))
+        self._answered_at[task.study, task.round] = now()
+
+
+class Analyst(Caller):
+    async def submit(self, key, dry_run=False, **study):
+        submission = api.Submission(key=key, study=STUDY | study, dry_run=dry_run)
+        return (await self.call(lambda c: c.studies.submit(self.name, submission), 5)).id
+
+    async def status(self, study):
+        async def read(coordinator):
+            return coordinator.studies.status(await coordinator.studies.find(study))
+
+        return await self.call(read)
+
+    async def result(self, study, version=None):
+        async def read(coordinator):
+            found = await coordinator.studies.find(study, version)
+            return json.loads(await coordinator.parts.ledger.read_file(found.shown.result))
+
+        return await self.call(read)
+
+    async def until(self, study, reached=lambda status: status.state != "pending", within_s=120):
+        async with asyncio.timeout(within_s):
+            while not reached(status := await self.status(study)):
+                await asyncio.sleep(0.05)
+        return status
