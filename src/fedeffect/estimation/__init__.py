@@ -1,1 +1,21 @@
-"""The statistics, as pure functions."""
+"""The statistics, as pure functions: what a site computes, and what a coordinator does with it.
+
+A study runs `first_step`, then `answer` at the sites and `next_step` in turn until a step is final.
+`estimate.combine` turns that step's summaries into the estimate.
+"""
+
+from fedeffect.estimation.answers import answer, check_summary, cohort_rows, summary_bytes
+from fedeffect.estimation.estimate.attrition import site_attrition as attrition
+from fedeffect.estimation.planner import first_step, next_step
+from fedeffect.estimation.request import question_of
+
+__all__ = [
+    "answer",
+    "attrition",
+    "check_summary",
+    "cohort_rows",
+    "first_step",
+    "next_step",
+    "question_of",
+    "summary_bytes",
+]

@@ -7,16 +7,13 @@ variance is written once, and pooling sites is adding their sums.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import reduce
 from operator import add
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedeffect.exact.maths import total
-
-Floats = NDArray[np.float64]
+from fedeffect.exact.maths import Floats, total
 
 
 @dataclass(frozen=True)
@@ -50,10 +47,11 @@ class Moments:
 class Effect:
     """One treated-against-control comparison, on the outcome's own scale. Arms run (control, treated).
 
-    `expected` is a floor under each arm's sum of squares. For a risk it is what the models predict, plus
-    one event's worth, because the observed sum is too small in just those samples that miss the events
-    of the heavily weighted patients. `fourth` is roughly the sum of the scores' fourth powers, which
-    says how well the variance is known. `bias` holds signed sums that estimate the models' remaining bias.
+    `expected` is the sum of squares that the models predict for each arm, and `one_event` what one more
+    event would add to it. Together they are a floor under the observed sum, which is too small in just
+    those samples that miss the events of the heavily weighted patients. `fourth` is roughly the sum of
+    the scores' fourth powers, which says how well the variance is known. `bias` holds signed sums that
+    estimate the models' remaining bias.
     """
 
     rows: int
@@ -61,6 +59,7 @@ class Effect:
     expected: Floats
     fourth: float
     bias: Floats
+    one_event: Floats = field(default_factory=lambda: np.zeros(2))
 
     def __add__(self, other: "Effect") -> "Effect":
         return Effect(
@@ -69,6 +68,7 @@ class Effect:
             self.expected + other.expected,
             self.fourth + other.fourth,
             self.bias + other.bias,
+            (self.rows * self.one_event + other.rows * other.one_event) / max(self.rows + other.rows, 1),
         )
 
     @property
@@ -81,10 +81,13 @@ class Effect:
         return self.moments.means
 
     @property
+    def _floor(self) -> Floats:
+        return (self.expected + self.one_event) / (self.weight * self.weight)
+
+    @property
     def arm_covariance(self) -> Floats:
         observed = self.moments.covariance
-        floor = self.expected / (self.weight * self.weight)
-        return observed + np.diag(np.maximum(floor - np.diag(observed), 0.0))
+        return observed + np.diag(np.maximum(self._floor - np.diag(observed), 0.0))
 
     @property
     def estimate(self) -> float:
@@ -93,9 +96,8 @@ class Effect:
     @property
     def variance(self) -> float:
         """Never zero: a difference varies at least as much as both arms' floors together."""
-        arms = self.arm_covariance
-        floor = (self.expected[0] + self.expected[1]) / (self.weight * self.weight)
-        return float(max(arms[0, 0] + arms[1, 1] - 2 * arms[0, 1], floor))
+        arms = self.moments.covariance
+        return float(max(arms[0, 0] + arms[1, 1] - 2 * arms[0, 1], self._floor[0] + self._floor[1]))
 
     @property
     def standard_error(self) -> float:

@@ -2,7 +2,11 @@
 
 from dataclasses import dataclass
 
-from fedeffect.estimation.score.moments import Effect, Floats, Moments
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.score.moments import Effect, Moments
+from fedeffect.exact.maths import Floats
 
 
 @dataclass(frozen=True)
@@ -23,6 +27,30 @@ class BasisSums:
 
 
 @dataclass(frozen=True)
+class Support:
+    """How far the arms resemble each other. Counts are of rows, and rounded."""
+
+    equipoise: int  # preference score from 0.3 to 0.7
+    never_treated: int  # propensity near 0
+    always_treated: int  # propensity near 1
+    capped: int  # whose weight, in the arm that they are least likely to be in, is capped
+    effective: tuple[int, int]  # (sum w)^2 / sum w^2
+
+
+@dataclass(frozen=True)
+class Checks:
+    """The evidence for a site's diagnostics."""
+
+    lost: tuple[int | None, ...] = ()  # rows at each attrition step; None for a few
+    unknown: tuple[int, int] = (0, 0)  # outcomes missing or censored, rounded
+    odd_columns: tuple[str, ...] = ()  # coded unlike the network's
+    explained: tuple[float, float] | None = None  # out-of-fold R^2 of the treatment and outcome models
+    support: Support | None = None
+    histogram: NDArray[np.int64] | None = None  # rounded rows by arm and propensity
+    balance: Floats | None = None  # standardised differences (before, after) by term; NaN if withheld
+
+
+@dataclass(frozen=True)
 class SiteSums:
     """What one site's patients say about the effect. Pairs run (control, treated)."""
 
@@ -38,3 +66,4 @@ class SiteSums:
     restricted_mean: Effect | None  # survival: time free of the event, up to the horizon
     curve: tuple[Effect, ...] | None  # survival: risk at each of the request's `times`
     basis: BasisSums | None
+    checks: Checks = Checks()

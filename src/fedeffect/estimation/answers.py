@@ -1,0 +1,66 @@
+"""What a site computes for each round, and what makes such a summary well formed."""
+
+from functools import lru_cache
+
+from fedeffect.estimation import layout, nuisance
+from fedeffect.estimation.cohort import profile
+from fedeffect.estimation.cohort.absent import WithBlanks
+from fedeffect.estimation.cohort.encoded import encoded_cohort
+from fedeffect.estimation.protocol import Draft, Limits, NotEstimable, Workspace
+from fedeffect.estimation.request import ScoreRequest, header_of
+from fedeffect.estimation.score import scoring
+from fedeffect.estimation.score import summary as score_summary
+from fedeffect.exact.message import Message
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.table import Table
+
+
+def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+    """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
+    header = header_of(request)
+    table = WithBlanks(table, header.question)
+    try:
+        if header.encoding is None:
+            return profile.answer(header.question, table, limits, workspace)
+        with encoded_cohort(header.question, header.encoding, table, limits, workspace) as cohort:
+            if header.step == "score":
+                return scoring.answer(ScoreRequest.read(request), cohort, limits, workspace)
+            return nuisance.answer(request, site, cohort, limits)
+    except ColumnMismatch as error:
+        raise NotEstimable(str(error)) from error
+
+
+def _shapes(request: Message, site: str) -> layout.Shapes:
+    header = header_of(request)
+    if header.step == "profile":
+        return profile.shapes(header.question)
+    if header.step == "score":
+        return _score_shapes(request)
+    return nuisance.shapes(request, site)
+
+
+@lru_cache(maxsize=4)
+def _score_shapes(request: Message) -> layout.Shapes:
+    return score_summary.shapes(ScoreRequest.read(request))
+
+
+def summary_bytes(request: Message, site: str) -> int:
+    """The exact size of the site's encoded summary, whatever its rows."""
+    return len(Message(arrays=layout.zeros(_shapes(request, site))).encode())
+
+
+def check_summary(request: Message, site: str, summary: Message) -> None:
+    """Raises BadSummary unless its shape, size and range are right."""
+    layout.check_shapes(_shapes(request, site), summary)
+    step = header_of(request).step
+    if step == "profile":
+        profile.check(summary)
+    elif step == "score":
+        score_summary.check(ScoreRequest.read(request), summary)
+    else:
+        nuisance.check(request, site, summary)
+
+
+def cohort_rows(summary: Message) -> int:
+    """From a Profile or a Score summary."""
+    return int(summary.arrays["rows"].sum())

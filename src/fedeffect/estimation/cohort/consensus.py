@@ -1,0 +1,140 @@
+"""Agrees one encoding from the sites' profiles. Sites vote, not rows, so none can impose its coding."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from statistics import median_low
+
+import numpy as np
+
+from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome, Typical
+from fedeffect.estimation.cohort.profile import (
+    MOST_LEVELS,
+    NORMAL_SCORES,
+    PROBABILITIES,
+    ColumnProfile,
+    Kind,
+    Profile,
+)
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.exact.maths import Floats, total
+from fedeffect.study.model import Question
+
+_MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
+_FEW_VALUES = 12
+_REACH = 3.9
+"""The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
+
+
+def agree(question: Question, profiles: Sequence[Profile]) -> Encoding:
+    """`profiles` has the largest site first, which settles ties."""
+    columns = tuple(
+        _column(name, [profile.covariates[index] for profile in profiles])
+        for index, name in enumerate(question.covariates)
+    )
+    unknown = any(profile.outcomes_unknown for profile in profiles)
+    if question.outcome_type != "continuous":
+        return Encoding(columns, Outcome(unknown=unknown))
+    outcome = _number(question.outcome, [profile.outcome for profile in profiles], blanks=False)
+    return Encoding(
+        columns, Outcome(outcome.mean, min(max(outcome.scale, 1e-12), 1e18), outcome.typical, unknown)
+    )
+
+
+def _column(name: str, sites: Sequence[ColumnProfile]) -> Number | Category:
+    votes = Counter(site.kind for site in sites)
+    blanks = any(site.blanks for site in sites)
+    if votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]:
+        return _text(name, [site for site in sites if site.levels], blanks)
+    if votes[Kind.FLAG] > votes[Kind.NUMBER]:
+        return Category(name, ("0", "1"), bool(votes[Kind.NUMBER] or votes[Kind.TEXT]), blanks, expected=2)
+    return _number(name, sites, blanks)
+
+
+def _text(name: str, sites: Sequence[ColumnProfile], blanks: bool) -> Category:
+    """Levels that several sites use come first, so one site's private codes cannot crowd them out."""
+    users = Counter(level for site in sites for level in site.levels)
+    patients = sum((Counter(site.levels) for site in sites), Counter[str]())
+    levels = sorted(users, key=lambda level: (users[level] < 2, -patients[level], level))[:MOST_LEVELS]
+    shared = sum(users[level] >= 2 for level in levels)
+    complete = len(sites) >= 3 and len(users) <= MOST_LEVELS
+    return Category(name, tuple(levels), True, blanks, expected=shared if complete else 0)
+
+
+def _number(name: str, sites: Sequence[ColumnProfile], blanks: bool) -> Number:
+    """A near-symmetric column is only standardised. A skewed one goes to normal scores."""
+    sites = [site for site in sites if site.kind in (Kind.FLAG, Kind.NUMBER)]
+    if not sites:
+        return Number(name, (0.0, 1.0), (0.0, CODE_UNIT), 0.0, 1.0, (0.0, 1.0), True, False, None)
+    typical = _typical(sites)
+    sites = [site for site in sites if not typical.in_other_units(site.centre, site.spread)][:64] or sites[:1]
+    quantiles = _mixture(sites)
+    mean, deviation = _mean_and_deviation(quantiles)
+    scale = max(deviation, typical.spread) or max(abs(mean), 1.0)
+    values = np.unique([site.quantiles for site in sites])
+    few = len(values) <= _FEW_VALUES and all(site.patients >= 30 * len(values) for site in sites[:1])
+    below, above = mean - quantiles[0], quantiles[-1] - mean
+    if len(values) == 1 or (
+        not few and max(below, above) <= min(_REACH * scale, 2.5 * min(below, above) + scale)
+    ):
+        knots, scores = np.array([mean, mean + max(scale, abs(mean) * 1e-9)]), np.array([0.0, 1.0])
+    else:
+        knots = values if few else np.unique(quantiles)
+        scores = _scores(knots, quantiles, standardise=few)
+    bounds = (float(quantiles[0]), float(quantiles[-1]))
+    return Number(
+        name, _plain(knots), _plain(scores * CODE_UNIT), mean, scale, bounds, blanks, not few, typical
+    )
+
+
+def _plain(values: Iterable[float]) -> tuple[float, ...]:
+    return tuple(map(float, values))
+
+
+def _typical(sites: Sequence[ColumnProfile]) -> Typical:
+    voters = sites[: len(sites) - 1 + len(sites) % 2]  # an odd number, so that the median is a site's
+    centre = median_low(site.centre for site in voters)
+    between = 1.5 * median_low(abs(site.centre - centre) for site in voters)
+    return Typical(centre, median_low(site.spread for site in voters), between)
+
+
+def _mean_and_deviation(quantiles: Floats) -> tuple[float, float]:
+    middle = quantiles[len(quantiles) // 2]
+    mean = float(middle + total(_MASS * (quantiles - middle)))
+    return mean, math.sqrt(total(_MASS * (quantiles - mean) * (quantiles - mean)))
+
+
+def _scores(knots: Floats, quantiles: Floats, standardise: bool) -> Floats:
+    """Equal steps from each knot to the next, centred on the mean as far as the codes reach."""
+    steps = np.arange(len(knots)) * (NORMAL_SCORES[1] - NORMAL_SCORES[0])
+    mean, deviation = _mean_and_deviation(steps[np.searchsorted(knots[:-1], quantiles)])
+    if standardise:
+        return (steps - mean) / max(deviation, max(mean, steps[-1] - mean) / (_REACH - 1))
+    return steps - min(max(mean, steps[-1] - _REACH + 0.2), _REACH - 0.2)
+
+
+def _mixture(sites: Sequence[ColumnProfile]) -> Floats:
+    """Quantiles of the sites' distributions mixed together, with weights that grow slowly with size."""
+    values = np.unique([site.quantiles for site in sites])
+    weights = np.sqrt([site.patients for site in sites])
+    shares = np.array([_distribution(site.quantiles, values) for site in sites])
+    mixed = np.maximum.accumulate(total(weights[:, None] * shares, 0) / total(weights))
+    points = np.repeat(values, 2)
+    above = np.clip(np.searchsorted(mixed, PROBABILITIES), 1, len(points) - 1)
+    along = (PROBABILITIES - mixed[above - 1]) / np.maximum(mixed[above] - mixed[above - 1], 1e-300)
+    along = np.clip(np.rint(along * 1024) / 1024, 0, 1)
+    return np.where(
+        along == 1, points[above], points[above - 1] + along * (points[above] - points[above - 1])
+    )
+
+
+def _distribution(quantiles: Floats, values: Floats) -> Floats:
+    """P(X < v) and then P(X <= v) for each value, with straight lines between the quantiles."""
+    sides = []
+    for above in (np.searchsorted(quantiles, values, "left"), np.searchsorted(quantiles, values, "right")):
+        high = np.clip(above, 1, len(quantiles) - 1)
+        gap = quantiles[high] - quantiles[high - 1]
+        along = np.clip(values - quantiles[high - 1], 0, gap) / np.where(gap > 0, gap, 1.0)
+        share = PROBABILITIES[high - 1] + along * (PROBABILITIES[high] - PROBABILITIES[high - 1])
+        sides.append(np.where(above == 0, 0.0, np.where(above == len(quantiles), 1.0, share)))
+    return np.stack(sides, 1).ravel()

@@ -1,0 +1,133 @@
+"""The network's one way of turning covariates into integer codes."""
+
+import math
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, Covariate
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.study.table import Labels, Values
+
+Codes = NDArray[np.int16]
+
+
+def through(x: Floats, knots: ArrayLike, heights: ArrayLike) -> Floats:
+    """The broken line through the knots, continued at both ends. (`np.interp` may fuse operations.)"""
+    xs, ys = floats(knots), floats(heights)
+    slopes = np.diff(ys) / np.diff(xs)
+    if len(xs) == 2:
+        return ys[0] + slopes[0] * (x - xs[0])
+    piece = np.searchsorted(xs[1:-1], x)
+    return ys[piece] + slopes[piece] * (x - xs[piece])
+
+
+class Typical(Struct, frozen=True):
+    """The middle site's median and spread, and how far the sites' medians lie from one another."""
+
+    centre: float = 0.0
+    spread: float = 0.0
+    between: float = 0.0
+
+    def in_other_units(self, centre: float, spread: float) -> bool:
+        """Further out than a different mix of patients can explain, as pounds are from kilograms."""
+        smaller, larger = sorted((spread, self.spread))
+        if smaller == 0 or centre == self.centre:
+            return False
+        distance = abs(centre - self.centre)
+        apart = distance > max(4 * smaller, 6 * self.between, max(abs(centre), abs(self.centre)) / 3)
+        return larger > 12 * smaller or (apart and (larger > 1.5 * smaller or distance > 8 * smaller))
+
+
+class Number(Struct, frozen=True, tag=True):
+    """A rising broken line from values to codes. With no `typical` site, each site uses its own scale."""
+
+    name: str
+    knots: tuple[float, ...]
+    codes: tuple[float, ...]
+    mean: float
+    scale: float
+    bounds: tuple[float, float]  # the outermost quantiles
+    blanks: bool
+    continuous: bool
+    typical: Typical | None
+
+    def covariate(self) -> Covariate:
+        return Covariate(blanks=self.blanks)
+
+    def encode(self, values: Floats) -> Codes:
+        with np.errstate(over="ignore"):
+            codes = np.rint(np.clip(through(values, self.knots, self.codes), -CODE_LIMIT, CODE_LIMIT))
+        codes[np.isnan(values)] = BLANK
+        return codes.astype(np.int16)
+
+    def decode(self, codes: ArrayLike) -> Floats:
+        return through(floats(codes), self.codes, self.knots)
+
+
+class Category(Struct, frozen=True, tag=True):
+    """The named levels, then one for all others, then one for a blank.
+
+    Where the network showed no need for one of those two, such a value takes the first level's code.
+    """
+
+    name: str
+    levels: tuple[str, ...]
+    other: bool
+    blanks: bool
+    expected: int
+    """How many of the leading levels are in general use. A site with many patients beyond them is flagged."""
+
+    @property
+    def size(self) -> int:
+        return max(len(self.levels) + self.other + self.blanks, 2)
+
+    @property
+    def labels(self) -> tuple[str, ...]:
+        return (*self.levels, *["(other)"] * self.other, *["(blank)"] * self.blanks)
+
+    def covariate(self) -> Covariate:
+        return Covariate(levels=self.size)
+
+    def positions(self, values: Values) -> NDArray[np.int16]:
+        """Among `levels`; one past them for another value, and two past for a blank."""
+        other = len(self.levels)
+        if isinstance(values, Labels):
+            known = {level: position for position, level in enumerate(self.levels)}
+            table = [known.get(level, other) for level in values.levels] + [other + 1]
+            return np.array(table, np.int16)[values.codes]
+        positions = np.isnan(values) + np.int16(other)
+        for position, level in enumerate(self.levels):
+            positions[values == _as_number(level)] = position
+        return positions
+
+    def encode(self, values: Values) -> Codes:
+        if self.levels == ("0", "1") and self.size == 2 and not isinstance(values, Labels):
+            return (values == 1).astype(np.int16)
+        other = len(self.levels)
+        table = [*range(other), other * self.other, (other + self.other) * self.blanks]
+        return np.array(table, np.int16)[self.positions(values)]
+
+
+def _as_number(level: str) -> float:
+    """'250' is text at a site that also has 'V70', and a number at one that does not."""
+    try:
+        return float(level)
+    except ValueError:
+        return math.nan
+
+
+class Outcome(Struct, frozen=True):
+    """A continuous outcome is modelled and summed as (value - centre) / scale."""
+
+    centre: float = 0.0
+    scale: float = 1.0
+    typical: Typical | None = None
+    unknown: bool = False
+    """Whether some site has missing outcomes, so that being observed needs a model."""
+
+
+class Encoding(Struct, frozen=True):
+    columns: tuple[Number | Category, ...]
+    outcome: Outcome

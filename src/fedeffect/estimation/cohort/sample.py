@@ -1,0 +1,61 @@
+"""A site's first few thousand cohort patients: a uniform sample, from which its columns are described."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.cohort.selection import first_rows, select
+from fedeffect.estimation.disclosure import coarse
+from fedeffect.exact.maths import Floats, total
+from fedeffect.study.model import Question
+from fedeffect.study.table import Labels, Table, Values, spans
+
+PATIENTS = 65_536
+
+
+@dataclass(frozen=True)
+class Sample:
+    """One row a patient, so that a count of values is a count of patients."""
+
+    table: Table
+    picks: tuple[tuple[int, int, NDArray[np.intp]], ...]  # (start, stop, rows within that range)
+    outcome: Floats
+
+    @classmethod
+    def of(cls, question: Question, table: Table) -> "Sample":
+        picks, outcomes, wanted = [], [], PATIENTS
+        for start, stop in spans(table):
+            selection = select(question, table, start, stop)
+            rows = np.flatnonzero(selection.kept)
+            rows = rows[first_rows(table.keys(start, stop)[rows])][:wanted]
+            picks.append((start, stop, rows))
+            outcomes.append(selection.outcome[rows])
+            wanted -= len(rows)
+            if wanted == 0:
+                break
+        return cls(table, tuple(picks), np.concatenate(outcomes))
+
+    def read(self, column: str) -> Values:
+        numbers, codes, levels = [], [], None
+        for start, stop, rows in self.picks:
+            values = self.table.read(column, start, stop)
+            if isinstance(values, Labels):
+                codes.append(values.codes[rows])
+                levels = values.levels
+            else:
+                numbers.append(values[rows])
+        return np.concatenate(numbers) if levels is None else Labels(np.concatenate(codes), levels)
+
+
+def in_order(values: Floats) -> Floats:
+    """Sorted and without blanks. Absurd sizes are cut down so that their squares stay finite."""
+    return np.sort(np.clip(values[~np.isnan(values)], -1e100, 1e100)) + 0.0
+
+
+def rough_spread(ordered: Floats) -> float:
+    """About the standard deviation. The outer 5% at each end, and so every extreme value, is pulled in."""
+    outer = min(len(ordered) // 20 + 1, (len(ordered) - 1) // 2)
+    inner = np.clip(ordered, ordered[outer], ordered[-1 - outer]) - ordered[len(ordered) // 2]
+    deviations = inner - total(inner) / len(inner)
+    return float(coarse(1.1 * np.sqrt(total(deviations * deviations) / len(inner)), 4))

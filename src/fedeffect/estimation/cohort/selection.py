@@ -1,0 +1,159 @@
+"""Which rows a study keeps, and each row's treatment and outcome."""
+
+import dataclasses
+from dataclasses import dataclass
+from enum import IntEnum
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.estimation import blocks
+from fedeffect.estimation.disclosure import MASKED, is_small, rounded
+from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.random import Keys
+from fedeffect.study.conditions import Mask, Truth
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.model import FollowUp, Question
+from fedeffect.study.table import Labels, Table, read_columns, spans
+
+STEPS = ("outside the cohort", "treatment unknown", "follow-up ended by the landmark", "outcome unknown")
+"""Rows leave at the first three steps. Those at the last stay, and others are weighted to stand for them."""
+
+LARGEST_OUTCOME = 1e18
+"""A larger number is a code for missing, as infinity is."""
+
+
+class Ending(IntEnum):
+    EVENT = 0
+    COMPETING = 1
+    CENSORED = 2
+    HORIZON = 3
+
+
+@dataclass(frozen=True)
+class Selection:
+    """A range of table rows. Only `passed` means anything where a row is not kept."""
+
+    passed: tuple[Mask, Mask, Mask]  # rows still in after each of the first three STEPS
+    treated: Mask
+    outcome: Floats  # NaN if missing. For survival, the share of the follow-up period that was lived through
+    ending: NDArray[np.uint8] | None = None
+
+    @property
+    def kept(self) -> Mask:
+        return self.passed[-1]
+
+
+class Census(Struct, frozen=True):
+    """Exact counts, which stay at the site. Pairs run (control, treated)."""
+
+    rows: tuple[int, int]
+    patients: tuple[int, int]  # by each patient's first row, if it has an outcome
+    unknown: tuple[int, int]  # rows whose outcome is missing, or censored before the horizon
+    lost: tuple[int, ...]  # rows at each of STEPS
+    lost_patients: tuple[int, ...]
+
+    def attrition(self, limits: Limits) -> NDArray[np.int64]:
+        """The first step is rounded: with the table's exact size, other studies could unmask theirs."""
+        lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
+        return np.where(is_small(self.lost_patients, limits), MASKED, lost).astype(np.int64)
+
+    def cells(self, limits: Limits) -> dict[str, list[int]]:
+        shown = [count for count in self.lost_patients if not is_small(count, limits)]
+        return {"arms": list(self.patients), "attrition": shown}
+
+    def check(self, limits: Limits) -> None:
+        """Looks at whether outcomes were recorded, and never at what they were."""
+        if sum(self.rows) < limits.min_cell:
+            raise NotEstimable(f"It has {_too_few(limits)} eligible patients.")
+        for arm, patients in zip(("untreated", "treated"), self.patients, strict=True):
+            if patients < limits.min_cell:
+                raise NotEstimable(f"It has {_too_few(limits)} {arm} patients with a recorded outcome.")
+
+
+def _too_few(limits: Limits) -> str:
+    return "no" if limits.min_cell == 1 else f"fewer than {limits.min_cell}"
+
+
+def truth(text: str, table: Table, start: int, stop: int) -> Truth:
+    condition = parse_condition(text)
+    return condition.evaluate(read_columns(table, condition.columns(), start, stop))
+
+
+def numbers(table: Table, column: str, start: int, stop: int) -> Floats:
+    values = table.read(column, start, stop)
+    if isinstance(values, Labels):
+        raise NotEstimable(f"Column {column!r} holds text here, but the study needs numbers. Recode it.")
+    return values
+
+
+def first_rows(keys: Keys) -> Mask:
+    """Each patient's first row, among rows in table order."""
+    first = np.ones(len(keys), bool)
+    np.not_equal(keys[1:], keys[:-1], out=first[1:])
+    return first
+
+
+def select(question: Question, table: Table, start: int, stop: int) -> Selection:
+    treated, assigned = truth(question.treatment, table, start, stop)
+    eligible = truth(question.cohort, table, start, stop).holds if question.cohort else np.ones_like(treated)
+    passed = (eligible, eligible & assigned, eligible & assigned)
+    if question.outcome_type == "continuous":
+        values = numbers(table, question.outcome, start, stop)
+        return Selection(passed, treated, np.where(np.abs(values) < LARGEST_OUTCOME, values, np.nan))
+    event = truth(question.outcome, table, start, stop)
+    selection = Selection(passed, treated, np.where(event.known, event.holds, np.nan))
+    if question.follow_up:
+        return _followed_up(selection, event, question.follow_up, table, (start, stop))
+    return selection
+
+
+def _followed_up(
+    selection: Selection, event: Truth, plan: FollowUp, table: Table, span: blocks.Span
+) -> Selection:
+    """With a landmark, the arms are fixed there, and only those still followed up are compared."""
+    time = numbers(table, plan.time, *span)
+    ending = np.full(len(time), Ending.CENSORED, np.uint8)
+    if plan.competing:
+        ending[truth(plan.competing, table, *span).holds] = Ending.COMPETING
+    ending[event.holds] = Ending.EVENT
+    ending[(time > plan.horizon) | ((time == plan.horizon) & (ending == Ending.CENSORED))] = Ending.HORIZON
+    recorded = (time >= 0) & (event.known | (time > plan.horizon))
+    ending[~recorded] = Ending.CENSORED
+    origin = plan.landmark or 0.0
+    lived = np.where(recorded, np.clip((time - origin) / (plan.horizon - origin), 0.0, 1.0), np.nan)
+    selection = dataclasses.replace(selection, outcome=lived, ending=ending)
+    if plan.treatment_time is None:
+        return selection
+    started = numbers(table, plan.treatment_time, *span)
+    eligible, assigned, _ = selection.passed
+    assigned = assigned & ~(selection.treated & np.isnan(started))
+    passed = (eligible, assigned, assigned & ~(time <= origin))
+    return dataclasses.replace(selection, passed=passed, treated=selection.treated & (started <= origin))
+
+
+def take_census(question: Question, table: Table, workspace: Workspace) -> Census:
+    def count(start: int, stop: int) -> NDArray[np.int64]:
+        selection, keys = select(question, table, start, stop), table.keys(start, stop)
+        kept, missing = selection.kept, np.isnan(selection.outcome)
+        unknown = missing if selection.ending is None else selection.ending == Ending.CENSORED
+        eligible, assigned, _ = selection.passed
+        lost = [~eligible, eligible & ~assigned, assigned & ~kept, kept & unknown]
+        counted = kept & ~missing
+        if repeats := not first_rows(keys).all():
+            counted[kept] &= first_rows(keys[kept])
+        patients = [first_rows(keys[rows]) for rows in lost] if repeats else lost
+        arms = [
+            rows & arm
+            for rows in (kept, counted, lost[-1])
+            for arm in (~selection.treated, selection.treated)
+        ]
+        return np.array([np.count_nonzero(rows) for rows in (*arms, *lost, *patients)])
+
+    counts = np.zeros(6 + 2 * len(STEPS), np.int64)
+    for block in blocks.each_block(count, spans(table, 2 * blocks.BLOCK_ROWS), workspace):
+        counts += block
+    n = counts.tolist()
+    return Census((n[0], n[1]), (n[2], n[3]), (n[4], n[5]), tuple(n[6:10]), tuple(n[10:]))

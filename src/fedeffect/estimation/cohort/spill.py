@@ -1,0 +1,103 @@
+"""Arrays with one column a row, kept in a file and read back by row range in bounded memory."""
+
+import mmap
+import os
+import tempfile
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+Fields = Sequence[NDArray[Any]]
+"""Each is (k, rows). Booleans are stored as bits."""
+
+_TRAILER = 8
+
+
+class _Chunk(msgspec.Struct, frozen=True, array_like=True):
+    start: int
+    stop: int
+    offsets: tuple[int, ...]  # where each field starts, and then where the last one ends
+
+
+class _Index(msgspec.Struct, frozen=True):
+    fields: tuple[tuple[str, int], ...]
+    chunks: tuple[_Chunk, ...]
+    note: bytes
+
+
+def write(path: Path, chunks: Iterable[Fields], note: bytes) -> None:
+    """The file appears whole or not at all, even after a power cut."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=path.parent) as folder, Path(folder, "rows").open("wb") as file:
+        written, kinds, start = [], [], 0
+        for fields in chunks:
+            offsets = [file.tell()]
+            for field in fields:
+                file.write(
+                    np.ascontiguousarray(np.packbits(field, axis=1) if field.dtype == bool else field).data
+                )
+                file.write(bytes(-file.tell() % 8))
+                offsets.append(file.tell())
+            kinds = [(field.dtype.name, len(field)) for field in fields]
+            written.append(_Chunk(start, start := start + fields[0].shape[1], tuple(offsets)))
+        index = msgspec.msgpack.encode(_Index(tuple(kinds), tuple(written), note))
+        file.write(index + len(index).to_bytes(_TRAILER, "little"))
+        file.flush()
+        os.fsync(file.fileno())
+        Path(file.name).replace(path)
+
+
+class Spill:
+    """Maps one chunk at a time, since pages that stay mapped count as the process's memory."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("rb", buffering=0)
+        end = self._file.seek(-_TRAILER, os.SEEK_END)
+        length = int.from_bytes(self._file.read(_TRAILER), "little")
+        index = msgspec.msgpack.decode(os.pread(self._file.fileno(), length, end - length), type=_Index)
+        self._fields, self._chunks, self.note = index.fields, index.chunks, index.note
+        self.stops = [chunk.stop for chunk in index.chunks]
+
+    def close(self) -> None:
+        self._file.close()
+
+    def pieces(self, start: int, stop: int) -> Iterator[tuple[slice, "Piece"]]:
+        """The chunks that a range crosses, each with its place in the range."""
+        for chunk in self._chunks[bisect_right(self.stops, start) :]:
+            low, high = max(start, chunk.start), min(stop, chunk.stop)
+            if low >= stop:
+                return
+            if low < high:
+                first = chunk.offsets[0] - chunk.offsets[0] % mmap.ALLOCATIONGRANULARITY
+                data = mmap.mmap(
+                    self._file.fileno(), chunk.offsets[-1] - first, access=mmap.ACCESS_READ, offset=first
+                )
+                arrays = [
+                    _view(data, offset - first, dtype, count, chunk.stop - chunk.start)
+                    for (dtype, count), offset in zip(self._fields, chunk.offsets, strict=False)
+                ]
+                yield slice(low - start, high - start), Piece(arrays, low - chunk.start, high - chunk.start)
+
+
+def _view(data: mmap.mmap, offset: int, dtype: DTypeLike, count: int, rows: int) -> NDArray[Any]:
+    if dtype == "bool":
+        dtype, rows = np.uint8, (rows + 7) // 8
+    return np.frombuffer(data, dtype, count * rows, offset).reshape(count, rows)
+
+
+class Piece:
+    def __init__(self, arrays: Fields, start: int, stop: int) -> None:
+        self._arrays, self._start, self._stop = arrays, start, stop
+
+    def values(self, field: int, wanted: slice | list[int] = slice(None)) -> NDArray[Any]:
+        return self._arrays[field][wanted, self._start : self._stop]
+
+    def bits(self, field: int, wanted: slice | list[int] = slice(None)) -> NDArray[np.bool_]:
+        packed = self._arrays[field][wanted, self._start // 8 : (self._stop + 7) // 8]
+        skipped = self._start % 8
+        return np.unpackbits(packed, axis=1)[:, skipped : skipped + self._stop - self._start].view(bool)

@@ -1,0 +1,251 @@
+"""The checks beside every estimate. A site gets the same ones, as a network of one.
+
+Limits on balance and equipoise are OHDSI's. A check fails only on evidence that chance would not explain,
+or small sites would fail most of them.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from fedeffect.estimation.estimate.attrition import attrition
+from fedeffect.estimation.estimate.intervals import reach
+from fedeffect.estimation.estimate.types import Balance, Diagnostic, Overlap
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.checks import BALANCE_ROWS, BINS, balance_terms
+from fedeffect.estimation.score.moments import pooled
+from fedeffect.estimation.score.view import SiteSums
+from fedeffect.exact.maths import Floats, normal_quantile, total
+
+__all__ = ["attrition", "balance", "network_diagnostics", "overlap", "site_diagnostics"]
+
+MOST_IMBALANCE = 0.1
+LEAST_EQUIPOISE = 0.2
+MOST_WITHOUT_CHOICE = 0.05
+LEAST_EFFECTIVE_SHARE = 0.1
+MOST_LOSS_GAP = 0.05
+MOST_CONTROL_RATIO = 0.05
+FALSE_ALARM = 0.01
+_MOST_NAMED = 5
+
+Sites = Sequence[SiteSums]
+
+
+def site_diagnostics(request: ScoreRequest, site: SiteSums) -> tuple[Diagnostic, ...]:
+    odd = _listed([repr(column) for column in site.checks.odd_columns])
+    return (*_shared(request, [site]), _coding(len(site.checks.odd_columns), f"column {odd}"))
+
+
+def network_diagnostics(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> tuple[Diagnostic, ...]:
+    odd = [
+        f"column {column!r} at {name}" for name, site in sites.items() for column in site.checks.odd_columns
+    ]
+    return (*_shared(request, list(sites.values())), _coding(len(odd), _listed(odd)))
+
+
+def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
+    checks = [
+        _balance(request, sites),
+        *_support(sites),
+        _model_fit(sites),
+        _bias(sites),
+        _loss(request, sites),
+    ]
+    return checks + [_controls(request, sites)] * bool(request.question.negative_controls)
+
+
+def _verdict(name: str, value: float, passes: bool, finding: str, consequence: str) -> Diagnostic:
+    return Diagnostic(
+        name, float(value), "pass" if passes else "fail", finding if passes else f"{finding} {consequence}"
+    )
+
+
+def _unevaluated(name: str) -> Diagnostic:
+    return Diagnostic(
+        name, None, "not_evaluated", "There are too few patients to release the sums for this check."
+    )
+
+
+def _listed(items: Sequence[str]) -> str:
+    return ", ".join(items[:_MOST_NAMED]) + f" and {len(items) - _MOST_NAMED} more" * (
+        len(items) > _MOST_NAMED
+    )
+
+
+def _critical(tests: int) -> float:
+    return float(normal_quantile(1 - FALSE_ALARM / (2 * tests)))
+
+
+def _differences(sites: Sites) -> tuple[Floats, Floats] | None:
+    """Standardised differences within sites, averaged by rows, and the weighted one's standard error."""
+    parts = []
+    for site in sites:
+        if (differences := site.checks.balance) is not None and site.checks.support is not None:
+            rows = np.where(np.isnan(differences[0]), 0.0, site.rows)
+            control, treated = (max(size, 1) for size in site.checks.support.effective)
+            variance = (1 / control + 1 / treated) * max(site.rows / BALANCE_ROWS, 1.0)
+            parts.append([rows, *(np.nan_to_num(differences) * rows), variance * rows * rows])
+    if not parts:
+        return None
+    rows, before, after, variance = total(np.array(parts), 0)
+    rows = np.where(rows > 0, rows, np.nan)
+    return np.array([before, after]) / rows, np.sqrt(variance) / rows
+
+
+def balance(request: ScoreRequest, sites: Sites) -> tuple[Balance, ...]:
+    if (found := _differences(sites)) is None:
+        return ()
+    pairs = (
+        [None if math.isnan(gap) else round(gap, 4) + 0.0 for gap in pair] for pair in found[0].T.tolist()
+    )
+    return tuple(
+        Balance(term.name, *pair) for term, pair in zip(balance_terms(request.encoding), pairs, strict=True)
+    )
+
+
+def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
+    found = _differences(sites)
+    if found is None or np.isnan(found[1]).all():
+        return _unevaluated("balance")
+    sizes, errors = np.abs(found[0][1]), found[1]
+    sure = sizes - _critical(int(np.count_nonzero(~np.isnan(sizes)))) * errors
+    passes = not np.nanmax(sure) > MOST_IMBALANCE
+    worst = int(np.nanargmax(sizes if passes else sure))
+    name = balance_terms(request.encoding)[worst].name
+    finding = f"After weighting, the arms differ by {sizes[worst]:.3f} standard deviations in {name}"
+    if passes:
+        within = (
+            "which is the most"
+            if sizes[worst] <= MOST_IMBALANCE
+            else "which is the most, and could be chance"
+        )
+        return Diagnostic("balance", float(sizes[worst]), "pass", f"{finding}, {within}.")
+    sentence = f"{finding}. The limit is {MOST_IMBALANCE}: the estimate leans on the outcome model there."
+    return Diagnostic("balance", float(sizes[worst]), "fail", sentence)
+
+
+def overlap(sites: Sites) -> Overlap | None:
+    histograms = [site.checks.histogram for site in sites if site.checks.histogram is not None]
+    if not histograms:
+        return None
+    control, treated = np.sum(histograms, axis=0).tolist()
+    return Overlap(tuple(edge / BINS for edge in range(BINS + 1)), tuple(treated), tuple(control))
+
+
+def _support(sites: Sites) -> list[Diagnostic]:
+    found = [
+        (*site.arm_rows, s.equipoise, s.never_treated, s.always_treated, s.capped, *s.effective)
+        for site in sites
+        if (s := site.checks.support) is not None
+    ]
+    if not found:
+        return [_unevaluated(name) for name in ("equipoise", "overlap", "effective_sample_size")]
+    control, treated, equipoise, never, always, capped, *effective = map(sum, zip(*found, strict=True))
+    rows = control + treated
+    share, stuck = min(equipoise / rows, 1.0), min((never + always) / rows, 1.0)
+    kept = min(effective[0] / control, effective[1] / treated, 1.0)
+    remedy = "Narrow the cohort, or read the effect for the overlap population instead."
+    return [
+        _verdict(
+            "equipoise",
+            share,
+            share >= LEAST_EQUIPOISE,
+            f"{share:.0%} of patients could well have been in either arm (preference score 0.3 to 0.7).",
+            f"Under {LEAST_EQUIPOISE:.0%}, the arms are different kinds of patient. {remedy}",
+        ),
+        _verdict(
+            "overlap",
+            stuck,
+            stuck <= MOST_WITHOUT_CHOICE,
+            f"About {never:,} patients are of a kind that is almost never treated, and {always:,} almost "
+            f"always ({stuck:.1%} in all); weights are clipped for {min(capped / rows, 1.0):.1%}.",
+            f"Overlap is poor: their effect is extrapolated, not observed. {remedy}",
+        ),
+        _verdict(
+            "effective_sample_size",
+            min(effective),
+            kept >= LEAST_EFFECTIVE_SHARE,
+            f"After weighting, {treated:,} treated rows count for about {effective[1]:,}, and {control:,} "
+            f"untreated rows for about {effective[0]:,}.",
+            f"A few heavily weighted patients carry the estimate. {remedy}",
+        ),
+    ]
+
+
+def _model_fit(sites: Sites) -> Diagnostic:
+    """A model that knows nothing scores a little under 0 out of fold, the more so on few rows."""
+    found = [(site.rows, *site.checks.explained) for site in sites if site.checks.explained is not None]
+    if not found:
+        return _unevaluated("model_fit")
+    rows, *shares = np.array(found).T
+    treatment, outcome = total(rows * shares) / total(rows)
+    return _verdict(
+        "model_fit",
+        outcome,
+        min(treatment, outcome) > -0.05 - 3 / math.sqrt(total(rows)),
+        f"On rows that they were not fitted to, the models explain {treatment:.1%} of the variance of "
+        f"the treatment and {outcome:.1%} of the outcome's.",
+        "One of them predicts worse than a constant would: look for miscoded columns.",
+    )
+
+
+def _bias(sites: Sites) -> Diagnostic:
+    """An allowance that dwarfs the sampling error does not matter if it is small beside the effect."""
+    effect = pooled([site.everyone for site in sites])
+    ratio = effect.allowance / effect.standard_error
+    return _verdict(
+        "model_bias",
+        ratio,
+        ratio <= 2 or effect.allowance <= 0.1 * abs(effect.estimate),
+        f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias.",
+        "Model error, not chance, limits this estimate, and the allowance for it is itself an estimate.",
+    )
+
+
+def _loss(request: ScoreRequest, sites: Sites) -> Diagnostic:
+    rows = np.sum([site.arm_rows for site in sites], axis=0)
+    shares = np.minimum(np.sum([site.checks.unknown for site in sites], axis=0) / rows, 1.0)
+    gap = abs(shares[1] - shares[0])
+    # Rounding to the smallest cell adds noise of its own, which the second term covers.
+    error = math.sqrt(total(shares * (1 - shares) / rows + 10 * len(sites) / (1.0 * rows * rows)))
+    what = "Follow-up ends before the horizon" if request.times else "The outcome is missing"
+    return _verdict(
+        "differential_loss",
+        gap,
+        gap <= MOST_LOSS_GAP or gap <= _critical(1) * error,
+        f"{what} for about {shares[1]:.1%} of treated and {shares[0]:.1%} of untreated patients.",
+        "Loss differs by arm. Weighting corrects that only if the covariates explain who is lost.",
+    )
+
+
+def _controls(request: ScoreRequest, sites: Sites) -> Diagnostic:
+    """With millions of rows any trace is significant, so a control must also move materially."""
+    effects = {}
+    for name in request.question.negative_controls:
+        if released := [effect for site in sites if (effect := site.controls[name]) is not None]:
+            effects[name] = pooled(released)
+    if not effects:
+        return _unevaluated("negative_controls")
+    quantile = 1 - FALSE_ALARM / (2 * len(effects))
+    moved = [
+        f"{name} ({effect.estimate:+.2g})"
+        for name, effect in effects.items()
+        if abs(effect.estimate) > max(reach(effect, quantile), MOST_CONTROL_RATIO * abs(effect.arms[0]))
+    ]
+    return _verdict(
+        "negative_controls",
+        len(moved),
+        not moved,
+        f"The treatment seems to affect {len(moved)} of {len(effects)} negative controls.",
+        f"It cannot affect {_listed(moved)}, so some confounding probably remains.",
+    )
+
+
+def _coding(count: int, where: str) -> Diagnostic:
+    if not count:
+        return Diagnostic(
+            "coding", 0.0, "pass", "No column seems to be in other units or codes than the network's."
+        )
+    sentence = f"Other units or codes than the network's seem to be used in {where}. Check the mapping."
+    return Diagnostic("coding", float(count), "fail", sentence)

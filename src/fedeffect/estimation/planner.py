@@ -1,0 +1,49 @@
+"""The order of a study's rounds: Profile, then those that the nuisance models ask for, then Score."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.cohort.consensus import agree
+from fedeffect.estimation.cohort.encoded import problem
+from fedeffect.estimation.cohort.profile import read_profile
+from fedeffect.estimation.protocol import Step
+from fedeffect.estimation.request import Header, header_of
+from fedeffect.estimation.score.basis import plan_basis
+from fedeffect.exact.message import Message
+from fedeffect.study.model import Question, StudyError
+
+
+def first_step(question: Question) -> Step:
+    if question.proxies:
+        raise StudyError("This version has no estimator for a latent confounder. Remove [proxies].")
+    if question.follow_up:
+        raise StudyError("This version has no estimator for censored outcomes.")
+    return Step("profile", Header("profile", question).request())
+
+
+def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
+    """Any of the sites asked may be missing from `summaries`, or all of them."""
+    if step.final:
+        raise ValueError("No round follows the Score round.")
+    header = header_of(step.request)
+    if header.encoding is not None:
+        return _step(header, nuisance.advance(step.request, step.memo, summaries))
+    profiles = {site: read_profile(summaries[site]) for site in sorted(summaries)}
+    sizes = {site: profile.rows for site, profile in profiles.items()}
+    encoding = agree(header.question, sorted(profiles.values(), key=lambda profile: -profile.rows))
+    header = replace(
+        header, encoding=encoding, basis=plan_basis(header.question, encoding, list(sizes.values()))
+    )
+    return _step(header, nuisance.begin(problem(header.question, encoding), sizes))
+
+
+def _step(header: Header, models: nuisance.Round | nuisance.Shared) -> Step:
+    if isinstance(models, nuisance.Round):
+        return Step(
+            models.name, replace(header, step=models.name).request(models.request), models.asked, models.memo
+        )
+    return Step(
+        "score", replace(header, step="score", features=models.features).request(models.message), final=True
+    )

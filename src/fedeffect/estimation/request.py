@@ -1,0 +1,75 @@
+"""What a request says, apart from the nuisance models' own part of it."""
+
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+from typing import Literal
+
+import msgspec
+
+from fedeffect.estimation.cohort.encoding import Encoding
+from fedeffect.estimation.score.basis import Basis, BasisPlan
+from fedeffect.exact.message import Message
+from fedeffect.study.model import Question
+
+CURVE_POINTS = 10
+
+
+class Header(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Each round adds to what the rounds before it knew."""
+
+    step: Literal["profile", "map", "fit", "score"]
+    question: Question
+    encoding: Encoding | None = None
+    basis: BasisPlan | None = None
+    features: int = 0
+
+    def request(self, models: Message | None = None) -> Message:
+        models = models or Message()
+        return Message({**models.meta, **msgspec.to_builtins(self)}, models.arrays)
+
+
+@lru_cache(maxsize=4)
+def header_of(request: Message) -> Header:
+    """Cached, since a coordinator checks a thousand summaries against one request."""
+    return msgspec.convert(request.meta, Header)
+
+
+def question_of(request: Message) -> Question:
+    return header_of(request).question
+
+
+@dataclass(frozen=True, eq=False)
+class ScoreRequest:
+    message: Message
+    question: Question
+    encoding: Encoding
+    basis: Basis
+    features: int
+
+    @staticmethod
+    @lru_cache(maxsize=4)
+    def read(message: Message) -> "ScoreRequest":
+        header = header_of(message)
+        if header.encoding is None or header.basis is None:
+            raise ValueError("This is not the request of a Score round.")
+        basis = Basis(header.basis, header.question, header.encoding)
+        return ScoreRequest(message, header.question, header.encoding, basis, header.features)
+
+    @property
+    def times(self) -> tuple[float, ...]:
+        """Where survival curves are estimated: evenly from the landmark, or zero, up to the horizon."""
+        if (plan := self.question.follow_up) is None:
+            return ()
+        origin = plan.landmark or 0.0
+        inner = (origin + (plan.horizon - origin) * step / CURVE_POINTS for step in range(1, CURVE_POINTS))
+        return (*inner, plan.horizon)
+
+    @cached_property
+    def effects(self) -> tuple[str, ...]:
+        """The comparisons in a summary, in order."""
+        names = ["everyone", "treated", "overlap"]
+        names += [f"subgroup {index}" for index in range(len(self.question.subgroups))]
+        names += [f"control {index}" for index in range(len(self.question.negative_controls))]
+        if self.times:
+            names += ["restricted mean", *(f"curve {index}" for index in range(CURVE_POINTS))]
+        return tuple(names)

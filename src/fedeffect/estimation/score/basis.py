@@ -1,0 +1,227 @@
+"""The effect basis psi: an intercept, subgroup flags, the modifiers, and Fourier features of them."""
+
+import math
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+from statistics import median_high
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number
+from fedeffect.estimation.cohort.selection import truth
+from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT
+from fedeffect.exact.maths import Floats, cos
+from fedeffect.exact.random import Stream
+from fedeffect.study.conditions import Mask
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.model import Question
+from fedeffect.study.table import Labels, Table, Values
+
+UNIT = 256
+"""psi is held as whole multiples of 1 / UNIT, so that its sums are exact."""
+
+_REACH = 6.0
+_MOST_TERMS, _MOST_LEVELS, _FULL_SIZE = 100, 11, 48
+_TURN_BITS, _TABLE_BITS = 20, 10
+_COSINE = np.rint(UNIT * cos(2 * math.pi * np.arange(1 << _TABLE_BITS) / (1 << _TABLE_BITS)))
+
+
+class Term(Struct, frozen=True, array_like=True):
+    """`source` counts subgroups in name order for a subgroup, and covariates otherwise."""
+
+    kind: Literal["subgroup", "number", "blank", "level"]
+    source: int
+    level: int = 0
+
+
+class Wave(Struct, frozen=True, array_like=True):
+    """cos(phase + sum of frequency x code + shift x flag), in 2^-20 turns. `flag` is a term's column or 0."""
+
+    covariates: tuple[int, ...]
+    frequencies: tuple[int, ...]
+    phase: int
+    flag: int = 0
+    shift: int = 0
+
+
+class BasisPlan(Struct, frozen=True):
+    terms: tuple[Term, ...]
+    waves: tuple[Wave, ...]
+
+
+def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> BasisPlan:
+    """Waves are added while the middle site could still release its sums, and the network can learn them."""
+    terms = [Term("subgroup", index) for index in range(len(question.subgroups))]
+    smooth, later = [], []
+    for index in map(question.covariates.index, question.modifiers):
+        column = encoding.columns[index]
+        if isinstance(column, Category):
+            levels = [*range(1, len(column.levels))][:_MOST_LEVELS] + [len(column.labels) - 1] * column.blanks
+            terms += [Term("level", index, level) for level in levels[:1]]
+            later += [Term("level", index, level) for level in levels[1:]]
+        elif column.typical:
+            terms.append(Term("number", index))
+            later += [Term("blank", index)] * column.blanks
+            smooth += [index] * column.continuous
+    terms += sorted(later, key=lambda term: term.level)[: _MOST_TERMS - len(terms)]
+    values = median_high(sizes or [0]) * max(len(question.modifiers) + len(question.subgroups), 1)
+    size = min(_FULL_SIZE, math.isqrt(values // 4), math.isqrt(sum(sizes)) // 8)
+    flags = [1 + at for at, term in enumerate(terms) if term.kind == "level"]
+    count = min(size - 1 - len(terms), 8 * len(smooth))
+    return BasisPlan(
+        tuple(terms), tuple(_wave(number, smooth, flags, question.seed) for number in range(count))
+    )
+
+
+def _wave(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -> Wave:
+    """Each modifier first gets a cosine and a sine. Then faster waves alternate with joint ones."""
+    stream, turn = Stream(seed, "effect basis", number), 1 << _TURN_BITS
+    lap, place = divmod(number, len(smooth))
+    if lap in (0, 1, 3, 4, 7):
+        chosen, radians = [smooth[place]], np.array([{0: 0.8, 1: 1.2, 3: 1.8, 4: 2.4, 7: 3.0}[lap]])
+        phase, flag = {1: turn // 4, 4: turn // 4}.get(lap, 0), 0
+    else:
+        others = [smooth[at] for at in stream.permutation(len(smooth)) if at != place]
+        chosen = [smooth[place], *others[: 1 + (lap == 6)]]
+        radians, phase = 0.7 * stream.normal(len(chosen)), int(stream.integers(turn))
+        flag = flags[int(stream.integers(len(flags)))] if flags and (lap == 5 or not others) else 0
+    frequencies = np.rint(radians / (2 * math.pi) * turn / CODE_UNIT).astype(int).tolist()
+    return Wave(tuple(chosen), tuple(frequencies), phase, flag, turn // 4 * bool(flag))
+
+
+class Basis:
+    def __init__(self, plan: BasisPlan, question: Question, encoding: Encoding) -> None:
+        self.terms, self.waves = plan.terms, plan.waves
+        self.size = 1 + len(plan.terms) + len(plan.waves)
+        self.blocks = np.repeat([0, 1, 2], [1, len(plan.terms), len(plan.waves)])
+        self.covariates = sorted({term.source for term in plan.terms if term.kind != "subgroup"})
+        self.flag_columns = [1 + at for at, term in enumerate(plan.terms) if term.kind != "number"]
+        self._question, self._columns, self._subgroups = (
+            question,
+            encoding.columns,
+            sorted(question.subgroups),
+        )
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        waves = [f"wave {number + 1}" for number in range(len(self.waves))]
+        return ("intercept", *map(self._name, self.terms), *waves)
+
+    def _name(self, term: Term) -> str:
+        if term.kind == "subgroup":
+            return self._subgroups[term.source]
+        column = self._columns[term.source]
+        if isinstance(column, Category):
+            return f"{column.name} = {column.labels[term.level]}"
+        return column.name + " is blank" * (term.kind == "blank")
+
+    def subgroup_column(self, name: str) -> int:
+        return 1 + self._subgroups.index(name)
+
+    @cached_property
+    def _lines(self) -> dict[int, Floats]:
+        """Each numeric modifier's standardised value, by code."""
+        lines, codes = {}, np.arange(-CODE_LIMIT, CODE_LIMIT + 1)
+        for index in self.covariates:
+            if isinstance(column := self._columns[index], Number):
+                lines[index] = np.rint(
+                    UNIT * np.clip((column.decode(codes) - column.mean) / column.scale, -_REACH, _REACH)
+                )
+        return lines
+
+    def flag(self, column: int, codes: Mapping[int, Codes], subgroups: Mask) -> Mask:
+        term = self.terms[column - 1]
+        if term.kind == "subgroup":
+            return subgroups[term.source]
+        return codes[term.source] == (BLANK if term.kind == "blank" else term.level)
+
+    def units(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Floats:
+        """UNIT x psi, as (size, rows). `levelled` columns take the given constant, and leave the waves."""
+        psi = np.empty((self.size, subgroups.shape[1]))
+        psi[0], scores = UNIT, {}
+        for column, term in enumerate(self.terms, 1):
+            if column in levelled:
+                psi[column] = round(UNIT * levelled[column])
+            elif term.kind == "number":
+                code = scores[term.source] = np.where(
+                    codes[term.source] == BLANK, 0, codes[term.source]
+                ).astype(np.int32)
+                self._lines[term.source].take(code + CODE_LIMIT, out=psi[column], mode="clip")
+            else:
+                np.multiply(self.flag(column, codes, subgroups), float(UNIT), out=psi[column])
+        for column, wave in enumerate(self.waves, 1 + len(self.terms)):
+            phase = np.full(psi.shape[1], wave.phase, np.int32)
+            for covariate, frequency in zip(wave.covariates, wave.frequencies, strict=True):
+                phase += frequency * scores.get(covariate, 0)
+            if wave.flag and wave.flag not in levelled:
+                phase += np.int32(wave.shift) * self.flag(wave.flag, codes, subgroups)
+            phase >>= _TURN_BITS - _TABLE_BITS
+            phase &= len(_COSINE) - 1
+            _COSINE.take(phase, out=psi[column], mode="clip")
+        return psi
+
+    def evaluate(self, profiles: Table) -> Floats:
+        """psi for each row, as (rows, size). A subgroup's flag is NaN if the profiles lack its columns."""
+        codes = {}
+        for index in map(self._question.covariates.index, self._question.modifiers):
+            name = self._columns[index].name
+            if name not in profiles.kinds:
+                raise ValueError(
+                    f"The profiles have no column {name!r}, which is one of the study's modifiers."
+                )
+            codes[index] = self._encode(index, profiles.read(name, 0, profiles.rows))
+        subgroups, unknown = np.zeros((len(self._subgroups), profiles.rows), bool), []
+        for at, name in enumerate(self._subgroups):
+            text = self._question.subgroups[name]
+            if all(column in profiles.kinds for column in parse_condition(text).columns()):
+                subgroups[at] = truth(text, profiles, 0, profiles.rows).holds
+            else:
+                unknown.append(1 + at)
+        psi = self.units(codes, subgroups, {}).T / UNIT
+        psi[:, unknown] = np.nan
+        return psi
+
+    def _encode(self, index: int, values: Values) -> Codes:
+        column = self._columns[index]
+        if isinstance(column, Category):
+            return column.encode(values)
+        if isinstance(values, Labels):
+            raise ValueError(f"Column {column.name!r} holds text in the profiles, but numbers in the study.")
+        return column.encode(values)
+
+    def grid(self, modifier: str) -> tuple[tuple[float | str, ...], Floats]:
+        """Some values of one modifier, and psi at each: NaN in every column that depends on anything else."""
+        index = self._question.covariates.index(modifier)
+        values, along = self._points(index)
+        own = [
+            1 + at for at, term in enumerate(self.terms) if term.kind != "subgroup" and term.source == index
+        ]
+        own += [
+            column
+            for column, wave in enumerate(self.waves, 1 + len(self.terms))
+            if wave.covariates == (index,) and not wave.flag
+        ]
+        codes = {covariate: along * (covariate == index) for covariate in self.covariates}
+        units = self.units(codes, np.zeros((len(self._subgroups), len(values)), bool), {})
+        psi = np.full((len(values), self.size), np.nan)
+        psi[:, [0, *own]] = units[[0, *own]].T / UNIT
+        return values, psi
+
+    def _points(self, index: int) -> tuple[tuple[float | str, ...], NDArray[np.int16]]:
+        column = self._columns[index]
+        if index not in self.covariates:
+            return (), np.zeros(0, np.int16)
+        if isinstance(column, Category):
+            levels = [
+                0,
+                *(term.level for term in self.terms if term.kind == "level" and term.source == index),
+            ]
+            return tuple(column.labels[level] for level in levels), np.array(levels, np.int16)
+        values = np.array(column.knots)
+        if column.continuous:
+            spaced = column.decode(np.arange(-4, 5) * (0.4 * CODE_UNIT))
+            values = np.unique([float(f"{value:.3g}") for value in np.clip(spaced, *column.bounds)])
+        return tuple(values.tolist()), column.encode(values)

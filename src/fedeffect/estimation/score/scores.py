@@ -1,0 +1,110 @@
+"""What each row contributes to a doubly robust estimate, before any estimand is chosen.
+
+Arm a's score is m_a(x) + 1{T = a} residual / e_a(x). An estimator is a way to get those pieces: its
+`Scorer` turns a block of rows into `Scores`, and everything after that is shared.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
+from fedeffect.estimation.cohort.selection import Census
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.survey import Survey
+from fedeffect.exact.maths import Floats, log
+from fedeffect.study.conditions import Mask
+
+
+@dataclass(frozen=True)
+class Response:
+    """One outcome's part in the scores, in standardised units. Pairs of rows run (control, treated)."""
+
+    means: Floats  # (2, n): m_a(x)
+    residual: Floats  # has mean E(Y | x, T) - m_T(x), whatever was missing or censored
+    variance: (
+        Floats  # (2, n): of the residual; for a continuous outcome, in units of the arm's mean `squared`
+    )
+    squared: Floats  # has mean E((Y - m_T)^2 | x, T)
+    bias: Floats  # (terms, n): signed estimates of the bias that the models leave in the effect's score
+
+
+@dataclass(frozen=True)
+class Scores:
+    propensity: Floats
+    inverse: Floats  # (2, n): 1 / e_a(x), capped
+    outcome: Response
+    others: dict[str, Response]  # by their names in `ScoreRequest.effects`
+
+
+Scorer = Callable[[Block], Scores]
+
+
+def in_own_arm(pair: Floats, treated: Mask) -> Floats:
+    return np.where(treated, pair[1], pair[0])
+
+
+def least_chance(rows: int) -> float:
+    """5 / (sqrt(n) log n), at most 0.05: the cap on weights loosens fast enough that its bias vanishes."""
+    return min(5 / (math.sqrt(rows) * float(log(max(rows, 2)))), 0.05)
+
+
+def least_propensities(census: Census) -> Floats:
+    """Scaled by each arm's share, since a rare treatment has small propensities throughout."""
+    rows = sum(census.rows)
+    return least_chance(rows) * 2 * np.array(census.rows) / rows
+
+
+def inverse_propensities(propensity: Floats, census: Census) -> Floats:
+    return 1 / np.maximum(np.array([1 - propensity, propensity]), least_propensities(census)[:, None])
+
+
+def observed_response(
+    values: Floats, known: Mask, treated: Mask, means: Floats, chance: Floats, bias: Floats, *, risk: bool
+) -> Response:
+    """Those with an outcome stand for those without, by their `chance` of having one."""
+    error = (values - in_own_arm(means, treated)) * known
+    residual = error / in_own_arm(chance, treated)
+    variance = (means * (1 - means) if risk else np.ones_like(means)) / chance
+    return Response(means, residual, variance, residual * error, bias)
+
+
+def control_responses(block: Block, predictions: nuisance.Predictions, survey: Survey) -> dict[str, Response]:
+    """One model serves both arms, as it should if the treatment cannot affect the control."""
+    responses = {}
+    for index in np.flatnonzero(survey.controls):
+        name, rows = f"control {index}", len(block.treated)
+        responses[name] = observed_response(
+            block.controls[index].astype(float),
+            block.controls_known[index],
+            block.treated,
+            np.broadcast_to(predictions.means[name], (2, rows)),
+            survey.controls_known[:, index, None],
+            np.zeros((nuisance.BIAS_TERMS, rows)),
+            risk=True,
+        )
+    return responses
+
+
+def plain_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
+    """For a binary or continuous outcome, with no hidden confounding."""
+    predictor, census = nuisance.correct(request.message, cohort), cohort.census
+    recorded = 1 - np.array(census.unknown)[:, None] / np.array(census.rows)[:, None]
+
+    def score(block: Block) -> Scores:
+        predictions = predictor.predict(block.labelled(cohort.models))
+        means, chance = predictions.means, recorded
+        if "observed" in means and any(census.unknown):
+            chance = np.maximum(means["observed"], least_chance(cohort.rows) * 2 * recorded)
+        bias = nuisance.bias_terms(predictions, treatment="treatment", outcome="outcome")
+        risk = request.question.outcome_type == "binary"
+        outcome = observed_response(
+            block.outcome, block.known, block.treated, means["outcome"], chance, bias, risk=risk
+        )
+        inverse = inverse_propensities(means["treatment"], census)
+        return Scores(means["treatment"], inverse, outcome, control_responses(block, predictions, survey))
+
+    return score

@@ -1,0 +1,29 @@
+"""A site's part in the Score round: one pass in which every cohort row is scored and summed."""
+
+from fedeffect.estimation import blocks
+from fedeffect.estimation.cohort.encoded import EncodedCohort
+from fedeffect.estimation.protocol import Draft, Limits, Workspace
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score import checks, estimands, release
+from fedeffect.estimation.score.fixed import Integers, add_up
+from fedeffect.estimation.score.scores import plain_scorer
+from fedeffect.estimation.score.survey import take_survey
+
+
+def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
+    survey, survival = take_survey(request, cohort, limits, workspace), bool(request.times)
+    scorer = plain_scorer(request, cohort, survey)
+    terms = checks.balance_terms(request.encoding)
+
+    def sum_block(start: int, stop: int) -> dict[str, Integers]:
+        block = cohort.block(start, stop)
+        scores = scorer(block)
+        sums = estimands.effect_sums(block, scores, survey)
+        sums |= estimands.basis_sums(block, scores, request.basis, survey)
+        sums |= checks.support_sums(block, scores, cohort.census, survival)
+        if start < checks.BALANCE_ROWS:
+            sums |= checks.balance_sums(block, scores, terms, start)
+        return sums
+
+    sums = add_up(blocks.each_block(sum_block, cohort.spans(), workspace))
+    return release.draft(request, cohort, survey, sums, limits)

@@ -1,0 +1,104 @@
+"""Runs a study over tables with no network or ledger, through the functions and checks that the nodes use."""
+
+import tempfile
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from functools import cached_property, partial
+from pathlib import Path
+from typing import Any
+
+from fedeffect import estimation
+from fedeffect.estimation.estimate import Estimate, Interval, combine, predict
+from fedeffect.estimation.protocol import Bystander, Limits, NotEstimable, Step, Workspace
+from fedeffect.exact.message import Message
+from fedeffect.site.gate import _broken_limit as broken_limit
+from fedeffect.site.policy import Release
+from fedeffect.study.model import Question, Study
+from fedeffect.study.table import Table
+
+Mapper = Callable[..., Iterable[Any]]
+
+
+@dataclass(frozen=True)
+class Run:
+    """The Score round of a finished study."""
+
+    request: Message
+    summaries: dict[str, Message]
+    bystanders: tuple[Bystander, ...]
+
+    @cached_property
+    def estimate(self) -> Estimate:
+        return combine(self.request, self.summaries, self.bystanders)
+
+    def predict(self, profiles: Table, site: str | None = None) -> list[Interval | None]:
+        return predict(self.request, self.summaries, profiles, site)
+
+
+def run_study(
+    question: Question,
+    tables: Mapping[str, Table],
+    *,
+    absent: Mapping[str, int] | None = None,
+    late: Iterable[str] = (),
+    limits: Limits | None = None,
+    threads: int = 1,
+    mapper: Mapper = map,
+) -> Run:
+    """`absent` gives the table sizes of sites that never answer; `late` sites answer only the Score round.
+
+    With an executor's `map` as the mapper, sites answer in parallel.
+    """
+    step = estimation.first_step(question.question() if isinstance(question, Study) else question)
+    bystanders = {
+        site: Bystander(site=site, status="absent", reason="It did not answer.", rows=rows)
+        for site, rows in (absent or {}).items()
+    }
+    sleeping = set(late)
+    with tempfile.TemporaryDirectory(prefix="fedeffect-") as folder:
+        while True:
+            sites = [
+                site
+                for site in _asked(step, tables)
+                if site not in bystanders and (step.final or site not in sleeping)
+            ]
+            ask = partial(_answer, step.request.encode(), limits or Limits())
+            spaces = [
+                Workspace(
+                    Path(folder, str(sorted(tables).index(site))), threads=threads, checkpoint=_carry_on
+                )
+                for site in sites
+            ]
+            replies = dict(
+                zip(sites, mapper(ask, sites, [tables[site] for site in sites], spaces), strict=True)
+            )
+            bystanders |= {site: reply for site, reply in replies.items() if isinstance(reply, Bystander)}
+            summaries = {
+                site: Message.decode(reply) for site, reply in replies.items() if isinstance(reply, bytes)
+            }
+            if step.final:
+                return Run(Message.decode(step.request.encode()), summaries, tuple(bystanders.values()))
+            step = estimation.next_step(step, summaries)
+
+
+def _carry_on() -> None:
+    """A checkpoint that can be sent to another process."""
+
+
+def _asked(step: Step, tables: Mapping[str, Table]) -> list[str]:
+    """Largest first, so that a pool ends evenly."""
+    return sorted(tables if step.asked is None else step.asked, key=lambda site: -tables[site].rows)
+
+
+def _answer(
+    encoded: bytes, limits: Limits, site: str, table: Table, workspace: Workspace
+) -> bytes | Bystander:
+    request = Message.decode(encoded)
+    try:
+        draft = estimation.answer(request, site, table, limits, workspace)
+    except NotEstimable as refusal:
+        return Bystander(site=site, status="not_estimable", reason=str(refusal), rows=table.rows)
+    if reason := broken_limit(draft, Release(limits.min_cell, limits.rows_per_entry)):
+        return Bystander(site=site, status="declined", reason=reason, rows=table.rows)
+    estimation.check_summary(request, site, draft.summary)
+    return draft.summary.encode()
