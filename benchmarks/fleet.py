@@ -1,0 +1,94 @@
+"""Lays out a synthetic network for separate machines.
+
+    python -m benchmarks.fleet plan FLEET meridian --coordinators a,b,c      # once; copy FLEET everywhere
+    python -m benchmarks.fleet prepare FLEET hospital_07 HOME                # on each node's machine
+    fedeffect site --home HOME
+
+FLEET holds every private key, so it suits a test and nothing else.
+"""
+
+import json
+import shutil
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import click
+
+from fedeffect import coordinator, synth
+from fedeffect.site.home import SiteHome
+from fedeffect.site.policy import open_policy
+from fedeffect.site.tables.source import Source
+from fedeffect.wire.authority import Authority
+from fedeffect.wire.home import Home, Network, Replica
+from fedeffect.wire.pki import Identity
+
+
+@dataclass(frozen=True)
+class Fleet:
+    path: Path
+
+    @cached_property
+    def world(self) -> synth.World:
+        return synth.make_world(**json.loads((self.path / "world.json").read_text()))
+
+    def home(self, name: str) -> Home:
+        return Home(self.path / "homes" / name)
+
+    def analysts(self) -> list[Home]:
+        return [Home(path) for path in sorted((self.path / "homes").glob("analyst-*"))]
+
+
+@click.group(help=__doc__)
+def main() -> None:
+    pass
+
+
+@main.command()
+@click.argument("folder", type=Path)
+@click.argument("scenario")
+@click.option("--coordinators", required=True, help="Their hosts, separated by commas.")
+@click.option("--port", default=7443, help="The first of the ports to use, three for each coordinator.")
+@click.option("--scale", default=1.0)
+@click.option("--seed", default=0)
+@click.option("--analysts", default=300)
+def plan(
+    folder: Path, scenario: str, coordinators: str, port: int, scale: float, seed: int, analysts: int
+) -> None:
+    """Enrol every member."""
+    replicas = tuple(
+        Replica(f"coordinator-{number + 1}", host, *range(port + 3 * number, port + 3 * number + 3))
+        for number, host in enumerate(coordinators.split(","))
+    )
+    authority = Authority.create(folder / "authority", Network(scenario, replicas))
+    (folder / "world.json").write_text(json.dumps({"scenario": scenario, "scale": scale, "seed": seed}))
+    fleet = Fleet(folder)
+    for identity in [
+        *(Identity("coordinator", replica.name) for replica in replicas),
+        *(Identity("site", site.name) for site in fleet.world.sites),
+        *(Identity("analyst", f"analyst-{number:03}") for number in range(analysts)),
+        Identity("auditor", "auditor"),
+        Identity("operator", "operator"),
+    ]:
+        authority.enrol(fleet.home(identity.name).path, identity)
+
+
+@main.command()
+@click.argument("folder", type=Path)
+@click.argument("name")
+@click.argument("home", type=Path)
+@click.option("--replacement", is_flag=True, help="A coordinator that joins a network already founded.")
+def prepare(folder: Path, name: str, home: Path, replacement: bool) -> None:
+    """Make one node's home, and a site's table in it."""
+    fleet = Fleet(folder)
+    shutil.copytree(fleet.home(name).path, home, dirs_exist_ok=True)
+    if Home(home).credential().identity.role == "site":
+        if not (home / "table" / f"{name}.parquet").exists():
+            synth.write(fleet.world, home / "table", sites=[name])
+        SiteHome(home).configure(Source(path=f"table/{name}.parquet"), open_policy())
+    elif not replacement:
+        coordinator.found(home)
+
+
+if __name__ == "__main__":
+    main()
