@@ -5,6 +5,7 @@ A command's module is imported only when it runs, so `--help` loads nothing but 
 
 import importlib
 import json
+import os
 import sys
 from typing import Any, NamedTuple
 
@@ -67,6 +68,8 @@ class _Commands(click.Group):
                 formatter.write_dl([(f"{name:<11}", entry.summary) for name, entry in section.items()])
 
     def invoke(self, ctx: click.Context) -> Any:
+        # Nodes bring their own threads. OpenBLAS would start one for each core in every process, to spin.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         wants_json = "--json" in ctx.args
         try:
             return super().invoke(ctx)

@@ -1,0 +1,73 @@
+"""The Python client, and the console in a browser, against a running network."""
+
+import subprocess
+import urllib.error
+import urllib.request
+
+import pandas as pd
+import pytest
+
+from fedeffect.client import Client, NotPublished, Rejected, StudyFailed
+from tests.console.browser import browser
+from tests.end_to_end import hospitals
+from tests.end_to_end.hospitals import STUDY
+from tests.end_to_end.network import COMMAND
+
+
+async def test_the_client_works_inside_a_running_event_loop_as_in_a_notebook(network, tmp_path):
+    with Client(network.home) as client:
+        assert client.dry_run(STUDY).frame.counts()["rows"].to_dict() == hospitals.ROWS
+        result = client.run(STUDY, key="first")
+        assert result.frame.sites()["rows"].to_dict() == hospitals.ROWS
+        assert client.definition(result).covariates == ("age", "payer")
+        assert next(client.studies(state="published")).study == result.id
+
+        profiles = pd.DataFrame({"age": [85, 45, 65]}, index=["c", "a", "b"])
+        predicted = client.predict(result, profiles)
+        assert list(predicted.sort_values("estimate").index) == ["c", "b", "a"]
+        client.report(result, tmp_path / "report.html", hide_names=True)
+        report = (tmp_path / "report.html").read_text()
+        assert result.publication.digest in report
+        assert not any(name in report for name in hospitals.ROWS)
+
+        with pytest.raises(Rejected):
+            client.submit(STUDY | {"seed": 1}, key="first")
+        with pytest.raises(StudyFailed):
+            client.run(STUDY | {"cohort": "age > 200"})
+        network.kill("north")
+        pending = client.submit(STUDY | {"seed": 2})
+        with pytest.raises(NotPublished, match="pending"):
+            pending.frame.sites()
+        with pytest.raises(TimeoutError):
+            client.wait(pending, timeout_s=0.1)
+        client.cancel(pending)
+        assert client.wait(pending).state == "cancelled"
+
+
+def test_the_console_leads_from_the_queue_to_a_result_and_only_with_its_secret(network, study):
+    network.kill("north")
+    network.json("submit", study)
+    arguments = [*COMMAND, "console", "--home", network.home, "--no-browser"]
+    with browser() as page, subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as console:
+        try:
+            address = console.stdout.readline().strip()
+            page.goto(address)
+            page.get_by_role("link", name=STUDY["title"]).click()
+            page.get_by_role("heading", name="Waiting for 1 site", exact=True).wait_for()
+            network.restart("north")
+            page.locator(".effect").wait_for()
+            assert page.locator("#sites tbody tr").count() == 1 + len(hospitals.ROWS)
+            page.get_by_role("link", name="Sites").click()
+            page.get_by_text("3 of 3").wait_for()
+            page.get_by_role("link", name="Columns").click()
+            page.get_by_text("readmitted").wait_for()
+
+            direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            root = address.rstrip("/").rpartition("/")[0]
+            for url, status in ((root, 403), (f"{root}/wrong/sites", 403), (f"{address}study?id=none", 404)):
+                with pytest.raises(urllib.error.HTTPError) as refusal:
+                    direct.open(url)
+                assert refusal.value.code == status
+        finally:
+            console.terminate()
+    assert console.returncode == 0

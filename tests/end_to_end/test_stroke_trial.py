@@ -1,0 +1,58 @@
+"""The International Stroke Trial, one site a country, through three coordinators and the default policy.
+
+Data: Sandercock, Niewada and Czlonkowska (2011), doi:10.7488/ds/104, for the IST Collaborative Group.
+"""
+
+import csv
+import gzip
+from collections import defaultdict
+from pathlib import Path
+
+import pytest
+import tomli_w
+
+from tests.end_to_end.network import Network, fedeffect, needs_etcd
+
+TRIAL = Path(__file__).parents[3] / "shared/data/ist/ist.csv.gz"
+DIFFERENCE, STANDARD_ERROR = -0.00895, 0.00258
+STUDY = {
+    "treatment": "RXHEP <> 'N'",
+    "outcome": "ISC14 = 1 OR NK14 = 1",
+    "outcome_type": "binary",
+    "covariates": [
+        *("AGE", "RSBP", "RDELAY", "SEX", "RCONSC", "RSLEEP", "RATRIAL", "RCT", "RVISINF", "RHEP24", "RASP3"),
+        *("STYPE", *(f"RDEF{number}" for number in range(1, 9))),
+    ],
+    "modifiers": ["AGE"],
+    "subgroups": {"atrial_fibrillation": "RATRIAL = 'Y'"},
+}
+
+
+@needs_etcd
+@pytest.mark.skipif(not TRIAL.exists(), reason="the trial's data is not beside the repository")
+def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path):
+    countries = defaultdict(list)
+    with gzip.open(TRIAL, "rt", encoding="utf-8", newline="") as file:
+        for patient in csv.DictReader(file):
+            countries[patient["COUNTRY"]].append(patient)
+    (sites := tmp_path / "sites").mkdir()
+    for country, patients in countries.items():
+        with (sites / f"{country}.csv").open("w", encoding="utf-8", newline="") as file:
+            writer = csv.DictWriter(file, patients[0])
+            writer.writeheader()
+            writer.writerows(patients)
+    (study := tmp_path / "study.toml").write_text(tomli_w.dumps(STUDY))
+
+    with Network(sites, tmp_path / "home", "--replicas", 3) as network:
+        result = network.json("submit", study, "--wait")
+        network.command("export", result["study"], "--out", tmp_path / "bundle")
+
+    effect = result["effect"]
+    assert abs(effect["estimate"] - DIFFERENCE) < STANDARD_ERROR
+    assert effect["high"] - effect["low"] < 1.3 * 2 * 1.96 * STANDARD_ERROR
+    assert {site["site"] for site in result["sites"]} == countries.keys()
+    untreated = {country: sum(p["RXHEP"] == "N" for p in patients) for country, patients in countries.items()}
+    large = {country for country, n in untreated.items() if min(n, len(countries[country]) - n) >= 11}
+    assert (len(countries), len(large)) == (36, 32)
+    assert {site["site"] for site in result["sites"] if site["summary"]} == large
+    assert result["digest"] in fedeffect("audit", tmp_path / "bundle").stdout
