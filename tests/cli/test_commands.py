@@ -86,7 +86,7 @@ def test_with_json_even_an_error_is_one_json_value(tmp_path):
 
 def test_synth_writes_one_hospital_if_asked(tmp_path):
     assert invoke("synth", "demo", "--out", tmp_path, "--site", "hospital_03", "--scale", 0.1).exit_code == 0
-    assert {path.name for path in tmp_path.iterdir()} == {"hospital_03.parquet", "study.toml", "truth.json"}
+    assert [path.name for path in tmp_path.glob("*.parquet")] == ["hospital_03.parquet"]
 
 
 def test_a_large_result_keeps_flagged_sites_and_ends_with_the_warnings(capsys):

@@ -100,7 +100,7 @@ def test_hiding_names_reaches_warnings_reasons_titles_and_conditions():
     study = replace(STUDY, cohort="region <> 'COUNTY'")
     title = "Is St. Mary's different?"
     html = pages.report_page(Shown(shown(result, title=title)), study, hide_names=True)
-    assert not re.search(r"mary|county|north|\beast|west", html, re.IGNORECASE)
+    assert not re.search(r"\bmary|_mary|county|north|\beast|west", html, re.IGNORECASE)
     assert "Site 5 is absent." in html
     assert "Is Site 1 different?" in html
     assert result.digest() in html

@@ -1,4 +1,4 @@
-"""`up` and `run` as launchers: what they start, what they leave behind, and what they say when they cannot."""
+"""`up` and `run` as launchers: what they start, what they leave behind, and how they fail."""
 
 import os
 import signal

@@ -26,6 +26,7 @@ def found(home: Path) -> None:
 
     Run it once on each coordinator before the network's first start, and never on a replacement machine.
     """
+    Home(home).credential()  # a mistyped folder must not become a ledger
     node.found(home)
     note(f"Now start it: fedeffect coordinator --home {home}")
 

@@ -35,7 +35,7 @@ def demo(replicas: int | None, seed: int, report: Path | None, as_json: bool) ->
     coordinators = f"{replicas} coordinator replicas" if replicas > 1 else "one embedded coordinator"
     note(f"{len(world.sites)} synthetic hospitals and {coordinators}, each in a process of its own.")
     with stoppable(), Steps() as steps, tempfile.TemporaryDirectory(prefix="fedeffect-") as folder:
-        truth = write_tables(world, Path(folder), [site.name for site in world.sites], steps)
+        truth = write_tables(world, Path(folder), steps)
         study = parse_study(world.study.document())
         result = run_once(study, Path(folder), steps, replicas=replicas, report=report)
     finish(result, as_json, _truths(truth, result) if result.has_estimate else None)

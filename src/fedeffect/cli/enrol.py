@@ -21,7 +21,7 @@ _NEXT = {
     "Then, or for a replacement machine: fedeffect coordinator --home {home}",
 }
 _SITE_TEMPLATE = """\
-# Where this hospital's table is. docs/tables.md lists the other settings.
+# Where this hospital's table is. docs/data-sources.md lists the other settings.
 [source]
 path = "patients.parquet"
 """

@@ -32,17 +32,17 @@ _SCENARIOS = "\b\nScenarios:\n" + "\n".join(f"  {n:<{_WIDTH}}  {s.description}" 
 def synth(scenario: str, out: Path, scale: float, seed: int, sites: Sequence[str]) -> None:
     """Write a scenario's site tables, study.toml and truth.json."""
     try:
-        world = make_world(scenario, scale, seed)
-        names = [world.site(name).name for name in sites] or [site.name for site in world.sites]
+        with Steps() as steps:
+            truth = write_tables(make_world(scenario, scale, seed), out, steps, sites or None)
     except ValueError as error:
         raise Failure(error, BAD_INPUT) from error
-    with Steps() as steps:
-        write_tables(world, out, names, steps)
-    note(f"Wrote {plural(len(names), 'hospital')}. Next: fedeffect run {out / 'study.toml'} --sites {out}")
+    written = plural(len(truth.sites), "hospital")
+    note(f"Wrote {written}. Next: fedeffect run {out / 'study.toml'} --sites {out}")
 
 
-def write_tables(world: World, out: Path, names: Sequence[str], steps: Steps) -> Truth:
-    total, done, one_at_a_time = sum(world.site(name).rows for name in names), 0, threading.Lock()
+def write_tables(world: World, out: Path, steps: Steps, names: Sequence[str] | None = None) -> Truth:
+    total = sum(site.rows for site in (map(world.site, names) if names else world.sites))
+    done, one_at_a_time = 0, threading.Lock()
 
     def advance(rows: int) -> None:
         nonlocal done

@@ -17,7 +17,7 @@ _POSITION = "\0position"
 def read_profiles(path: Path) -> pa.Table:
     """Read as a hospital's table is, so that the same text gives the same values."""
     source = MappedSource(Source(path=str(path)))
-    profiles = pa.concat_tables(pa.table(batch) for batch in source.batches())
+    profiles = pa.concat_tables(pa.table(batch) for batch in source.batches(keep_blank_rows=True))
     for column, problem in source.problems.items():
         raise PredictionError(f"Column {column!r} of {path} {problem}.")
     return profiles

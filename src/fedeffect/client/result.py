@@ -48,4 +48,4 @@ def _notebook_module(name: str) -> Any:
     try:
         return importlib.import_module(f"fedeffect.client.{name}")
     except ModuleNotFoundError as error:
-        raise ModuleNotFoundError(f'{error}. Install it with: pip install "fedeffect[notebook]"') from error
+        raise ModuleNotFoundError(f'{error}. In a clone of fedeffect: pip install ".[notebook]"') from error
