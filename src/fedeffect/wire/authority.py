@@ -63,6 +63,11 @@ class Authority:
 
     def revocation(self, identity: pki.Identity, reason: str = "") -> Revocation:
         """The message that revokes every certificate issued to a member so far."""
+        if identity.role == "coordinator":
+            raise pki.CertificateError(
+                "a coordinator cannot be revoked, since members and etcd trust its root and consult no list; "
+                "create a new authority and enrol everybody again (docs/operating.md), which keeps all data"
+            )
         serials = tuple(c.serial for c in self.issued() if c.identity == identity)
         if not serials:
             raise pki.CertificateError(f"no certificate was issued to the {identity.role} {identity.name!r}")

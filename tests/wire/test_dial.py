@@ -1,0 +1,105 @@
+"""The dialler, against small servers that misbehave in one way each."""
+
+import asyncio
+import socket
+from contextlib import AsyncExitStack
+
+import pytest
+from aiohttp import web
+
+from fedeffect.wire import api
+from fedeffect.wire.authority import Authority
+from fedeffect.wire.dial import Dialler, Rejected, Unreachable
+from fedeffect.wire.home import Network, Replica
+from fedeffect.wire.pki import Identity
+
+
+async def sound(request):
+    return web.Response(body=b"whole")
+
+
+async def no_majority(request):
+    return web.json_response({"error": "no majority here"}, status=503)
+
+
+async def says_no(request):
+    return web.json_response({"error": "no such study"}, status=404)
+
+
+async def paused(request):
+    await asyncio.Future()
+
+
+async def slow(request):
+    if request.path != api.PING.path:
+        await asyncio.sleep(3)
+    return web.Response(body=b"slow")
+
+
+async def cut_short(request):
+    response = web.StreamResponse(headers={"Content-Length": "100"})
+    await response.prepare(request)
+    await response.write(b"half")
+    request.transport.abort()
+    return response
+
+
+@pytest.fixture
+async def dial(tmp_path):
+    """A dialler that tries these handlers in order. None is a dead coordinator."""
+    async with AsyncExitStack() as stack:
+
+        async def start(*handlers, role="coordinator", patience_s=60):
+            sockets = [stack.enter_context(socket.socket()) for _ in handlers]
+            for each in sockets:
+                each.bind(("127.0.0.1", 0))
+            replicas = tuple(Replica(f"c{i}", *each.getsockname()) for i, each in enumerate(sockets))
+            authority = Authority.create(tmp_path / "authority", Network("test", replicas))
+            for replica, handler, each in zip(replicas, handlers, sockets, strict=True):
+                if handler is not None:
+                    home = authority.enrol(tmp_path / replica.name, Identity(role, replica.name))
+                    runner = web.ServerRunner(
+                        web.Server(handler, handler_cancellation=True), shutdown_timeout=0.1
+                    )
+                    await runner.setup()
+                    stack.push_async_callback(runner.cleanup)
+                    await web.SockSite(runner, each, ssl_context=home.server_context()).start()
+            dialler = Dialler(authority.enrol(tmp_path / "ann", Identity("analyst", "ann")), patience_s)
+            dialler._preferred = 0
+            return await stack.enter_async_context(dialler)
+
+        yield start
+
+
+@pytest.mark.parametrize("first", [None, no_majority, paused, cut_short])
+async def test_a_call_fails_over_and_the_next_call_goes_straight_there(dial, first, tmp_path):
+    dialler = await dial(first, sound)
+    await dialler.download(api.BUNDLE, tmp_path / "out", study="s")
+    assert (tmp_path / "out").read_bytes() == b"whole"
+    assert dialler._preferred == 1
+    assert [path.name for path in tmp_path.glob("*out*")] == ["out"]
+
+
+async def test_a_slow_call_is_not_given_up_while_its_coordinator_answers_pings(dial):
+    dialler = await dial(slow, patience_s=2.5)
+    assert await dialler.fetch(api.BUNDLE, study="s") == b"slow"
+
+
+async def test_a_refusal_is_final(dial):
+    dialler = await dial(says_no, says_no)
+    with pytest.raises(Rejected, match="no such study") as refusal:
+        await dialler.fetch(api.SHOW, study="s")
+    assert refusal.value.status == 404
+
+
+async def test_giving_up_names_each_coordinators_trouble(dial):
+    dialler = await dial(None, no_majority, paused, patience_s=3)
+    with pytest.raises(Unreachable) as failure:
+        await dialler.fetch(api.SITES)
+    assert all(cause in str(failure.value) for cause in ("Cannot connect", "no majority here", "no answer"))
+
+
+async def test_a_site_cannot_pose_as_a_coordinator(dial):
+    dialler = await dial(sound, role="site", patience_s=0)
+    with pytest.raises(Unreachable, match=r"certificate verify failed|no answer"):
+        await dialler.fetch(api.SITES)
