@@ -1,0 +1,140 @@
+"""python -m benchmarks.accuracy [CASE]...: measure, and print each figure beside its target."""
+
+import os
+from collections.abc import Iterator
+from dataclasses import replace
+from itertools import groupby
+from pathlib import Path
+
+import click
+import msgspec
+from rich.console import Console
+from rich.progress import track
+from rich.table import Table
+
+from benchmarks.accuracy import real
+from benchmarks.accuracy.cases import CASES, Check
+from benchmarks.accuracy.draws import Job, Store, run
+from benchmarks.accuracy.figures import Figure
+from benchmarks.accuracy.records import Peers, Product
+from benchmarks.accuracy.trial import WORLDS, Trial
+
+REAL_CASES = {"real": real.references, "ihdp": real.ihdp}
+_STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("cases", nargs=-1, type=click.Choice([*CASES, *REAL_CASES]))
+@click.option("--draws", type=click.IntRange(1), help="Draws of each world. By default, the case's own.")
+@click.option(
+    "--workers", type=click.IntRange(1), default=os.cpu_count(), help="Processes, of one thread each."
+)
+@click.option("--scale", type=click.FloatRange(0, min_open=True), default=1.0, help="Multiplies rows.")
+@click.option("--first-seed", type=click.IntRange(0), default=0)
+@click.option(
+    "--world", "only", multiple=True, type=click.Choice(list(WORLDS)), metavar="NAME", help="Only this."
+)
+@click.option("--held-out", is_flag=True, help="Include the worlds that must never be used for tuning.")
+@click.option(
+    "--shard", type=(click.IntRange(0), click.IntRange(1)), metavar="I N", help="Only run share I of N."
+)
+@click.option("--store", type=click.Path(path_type=Path), default=".accuracy_cache", help="Keeps each draw.")
+@click.option(
+    "--data", type=click.Path(path_type=Path), default="../shared/data", help="The public data sets."
+)
+def main(
+    cases: tuple[str, ...],
+    draws: int | None,
+    workers: int,
+    scale: float,
+    first_seed: int,
+    only: tuple[str, ...],
+    held_out: bool,
+    shard: tuple[int, int] | None,
+    store: Path,
+    data: Path,
+) -> None:
+    """Run the named cases, or all, and save STORE/figures.json. Exits with 1 if a target is missed."""
+    if shard and shard[0] >= shard[1]:
+        raise click.BadParameter("I counts from 0, so it must be less than N.", param_hint="--shard")
+    if not data.is_dir() and REAL_CASES.keys() & cases:
+        raise click.BadParameter(f"{data} is not a folder.", param_hint="--data")
+    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+    records = Store(store)
+    plan = [
+        (
+            case,
+            check,
+            [
+                Trial(name, scale, first_seed + i)
+                for name in check.worlds
+                for i in range(draws or check.draws)
+            ],
+        )
+        for case, check in _checks(cases or tuple(CASES), only, held_out)
+    ]
+    if not plan and not REAL_CASES.keys() & cases:
+        raise click.UsageError("These cases have none of these worlds. Held-out worlds need --held-out.")
+    wanted = (
+        Job(trial, kind, records.path(kind, trial))
+        for _, check, trials in plan
+        for trial in trials
+        for kind in (Product, Peers)
+        if kind is Product or check.peers
+    )
+    _fill(list(dict.fromkeys(wanted)), shard or (0, 1), workers)
+    if shard:
+        return
+    figures = [figure for entry in plan for figure in _figures(records, *entry)]
+    for case, measure in REAL_CASES.items():
+        if case in cases or (not cases and not only and data.is_dir()):
+            figures.extend(measure(data))
+    _report(figures, store, {"scale": scale, "first_seed": first_seed, "held_out": held_out})
+    raise SystemExit(any(figure.verdict in ("near", "missed") for figure in figures))
+
+
+def _checks(cases: tuple[str, ...], only: tuple[str, ...], held_out: bool) -> Iterator[tuple[str, Check]]:
+    for case in cases:
+        for check in CASES.get(case, ()):
+            allowed = (name for name in check.worlds if held_out or not WORLDS[name].held_out)
+            if worlds := tuple(name for name in allowed if name in only or not only):
+                yield case, replace(check, worlds=worlds)
+
+
+def _fill(jobs: list[Job], shard: tuple[int, int], workers: int) -> None:
+    """Shares are dealt before looking in the store, and kind by kind, so that they are disjoint and even."""
+    index, shards = shard
+    share = sorted(jobs, key=lambda job: job.kind is Peers)[index::shards]
+    missing = [job for job in share if not job.path.exists()]
+    for _ in track(run(missing, workers), "Drawing", len(missing), console=Console(stderr=True)):
+        pass
+
+
+def _figures(store: Store, case: str, check: Check, trials: list[Trial]) -> list[Figure]:
+    draws = [store.draw(trial, check.peers) for trial in trials]
+    label = check.worlds[0] if len(check.worlds) == 1 else f"{len(check.worlds)} worlds"
+    return [measure.figure(case, label, draws) for measure in check.measures]
+
+
+def _report(figures: list[Figure], folder: Path, settings: dict[str, float]) -> None:
+    for (case, world, draws), group in groupby(
+        figures, lambda figure: (figure.case, figure.world, figure.draws)
+    ):
+        table = Table(
+            "Figure", "Measured", "±", "Target", "", title=f"{case}: {world}, {draws} draws", box=None
+        )
+        for figure in group:
+            bounds = ((">=", figure.at_least), ("<=", figure.at_most))
+            target = ", ".join(f"{sign} {bound:.3g}" for sign, bound in bounds if bound is not None)
+            cells = figure.name, f"{figure.measured:.3g}", f"{figure.noise:.2g}", target, figure.verdict
+            table.add_row(*cells, style=_STYLES[figure.verdict])
+        Console().print(table, "")
+    listed = [{**msgspec.structs.asdict(figure), "verdict": figure.verdict} for figure in figures]
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "figures.json").write_bytes(
+        msgspec.json.format(msgspec.json.encode({**settings, "figures": listed}))
+    )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,162 @@
+"""The benchmark's cases: which worlds each draws, and the targets that it holds them to."""
+
+from dataclasses import dataclass, replace
+
+from benchmarks.accuracy import measures as m
+from benchmarks.accuracy.figures import Measure
+
+HARSH = ("bedside", "steps", "waves", "products", "layers", "pockets", "warning-score")
+AWKWARD = ("jagged", "heavy-tails", "poor-overlap", "missing", "varied", "family", "tangle")
+LATENT = ("latent", "latent-curved", "latent-curved-treatment", "latent-curved-outcome")
+
+HARSH_60M = ("meridian", *(f"{name}-60m" for name in HARSH if name != "bedside"))
+
+
+@dataclass(frozen=True)
+class Check:
+    """Measures over the pooled draws of some worlds. ``draws`` is the default for each world."""
+
+    worlds: tuple[str, ...]
+    measures: tuple[Measure, ...]
+    draws: int = 200
+    peers: bool = False
+
+
+def _each(worlds: tuple[str, ...], *measures: Measure, draws: int = 200, peers: bool = False) -> list[Check]:
+    return [Check((world,), measures, draws, peers) for world in worlds]
+
+
+def _small_sites(against: str, estimate: m.SiteEstimate, at_most: float | None = None) -> Measure:
+    statistic = m.ratio(m.small_site_error(m.borrowing), m.small_site_error(estimate))
+    return Measure(f"smallest third's error / {against}", statistic, at_most=at_most)
+
+
+def _width(what: str, intervals: m.Intervals, at_most: float | None = None) -> Measure:
+    return Measure(f"{what} width / oracle's", m.width(intervals), at_most=at_most)
+
+
+def _covers(what: str, intervals: m.Intervals, at_least: float | None = 0.93) -> Measure:
+    return Measure(f"{what} coverage", m.coverage(intervals), at_least)
+
+
+_POOL, _META = m.peer("pool"), m.peer("meta_analysis")
+_ERROR = Measure("network error, in oracle SEs", m.error(m.headline))
+_BIAS = Measure("network bias, in oracle SEs", m.bias(m.headline))
+_NETWORK = _covers("network", m.headline)
+_NO_HARM = _small_sites("site-alone", m.alone, 1.1)
+_BESIDE_PEERS = (
+    _ERROR,
+    Measure("pool's error, in oracle SEs", m.error(_POOL)),
+    Measure("meta-analysis error, in oracle SEs", m.error(_META)),
+)
+_INTERVALS = (
+    _NETWORK,
+    _covers("subgroup", m.subgroups),
+    Measure("worst subgroup's coverage", m.lowest_coverage(m.subgroups), 0.93),
+    _covers("site effect", m.sites("effect")),
+    Measure("worst site's coverage", m.lowest_coverage(m.sites("effect")), 0.93),
+    _covers("site borrowed", m.sites("borrowed")),
+    _covers("profile", m.profiles, 0.90),
+    _BIAS,
+    Measure("share of sites contributing", m.share_contributing),
+)
+
+
+def _widths(at_most: float | None) -> tuple[Measure, ...]:
+    kinds = {"network": m.headline, "subgroup": m.subgroups, "site effect": m.sites("effect")}
+    return tuple(_width(what, intervals, at_most) for what, intervals in kinds.items())
+
+
+def _against_pool(at_most: float) -> Measure:
+    return Measure("network error / pool's", m.ratio(m.error(m.headline), m.error(_POOL)), at_most=at_most)
+
+
+_AT_SCALE = (
+    Measure(
+        "network error / better peer's",
+        m.ratio(m.error(m.headline), m.error(_POOL), m.error(_META)),
+        at_most=0.5,
+    ),
+    _covers("network", m.headline, 0.90),
+    _covers("pool's", _POOL, None),
+    _width("network", m.headline, 3),
+    _covers("subgroup", m.subgroups, None),
+    _NO_HARM,
+)
+_ONE_WORLD = (*_BESIDE_PEERS, _width("network", m.headline), _covers("network", m.headline, None))
+_FLAGGED = Measure("studies that flag anyone", m.anyone_flagged, at_most=0.05)
+
+CASES: dict[str, list[Check]] = {
+    "scale": [
+        *_each(HARSH_60M, *_ONE_WORLD, Measure("seconds a study", m.seconds), draws=2, peers=True),
+        Check(HARSH_60M, _AT_SCALE, draws=2, peers=True),
+        *_each(
+            ("mild-60m",),
+            _ERROR,
+            _covers("network", m.headline, 0.9),
+            _width("network", m.headline, 1.2),
+            draws=2,
+        ),
+    ],
+    "coverage": [
+        *_each(("mild",), *_INTERVALS, *_widths(1.3)),
+        *_each(HARSH + AWKWARD, *_INTERVALS, *_widths(None)),
+    ],
+    "shared": [
+        *_each(
+            ("shared",), _small_sites("meta-analysis", m.meta_analysis, 1 / 3), _NO_HARM, draws=40, peers=True
+        ),
+        *_each(
+            ("shared-thousand",),
+            _small_sites("meta-analysis", m.meta_analysis, 1 / 3),
+            _small_sites("site-alone", m.alone, 1 / 5),
+            draws=3,
+            peers=True,
+        ),
+    ],
+    "varied": _each(
+        ("varied",),
+        _small_sites("oracle's", m.oracle_of_spread, 1.2),
+        _small_sites("meta-analysis", m.meta_analysis),
+        _NO_HARM,
+        draws=40,
+        peers=True,
+    ),
+    "family": [
+        *_each(
+            ("family",),
+            _small_sites("meta-analysis", m.meta_analysis, 0.6),
+            _against_pool(1.1),
+            _NO_HARM,
+            draws=40,
+            peers=True,
+        ),
+        *_each(
+            ("bedside", "jagged", "heavy-tails", "tangle"), _NO_HARM, *_BESIDE_PEERS, draws=40, peers=True
+        ),
+    ],
+    "corrupt": [
+        *_each(
+            ("corrupt",),
+            _against_pool(1 / 5),
+            Measure("largest site flagged", m.largest_flagged, 0.95),
+            *_BESIDE_PEERS,
+            _covers("network", m.headline, None),
+            draws=40,
+            peers=True,
+        ),
+        *_each(("sound", "miscoded"), _FLAGGED, _NETWORK, _ERROR),
+    ],
+    "rare": _each(
+        ("rare",),
+        Measure("false positives", m.false_positives, at_most=0.06),
+        _NETWORK,
+        _width("network", m.headline),
+    ),
+    "absent": _each(("absent",), Measure("whole_network coverage", m.whole_network_coverage, 0.95), _NETWORK),
+    "latent": _each(LATENT, _NETWORK, _width("network", m.headline, 1.5), _BIAS),
+    "survival": _each(
+        ("censored", "landmark"), replace(_NETWORK, at_most=0.98), _width("network", m.headline), _BIAS
+    ),
+    "records": _each(("repeated", "wide"), _NETWORK, _width("network", m.headline), _BIAS),
+}

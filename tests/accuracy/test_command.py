@@ -1,0 +1,54 @@
+"""The benchmark from end to end, on one small world."""
+
+import json
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+pytest.importorskip("doubleml", reason="The benchmark needs the bench extra.")
+
+from benchmarks.accuracy import peers, product, trial
+from benchmarks.accuracy.__main__ import main
+from benchmarks.accuracy.records import Fit
+
+
+def test_shards_make_up_a_run_that_then_only_reports(tmp_path):
+    arguments = ["family", "--world", "jagged", "--draws", "2", "--scale", "0.1", "--workers", "1"]
+    arguments += ["--store", str(tmp_path)]
+    for shard, records in (("0", 2), ("1", 4)):
+        assert (
+            CliRunner().invoke(main, [*arguments, "--shard", shard, "2"], catch_exceptions=False).exit_code
+            == 0
+        )
+        written = {path: path.stat().st_mtime_ns for path in tmp_path.glob("*/*.json")}
+        assert len(written) == records
+    result = CliRunner().invoke(main, arguments, catch_exceptions=False)
+    assert {path: path.stat().st_mtime_ns for path in tmp_path.glob("*/*.json")} == written
+    figures = {item["name"]: item for item in json.loads((tmp_path / "figures.json").read_text())["figures"]}
+    assert 0 < figures["network error, in oracle SEs"]["measured"] < 4
+    assert result.exit_code == (figures["smallest third's error / site-alone"]["verdict"] != "met")
+
+
+def test_held_out_worlds_run_only_when_asked(tmp_path):
+    result = CliRunner().invoke(main, ["coverage", "--world", "layers", "--store", str(tmp_path)])
+    assert result.exit_code == 2
+    assert "--held-out" in result.output
+
+
+def test_tables_on_disk_give_the_same_record_as_in_memory(monkeypatch):
+    small = trial.Trial("mild", 0.1, 0)
+    in_memory = product.measure(small, map)
+    monkeypatch.setattr(trial, "MOST_ROWS_IN_MEMORY", 0)
+    on_disk = product.measure(small, map)
+    assert (on_disk.headline, on_disk.sites) == (in_memory.headline, in_memory.sites)
+
+
+def test_the_meta_analysis_pools_like_sites_and_spares_unlike_ones():
+    def shrunk(estimates):
+        return peers.combine({str(i): (100 * (i + 1), Fit(value, 1.0)) for i, value in enumerate(estimates)})
+
+    like, unlike = shrunk([0.1, 0.0, -0.1]), shrunk([30.0, 0.0, -30.0])
+    assert np.allclose(list(like.shrunk.values()), 0)
+    assert np.allclose(list(unlike.shrunk.values()), [30, 0, -30], atol=0.1)
+    assert unlike.pool.estimate == pytest.approx(-10)
