@@ -117,7 +117,7 @@ class Evidence:
 
 def weigh_evidence(sums: Sums) -> Evidence:
     # The unit is the median site's, so that one site in the wrong units cannot set it.
-    unit = float(np.sqrt(np.sort(sums.rows * sums.variance)[(len(sums.rows) - 1) // 2]))
+    unit = float(np.sqrt(median(sums.rows * sums.variance)))
     scaling = choose_scaling(total(sums.gram, 0), unit)
     known, counted = sums.mix[:, 0] > 0, np.maximum(sums.mix[:, 0], 1.0)
     mix = scaling.columns(np.where(known[:, None], sums.mix / counted[:, None], scaling.centre))
@@ -173,6 +173,10 @@ def eliminate(rest: Floats, block: range, collinear: float = 1e-7) -> tuple[Floa
         rest[:, k] = rest[:, :, k] = 0.0
         rank += usable
     return before - rest, rank
+
+
+def median(values: Floats) -> float:
+    return float(np.sort(values)[(len(values) - 1) // 2])
 
 
 def _batches(sites: int) -> list[slice]:

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, PARTS, Evidence
+from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, PARTS, Evidence, median
 from fedeffect.exact.linalg import (
     cholesky,
     diagonal,
@@ -24,6 +24,8 @@ from fedeffect.exact.maths import Floats, log, total
 
 FIRST_RIDGE = np.array([0.03 * 0.03, 0.01 * 0.01, 0.05 * 0.05, 0.02 * 0.02])
 """Prior variances of a coefficient: common named, common Fourier, a family's level, its named terms."""
+RIDGE_FLOOR = 0.3
+FAMILY_FLOOR = np.array([0.0, 0.0, 4.0, 0.02])
 _LEAST_DONATION = 1e-2  # a hundredth of a patient keeps every leave-one-out fit proper
 
 
@@ -101,7 +103,10 @@ def fit_families(evidence: Evidence, core: Floats, spread: Floats, ridge: Floats
     log_evidence = 0.5 * float(constant - log_determinant(lower) - square + dot(whitened, whitened))
     member = groups == np.arange(len(ridge))[:, None]
     used = matvec(member, 1 - prior * diagonal(covariance))
-    next_ridge = np.maximum((matvec(member, mean * mean) + ridge) / (np.maximum(used, 0.0) + 1), 1e-9)
+    # MacKay's update, with a floor: a variance that falls to zero can never rise again.
+    typical = median(evidence.variance)
+    least = np.array([RIDGE_FLOOR, RIDGE_FLOOR / 4, 0.0, 0.0]) / total(evidence.rows) + typical * FAMILY_FLOOR
+    next_ridge = np.maximum((matvec(member, mean * mean) + ridge) / (np.maximum(used, 0.0) + 1), least)
     return Families(count, columns, named, mean, covariance, precision, next_ridge, log_evidence)
 
 

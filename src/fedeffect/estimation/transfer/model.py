@@ -15,11 +15,12 @@ from fedeffect.estimation.transfer.kinship import family_priors
 from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
 from fedeffect.exact.maths import Floats, exp, log, total
 
-TAIL_VARIANCE = np.ldexp(0.01 * 0.01, 4 * np.arange(10))
-"""Extra SDs of 0.01, 0.04, 0.16 ... score SDs: far enough for an outcome in the wrong units."""
-_TAIL_WEIGHT = np.array([0.3, 0.3, 0.2, 0.1, 0.05, 0.02, 0.01, 0.01, 0.005, 0.005])
+_TAIL_SD = np.array([2.0, 6.0, 20.0, 80.0, 400.0, 4000.0])
+"""Multiples of a core site's whole error: far enough for an outcome in the wrong units."""
+_TAIL_WEIGHT = np.array([0.35, 0.3, 0.2, 0.1, 0.04, 0.01])
 _GRID_POINTS = 28
-NO_SPREAD = 0.3
+TAIL_PRIOR = 1.0
+NO_SPREAD = 0.5
 """The prior probability that like patients respond alike at every core site."""
 
 
@@ -34,6 +35,8 @@ class Guess:
     tail_share: float = 0.05
     price: float | None = None
     """What `core` and the tail sites add to the bound on the evidence; unknown for a first guess."""
+    fixed: Floats | None = None
+    """(site, family): 0 or 1, if the families are given rather than learned."""
 
 
 @dataclass(frozen=True)
@@ -61,17 +64,16 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
     """Fit the families, then judge each site against what the others predict for it."""
     families = fit_families(evidence, guess.core, guess.spread, guess.ridge)
     predicted = forecast(evidence, families)
-    now = _log_likelihood(evidence, predicted, guess.spread[:, None])[..., 0]
+    now = _log_likelihood(evidence, predicted, guess.spread[:, None, None])[..., 0]
     core = total(now, 0) + log(1 - guess.tail_share)
     tail = _tail(evidence, predicted, guess.spread, now) + log(guess.tail_share)
     either = log_add(core, log_total(tail))
-    counts = total(guess.core, 0) + 0.5
-    prior, log_evidence = family_priors(evidence.rows, either, counts / total(counts))
+    prior, log_evidence = _family_priors(evidence, guess, either)
     prior = prior - log_total(prior + either)[:, None]
     log_core, log_tail = prior + core, prior[..., None] + tail
 
     grid = _spread_grid(evidence)
-    gain = _log_likelihood(evidence, predicted, np.tile(grid, (3, 1))) - now[..., None]
+    gain = _log_likelihood(evidence, predicted, grid) - now[..., None]
     belief = shares(spread_likelihood(log_core, log_tail, gain) + log(spread_prior()))
     in_core = exp(np.maximum(log_core, -200.0))
     in_tail = evidence.sites - float(total(in_core.ravel()))
@@ -79,10 +81,16 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
         core=in_core,
         spread=exp(total(belief * log(grid))),
         ridge=families.next_ridge,
-        tail_share=min((in_tail + 1) / (evidence.sites + 20), 0.3),
+        tail_share=min((in_tail + TAIL_PRIOR) / (evidence.sites + 20), 0.3),
         price=log_evidence - float(total((in_core * total(now, 0)).ravel())),
+        fixed=guess.fixed,
     )
     return Model(guess, families, predicted, log_core, log_tail, grid, gain[LEVEL], following)
+
+
+def tail_spreads(evidence: Evidence, spread: Floats) -> Floats:
+    """(part, site, tail scale)."""
+    return (evidence.variance + spread[:, None])[..., None] * (_TAIL_SD * _TAIL_SD) + spread[:, None, None]
 
 
 def spread_prior() -> Floats:
@@ -95,6 +103,14 @@ def spread_likelihood(log_core: Floats, log_tail: Floats, gain: Floats) -> Float
     return total(log_add(log_total(log_core[..., None] + gain, -2), outside[:, None]), -2)
 
 
+def _family_priors(evidence: Evidence, guess: Guess, log_likelihood: Floats) -> tuple[Floats, float]:
+    if guess.fixed is not None:
+        prior = np.where(guess.fixed > 0, 0.0, -1e9)
+        return prior, float(total(log_total(prior + log_likelihood)))
+    counts = total(guess.core, 0) + 0.5
+    return family_priors(evidence.rows, log_likelihood, counts / total(counts))
+
+
 def _spread_grid(evidence: Evidence) -> Floats:
     """Variances from far below what the best-measured site could detect, up to two score SDs."""
     low = log(np.min(evidence.variance) / 25)
@@ -102,13 +118,13 @@ def _spread_grid(evidence: Evidence) -> Floats:
 
 
 def _log_likelihood(evidence: Evidence, predicted: Forecast, spread: Floats) -> Floats:
-    """(part, site, family, choice), for each part's choices of spread."""
-    variance = (evidence.variance[:, None] + predicted.doubt)[..., None] + spread[:, None, None, :]
+    """(part, site, family, choice), for choices of spread that broadcast to (part, site, choice)."""
+    variance = (evidence.variance[:, None] + predicted.doubt)[..., None] + np.atleast_2d(spread)[..., None, :]
     return -0.5 * (predicted.misfit[..., None] / variance + evidence.degrees[..., None, None] * log(variance))
 
 
 def _tail(evidence: Evidence, predicted: Forecast, spread: Floats, core: Floats) -> Floats:
-    """(site, family, tail scale of the level). A tail site's shapes are as likely as not to be ordinary."""
-    strayed = _log_likelihood(evidence, predicted, spread[:, None] + TAIL_VARIANCE) + log(_TAIL_WEIGHT)
-    shapes = log_add(core[NAMED] + core[FOURIER], log_total(strayed[NAMED]) + log_total(strayed[FOURIER]))
-    return strayed[LEVEL] + (shapes + log(0.5))[..., None]
+    """(site, family, tail scale of the level). A tail site's shapes may stray too, but mostly do not."""
+    strayed = _log_likelihood(evidence, predicted, tail_spreads(evidence, spread)) + log(_TAIL_WEIGHT)
+    ordinary, odd = core[NAMED] + core[FOURIER], log_total(strayed[NAMED]) + log_total(strayed[FOURIER])
+    return strayed[LEVEL] + log_add(ordinary + log(0.8), odd + log(0.2))[..., None]

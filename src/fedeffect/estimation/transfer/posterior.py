@@ -7,103 +7,144 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.transfer.evidence import LEVEL, Evidence, Flags, Sums, weigh_evidence
 from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
-from fedeffect.estimation.transfer.model import TAIL_VARIANCE, Model, spread_likelihood, spread_prior
+from fedeffect.estimation.transfer.model import Model, spread_likelihood, spread_prior, tail_spreads
 from fedeffect.estimation.transfer.search import fit
 from fedeffect.exact.linalg import dot, matmul, transpose
-from fedeffect.exact.maths import Floats, exp, log, total
+from fedeffect.exact.maths import Floats, log, total
 
-CAUTION = 0.5
+SPLIT_CAUTION = 3.5
+CAUTION = 0.75
+SITES_PER_ERROR = 6
+"""A site moves at most one of its own standard errors for every six sites, or half of one if that is more.
+
+A few sites cannot show whether one of them is unlike the rest, so the harm of assuming not is capped.
+"""
+
+
+@dataclass(frozen=True)
+class Shrinkage:
+    """What one model makes of each site, in the evidence's units."""
+
+    model: Model
+    effect: Floats
+    variance: Floats
+    in_core: Floats
+    """(site, family)."""
+    in_family: Floats
+    borrowed: Floats
+    """(site, family): the weight on each family's prediction. The rest is on the site's own mean."""
+
+    def factors(self, mix: Floats) -> tuple[Floats, Floats, Floats]:
+        """The model's transfer matrix, as left right' + diag(own)."""
+        families, leverage = self.model.families, self.model.forecast.leverage
+        on_fit = self.borrowed / (1 - leverage)
+        borrower = donor = np.zeros((len(mix), len(families.mean)))
+        for k in range(families.count):
+            design = families.design(k, mix)
+            borrower = borrower + on_fit[:, k, None] * design
+            donor = donor + families.precision[LEVEL, :, k, None] * design
+        return matmul(borrower, families.covariance), donor, 1 - total(on_fit)
 
 
 @dataclass(frozen=True)
 class Borrowing:
-    """One entry a site, on the outcome's scale. Family 0 is the main one: it has the most sites."""
+    """One entry a site, on the outcome's scale. Family 0 is the main one: it has the most sites.
+
+    Effects average over the plausible models; families and predictions are the likeliest model's.
+    """
 
     evidence: Evidence
-    model: Model
+    shrinkages: tuple[Shrinkage, ...]
+    influence: Floats
+    """(model, site): the model's probability, times the share of the site's move that the cap allows."""
     labels: NDArray[np.intp]
     """The model's index of each family, from the one with most sites down."""
     family: NDArray[np.intp]
     effect: Floats
     variance: Floats
-    self_weight: Floats
-    family_weight: Floats
-    """(site, model's family): the weight on each family's prediction."""
     expected: Floats
     """What the site's own family predicts for its patients, without it."""
     implied: Floats
     """What the main family predicts for its patients, without it."""
     implied_variance: Floats
-    in_main_core: Floats
+    outside: Flags
+    """Nine to one, the site is not in the main family's core."""
     spread: float
     """The SD of core sites' effects about their family's prediction."""
+
+    @property
+    def model(self) -> Model:
+        return self.shrinkages[0].model
 
     def weights(self) -> Floats:
         """W[s, t]: how far site s's effect moves if all of site t's scores move by one.
 
         The learned spreads and memberships are held fixed. Rows sum to one, with nothing renormalised.
         """
-        families, mix, leverage = self.model.families, self.evidence.mix, self.model.forecast.leverage
-        on_fit = self.family_weight / (1 - leverage)
-        borrower = donor = np.zeros((len(mix), len(families.mean)))
-        for k in range(families.count):
-            design = families.design(k, mix)
-            borrower = borrower + on_fit[:, k, None] * design
-            donor = donor + families.precision[LEVEL, :, k, None] * design
-        lever, columns = matmul(borrower, families.covariance), np.ascontiguousarray(transpose(donor))
-        weights = np.concatenate([matmul(lever[s : s + 32], columns) for s in range(0, len(mix), 32)])
-        return weights + np.diag(self.self_weight - dot(on_fit, leverage))
+        weights = np.diag(1 - total(self.influence, 0))
+        for shrinkage, influence in zip(self.shrinkages, self.influence, strict=True):
+            left, right, own = shrinkage.factors(self.evidence.mix)
+            left, right = influence[:, None] * left, np.ascontiguousarray(transpose(right))
+            weights += np.diag(influence * own)
+            for start in range(0, len(left), 32):  # a few rows at a time stay in cache
+                weights[start : start + 32] += matmul(left[start : start + 32], right)
+        return weights
 
     def main_function(self, psi: Floats) -> tuple[Floats, Floats]:
         """The main family's effect at rows of the basis, and its variance."""
-        scaling = self.evidence.scaling
+        rows, unit = self.evidence.scaling.columns(psi), self.evidence.scaling.unit
         beta, covariance = self.model.families.function(int(self.labels[0]))
-        rows = scaling.columns(psi)
-        return scaling.unit * dot(rows, beta), scaling.unit * scaling.unit * dot(
-            matmul(rows, covariance), rows
-        )
-
-    @property
-    def outside(self) -> Flags:
-        return self.in_main_core < 0.1
+        return unit * dot(rows, beta), unit * unit * dot(matmul(rows, covariance), rows)
 
 
 def borrow(sums: Sums) -> Borrowing:
-    """Needs two sites or more, in a canonical order."""
+    """The sites must come in a canonical order."""
     evidence = weigh_evidence(sums)
-    model = fit(evidence)
-    predicted, unit = model.forecast, evidence.scaling.unit
-    strays = np.concatenate([model.spread_grid, model.guess.spread[LEVEL] + TAIL_VARIANCE])
-    loose = predicted.doubt[LEVEL, :, :, None] + strays
-    trust = loose / (loose + evidence.variance[:, None, None])
-    means = predicted.level[..., None] + trust * (evidence.own[:, None] - predicted.level)[..., None]
+    fitted = fit(evidence)
+    scores = np.array([(score, score + SPLIT_CAUTION * (m.families.count > 1)) for score, m in fitted])
+    chance, cautious = shares(transpose(scores))[..., None]
+    shrinkages = tuple(_shrink(evidence, model) for _, model in fitted)
+    effects, variances = np.array([(each.effect, each.variance) for each in shrinkages]).swapaxes(0, 1)
+    move = total(chance * effects, 0) - evidence.own
+    cap = max(evidence.sites / SITES_PER_ERROR, 0.5) * np.sqrt(evidence.variance)
+    allowed = cap / np.maximum(np.abs(move), cap)
+    effect = evidence.own + allowed * move
+    variance = total(cautious * (variances + (effects - effect) * (effects - effect)), 0)
 
-    chance = _components(model, log(spread_prior()))
-    effect = total(total(chance * means))
-    # The error is judged under a prior that leans to wider spreads, as few sites cannot rule them out.
-    error = means - effect[:, None, None]
-    cautious = _components(model, 0.5 * CAUTION * log(model.spread_grid))
-    variance = total(total(cautious * (trust * evidence.variance[:, None, None] + error * error)))
-
-    in_core = total(chance[..., : len(model.spread_grid)])
-    labels = np.argsort(-total(in_core, 0), kind="stable")
-    family = np.argmax(total(chance)[:, labels], 1)
-    main, spread = labels[0], model.guess.spread[LEVEL]
+    best, unit = shrinkages[0], evidence.scaling.unit
+    labels = np.argsort(-total(best.in_core, 0), kind="stable")
+    family, main, predicted = np.argmax(best.in_family[:, labels], 1), labels[0], best.model.forecast
     return Borrowing(
         evidence=evidence,
-        model=model,
+        shrinkages=shrinkages,
+        influence=chance * allowed,
         labels=labels,
         family=family,
         effect=unit * effect,
         variance=unit * unit * variance,
-        self_weight=total(total(chance * trust)),
-        family_weight=total(chance * (1 - trust)),
         expected=unit * predicted.level[np.arange(evidence.sites), labels[family]],
         implied=unit * predicted.level[:, main],
         implied_variance=unit * unit * predicted.doubt[LEVEL, :, main],
-        in_main_core=in_core[:, main],
-        spread=unit * float(np.sqrt(spread)),
+        outside=best.model.next.core[:, main] < 0.1,
+        spread=unit * float(np.sqrt(best.model.guess.spread[LEVEL])),
     )
+
+
+def _shrink(evidence: Evidence, model: Model) -> Shrinkage:
+    """Average the usual normal shrinkage over the site's family, the core's spread and the tail's scales."""
+    predicted, points = model.forecast, len(model.spread_grid)
+    grid = np.broadcast_to(model.spread_grid, (evidence.sites, points))
+    strays = np.concatenate([grid, tail_spreads(evidence, model.guess.spread)[LEVEL]], 1)
+    noise = evidence.variance[:, None, None]
+    lean = noise / (noise + predicted.doubt[LEVEL, :, :, None] + strays[:, None])
+    means = evidence.own[:, None, None] + lean * (predicted.level - evidence.own[:, None])[..., None]
+    chance = _components(model, log(spread_prior()))
+    effect = total(total(chance * means))
+    # The error is judged under a prior that leans to wider spreads, which few sites cannot rule out.
+    cautious = _components(model, 0.5 * CAUTION * log(model.spread_grid))
+    error = means - effect[:, None, None]
+    variance = total(total(cautious * ((1 - lean) * noise + error * error)))
+    return Shrinkage(model, effect, variance, total(chance[..., :points]), total(chance), total(chance * lean))
 
 
 def _components(model: Model, log_prior: Floats) -> Floats:
@@ -113,4 +154,4 @@ def _components(model: Model, log_prior: Floats) -> Floats:
     outside = log_total(model.log_tail.reshape(len(core), -1))
     weight = log(belief) - log_add(log_total(core, 1), outside[:, None])
     logs = np.concatenate([core + weight[:, None], model.log_tail + log_total(weight)[:, None, None]], -1)
-    return exp(np.maximum(logs, -200.0))
+    return shares(logs.reshape(len(logs), -1)).reshape(logs.shape)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedeffect.estimation.transfer.evidence import LEVEL, NAMED, Evidence
+from fedeffect.estimation.transfer.evidence import LEVEL, NAMED, Evidence, median
 from fedeffect.estimation.transfer.families import FIRST_RIDGE
 from fedeffect.estimation.transfer.logspace import log_add, log_total
 from fedeffect.estimation.transfer.model import Guess, Model, sweep
@@ -10,31 +10,82 @@ from fedeffect.exact.linalg import dot, matvec, transpose
 from fedeffect.exact.maths import Floats, exp, log, total
 
 MOST_FAMILIES = 4
-SPLIT_GAIN = 3.0
+SETTLED = 1e9
+SIZE_PRICE = 0.5
+NARROW = 2.0
+FAMILY_PRICE = 3.0
+SPLIT_GAIN = 6.0
 """Nats of evidence that a new family must earn."""
 
 
-def fit(evidence: Evidence) -> Model:
-    # A wide first spread gives the sites equal votes, so that the fit starts near the majority.
-    spread = np.full(3, max(0.05 * 0.05, float(np.sort(evidence.variance)[evidence.sites // 2])))
-    model = settle(evidence, Guess(np.ones((evidence.sites, 1)), spread, FIRST_RIDGE), 12)
-    while model.families.count < min(MOST_FAMILIES, evidence.sites // 3):
-        trial = max((settle(evidence, start, 3) for start in _splits(evidence, model)), key=lambda m: m.bound)
-        if trial.bound > model.bound - SPLIT_GAIN:
+def fit(evidence: Evidence) -> list[tuple[float, Model]]:
+    """Models and their log probabilities, up to a constant. The first is the one to report."""
+    single = best = _one_family(evidence)
+    others = [(model.bound - SIZE_PRICE - float(log(evidence.sites)), model) for model in _size_splits(evidence, single)]
+    while best.families.count < min(MOST_FAMILIES, evidence.sites // 3):
+        trial = max((settle(evidence, start, 3) for start in _splits(evidence, best)), key=_bound)
+        if trial.bound > best.bound:
             trial = settle(evidence, trial.next, 8)
-        if trial.bound < model.bound + SPLIT_GAIN or np.min(total(trial.next.core, 0)) < 1.5:
+        if np.min(total(trial.next.core, 0)) < 1.5:
             break
-        model = trial
-    return model
+        if trial.bound < best.bound + SPLIT_GAIN:
+            others.append((_priced(trial), trial))
+            break
+        others.append((_priced(best), best))
+        best = trial
+    top = max(score for score, _ in [(_priced(best), best), *others])
+    return [(_priced(best), best), *((score, model) for score, model in others if score > top - 7)]
+
+
+def _priced(model: Model) -> float:
+    return model.bound - FAMILY_PRICE * (model.families.count - 1)
+
+
+def _size_splits(evidence: Evidence, single: Model) -> list[Model]:
+    """Two families cut at a fixed size. They catch a shift in small sites that no one of them could show."""
+    rank = np.argsort(np.argsort(evidence.rows, kind="stable"), kind="stable")
+    models = []
+    for cut in sorted({evidence.sites // part for part in (2, 3, 5)} - {0, 1}):
+        fixed = 1.0 * np.column_stack([rank >= cut, rank < cut])
+        start = Guess(fixed * single.next.core, single.next.spread, _fresh(single), fixed=fixed)
+        models.append(settle(evidence, start, 4))
+    return models
+
+
+def _fresh(model: Model) -> Floats:
+    return np.maximum(model.next.ridge, [0.0, 0.0, *FIRST_RIDGE[2:]])
+
+
+def _one_family(evidence: Evidence) -> Model:
+    """The better of two starts: a wide core with equal votes, and a narrow core about the median site.
+
+    From the first alone, a few odd sites can hide by inflating the core's spread.
+    """
+    spread = np.full(3, max(0.05 * 0.05, median(evidence.variance)))
+    wide = settle(evidence, Guess(np.ones((evidence.sites, 1)), spread, FIRST_RIDGE), 12)
+    residual = evidence.own - matvec(evidence.mix, wide.families.function(0)[0])
+    residual -= median(residual)
+    square = residual * residual
+    typical = max(2 * median(square - 0.5 * evidence.variance), wide.spread_grid[0])
+    core = 1.0 * (square < 9 * (evidence.variance + typical))[:, None]
+    if np.max(wide.next.core - core) < 0.5:
+        return wide
+    spread = np.minimum(wide.next.spread, typical)
+    narrow = settle(evidence, Guess(core, spread, wide.next.ridge, 0.1), 8)
+    return narrow if narrow.bound + NARROW > wide.bound else wide
+
+
+def _bound(model: Model) -> float:
+    return model.bound
 
 
 def settle(evidence: Evidence, guess: Guess, most_sweeps: int) -> Model:
     model = sweep(evidence, guess)
     for _ in range(most_sweeps - 1):
-        model = sweep(evidence, model.next)
+        before, model = model.families.log_evidence, sweep(evidence, model.next)
         moved = np.max(np.abs(model.next.core - model.guess.core))
         rescaled = np.max(np.abs(log(model.next.spread / model.guess.spread)))
-        if moved < 0.05 and rescaled < 0.3:
+        if moved < 0.05 and rescaled < 0.3 and abs(model.families.log_evidence - before) < SETTLED:
             break
     return model
 
@@ -49,8 +100,7 @@ def _splits(evidence: Evidence, model: Model) -> list[Guess]:
         core = np.column_stack([member, member[:, family] * cuts[family][1]])
         core[:, family] -= core[:, -1]
         core *= np.maximum(total(model.next.core), 0.5)[:, None]
-        ridge = np.concatenate([model.next.ridge[:2], np.maximum(model.next.ridge[2:], FIRST_RIDGE[2:])])
-        starts.append(Guess(core, model.next.spread, ridge))
+        starts.append(Guess(core, model.next.spread, _fresh(model)))
     return starts
 
 
