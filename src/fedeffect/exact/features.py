@@ -1,4 +1,4 @@
-"""Integer features of coded rows, and the three exact products that a regression takes of them.
+"""Integer features of coded rows, and the exact sums that a regression takes of them.
 
 These NumPy routines are the definition. Each works on one block of rows, held feature by feature, so
 that a block is (features, rows). Single precision appears in two ways only, and both give the same bits
@@ -6,6 +6,7 @@ on every machine: elementwise operations in the order written, never fused; and 
 numbers whose partial sums stay under 2**24, so that nothing rounds.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -27,6 +28,9 @@ WEIGHT_UNIT = 256
 WEIGHT_BUDGET = 8192
 """The most that a direction's absolute weights may add up to: 8192 x 2047 < 2**24."""
 
+BINS = 4096
+"""One for each code of a number."""
+
 _BLANK = -(2**15)
 _EXACT_TERMS = 1024  # 1024 x 128 x 127 < 2**24
 _TILE = 48  # features at a time, so that the temporaries stay in cache
@@ -36,8 +40,9 @@ class Shape(IntEnum):
     """What an atom makes of t = (source - start) x slope."""
 
     LINE = 0  # t, held within [-1, 1]
-    RAMP = 1  # t, held within [0, 1]: a hinge, a soft threshold or a step, as the slope grows
+    RAMP = 1  # t, held within [0, 1]: a hinge or, with a slope of 1, a step
     WAVE = 2  # sin(2 pi t), to within 0.001
+    SIGMOID = 3  # nearly (1 + tanh t) / 2
 
 
 @dataclass(frozen=True)
@@ -121,6 +126,28 @@ def weigh(block: NDArray[np.int8], weights: NDArray[np.int16], dither: NDArray[n
     return product.astype(np.int8)
 
 
+def histogram(
+    codes: NDArray[np.int16],
+    covariate: NDArray[np.int32],
+    block: NDArray[np.int8],
+    residuals: NDArray[np.int16],
+    weights: NDArray[np.int16],
+    total: NDArray[np.int64],
+) -> None:
+    """Add to `total`, (features, BINS, 2, models), each feature's sums by the code of its own covariate.
+
+    The two sums are of residual x feature and of weight x feature x feature. A row's bin is its code plus
+    BINS / 2, and a blank counts as zero.
+    """
+    bins = (codes * (codes != _BLANK)).astype(np.intp) + BINS // 2
+    for sums, feature, source in zip(total, block, covariate, strict=True):
+        rows = np.flatnonzero(feature)
+        at, value = bins[source, rows], feature[rows].astype(np.int64)
+        for model, (residual, weight) in enumerate(zip(residuals, weights, strict=True)):
+            np.add.at(sums[:, 0, model], at, value * residual[rows])
+            np.add.at(sums[:, 1, model], at, value * value * weight[rows])
+
+
 def _sources(fmap: FeatureMap, codes: NDArray[np.int16]) -> NDArray[np.float32]:
     count, number = len(fmap.level), fmap.level == NUMBER
     sources = np.empty((count + len(fmap.weights), codes.shape[1]), np.float32)
@@ -142,7 +169,7 @@ def _atoms(fmap: FeatureMap, sources: NDArray[np.float32]) -> NDArray[np.float32
             t = sources[fmap.source[tile]]
             t -= fmap.start[tile, None]
             t *= fmap.slope[tile, None]
-            atoms[1 + tile] = _wave(t) if shape == Shape.WAVE else t.clip(shape - 1, 1, out=t)
+            atoms[1 + tile] = _SHAPES[shape](t)
     return atoms
 
 
@@ -152,6 +179,23 @@ def _wave(t: NDArray[np.float32]) -> NDArray[np.float32]:
     t *= np.float32(0.5) - np.abs(t)
     t *= np.abs(t) * np.float32(57.6) + np.float32(12.4)
     return t
+
+
+def _sigmoid(t: NDArray[np.float32]) -> NDArray[np.float32]:
+    """With t held within [-3, 3] and s = t t: t (s + 27) / (18 s + 54) + 1/2."""
+    square = np.square(t.clip(-3, 3, out=t))
+    t *= square + np.float32(27)
+    t /= square * np.float32(18) + np.float32(54)
+    t += np.float32(0.5)
+    return t
+
+
+_SHAPES: dict[Shape, Callable[[NDArray[np.float32]], NDArray[np.float32]]] = {
+    Shape.LINE: lambda t: t.clip(-1, 1, out=t),
+    Shape.RAMP: lambda t: t.clip(0, 1, out=t),
+    Shape.WAVE: _wave,
+    Shape.SIGMOID: _sigmoid,
+}
 
 
 def _planes(values: NDArray[np.int16]) -> NDArray[np.float32]:

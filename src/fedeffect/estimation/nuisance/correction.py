@@ -10,11 +10,11 @@ from fedeffect.estimation.nuisance.basis import is_additive, prior_of, seeded_te
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort, Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
-from fedeffect.estimation.nuisance.newton import Fit, factorise, fit
+from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample
+from fedeffect.estimation.nuisance.selection import project
 from fedeffect.exact import features as exact
-from fedeffect.exact import linalg
 from fedeffect.exact.features import FeatureMap
 from fedeffect.exact.maths import Floats, expit
 from fedeffect.exact.message import Message
@@ -103,10 +103,7 @@ def _fit_fold(design: Design, likelihood: Likelihood, fold: int) -> Fit:
 
 def _additive(design: Design, result: Fit, m: int) -> Floats:
     """The additive model nearest to model m, in the metric of its curvature."""
-    used, curvature = design.used[m], result.curvature[m]
+    used, nearest = design.used[m], np.zeros(len(design.terms))
     additive = np.array([is_additive(design.columns, design.terms[at]) for at in used])
-    factor = factorise(curvature[np.ix_(additive, additive)], np.ones(additive.sum()))
-    carried = linalg.matvec(curvature[np.ix_(additive, ~additive)], result.coefficients[m, used[~additive]])
-    nearest = np.zeros(len(design.terms))
-    nearest[used[additive]] = result.coefficients[m, used[additive]] + linalg.solve_factored(factor, carried)
+    nearest[used] = project(result.curvature[m], result.coefficients[m, used], additive, np.ones(len(used)))
     return nearest

@@ -23,7 +23,7 @@ _STEPS = 256  # of the link's tables, to a logit
 _LOGITS = np.arange(-16 * _STEPS, 16 * _STEPS + 1) / _STEPS
 _RISK, _SOFT_PART = expit(_LOGITS), log(1 + exp(-np.abs(_LOGITS)))
 _WORST_ERROR = 30.0
-_LOSS_UNIT = 2**14
+LOSS_UNIT = 2**14
 _DITHER = Stream("dither").integers(256, 2**13).astype(np.int16)
 
 
@@ -45,6 +45,10 @@ class Errors:
     loss: Floats
     residual: Floats
     weight: Floats
+
+    def whole_loss(self) -> NDArray[np.int64]:
+        """Each model's sum, in steps of 1 / LOSS_UNIT."""
+        return np.rint(np.minimum(self.loss, 1e6) * LOSS_UNIT).astype(np.int64).sum(axis=1)
 
 
 @dataclass(frozen=True)
@@ -90,9 +94,9 @@ class Likelihood:
     def evaluate(self, coefficients: Floats) -> Evaluation:
         loss, score = np.zeros(len(coefficients), np.int64), np.zeros(coefficients.shape, np.int64)
         for _, features, errors in self.stream(coefficients):
-            loss += np.rint(np.minimum(errors.loss, 1e6) * _LOSS_UNIT).astype(np.int64).sum(axis=1)
+            loss += errors.whole_loss()
             score += self.sums(features, errors.residual)
-        return Evaluation(loss / _LOSS_UNIT, self.unscaled(score))
+        return Evaluation(loss / LOSS_UNIT, self.unscaled(score))
 
     def curvature(self, coefficients: Floats, used: Sequence[Index], rows: int) -> list[Floats]:
         """Each model's Hessian over the features that it uses, estimated from about so many rows.

@@ -1,8 +1,8 @@
 """Terms: the features of a map in a form that can be compared, combined and sent.
 
-A term is a product of up to three atoms. An atom is a line, a ramp or a wave in one column or along a
-direction. So one form holds rules (products of steps), splines and their tensor products, Fourier
-features, and functions of a severity index.
+A term is a product of up to three atoms. An atom is a line, a ramp, a sigmoid or a wave in one column
+or along a direction. So one form holds rules (products of steps), splines and their tensor products,
+Fourier features, and functions of a severity index.
 """
 
 from collections.abc import Iterable, Sequence
@@ -109,13 +109,21 @@ def rung(source: Source, half_turns: int) -> Atom:
     return Atom(source, Shape.WAVE, -_LADDER_END - width // 4, width)
 
 
+def opposite(atom: Atom) -> Atom:
+    """A hinge that faces the other way from the same knot, or one minus a step, indicator or sigmoid."""
+    if atom.shape in (Shape.LINE, Shape.WAVE):
+        return atom
+    bounded = atom.shape == Shape.RAMP and abs(atom.width) < REACH
+    return atom._replace(start=atom.start + atom.width * bounded, width=-atom.width)
+
+
 def product(*atoms: Atom) -> Term:
     return tuple(sorted(atoms))
 
 
 def wide_atoms(term: Term) -> int:
     """How many of its atoms are lines or hinges, which use only a small part of their range."""
-    return sum(atom.shape != Shape.WAVE and abs(atom.width) >= REACH for atom in term)
+    return sum(atom.shape in (Shape.LINE, Shape.RAMP) and abs(atom.width) >= REACH for atom in term)
 
 
 def gain(term: Term) -> int:

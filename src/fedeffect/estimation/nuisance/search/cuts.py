@@ -1,56 +1,92 @@
-"""Moving each rule's cuts to where the outcome or the treatment really jumps."""
+"""Where the outcome or the treatment jumps, from residual sums at every code of a covariate.
 
+A profile is those sums for one covariate, times the rest of a term. They move a rule's cuts to the exact
+code, and find the jumps that smooth terms have been papering over.
+"""
+
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
-from fedeffect.estimation.nuisance.inputs import BLANK
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.terms import Atom, product
+from fedeffect.estimation.nuisance.terms import Atom, Term, column, opposite, product
 from fedeffect.exact import features as exact
-from fedeffect.exact.features import FULL_SCALE
-from fedeffect.exact.maths import total
+from fedeffect.exact.features import BINS, FULL_SCALE, Shape
+from fedeffect.exact.maths import Floats, total
 
-_WINDOW = 200  # codes either side, which is 0.4 standard deviations
-_UNIT = 2**16
+Profile = tuple[Term, int]
+
+_FURTHEST = 256  # codes, which is half a standard deviation
 _LEAST_GAIN = 2.5  # in log likelihood; noise alone offers about 1
+_WINDOWS = (16, 48, 144)
+_LEAST_STATISTIC = 14.0
+_MOST_PROFILES = 160
+_UNIT = 1024
 
 
-def sharpen(state: State) -> State:
-    """Move the one cut of each term that gains most, with the coefficients held fixed.
+def sharpen(state: State, numbers: Sequence[int]) -> tuple[State, list[Term]]:
+    """The state with each term's most misplaced cut moved, and candidate terms for new jumps.
 
-    Switching a term on for a row adds r j - w j^2 / 2 to the log likelihood, where j is the jump. So
-    running sums of those over the codes near a cut give the gain from every possible move.
+    Jumps are sought in each of the columns `numbers` alone, and wherever a term has a numeric atom.
     """
-    cuts = [(t, a) for t, term in enumerate(state.learned) for a, atom in enumerate(term) if _is_cut(atom)]
-    if not cuts:
-        return state
-    atoms = [state.learned[t][a] for t, a in cuts]
-    others = state.columns.compile([state.learned[t][:a] + state.learned[t][a + 1 :] for t, a in cuts])
-    covariate = state.columns.covariate[[atom.source[0][0] for atom in atoms]]
-    below = np.array([min(atom.start, atom.start + atom.width) for atom in atoms], np.int16)[:, None]
-    jumps = state.coefficients[:, [len(state.given) + t for t, _ in cuts]] * [atom.width for atom in atoms]
-    gains = np.zeros(len(cuts) * 2 * _WINDOW)
-    for codes, residual, weight in state.residuals():
-        rest = exact.features(others, codes)
-        place = (codes * (codes != BLANK))[covariate] - (below - (_WINDOW - 1))
-        cut, row = np.nonzero((place.view(np.uint16) < 2 * _WINDOW) & (rest != 0))
-        near = place[cut, row]
-        jump = jumps[:, cut] * (rest[cut, row] * np.where(near < _WINDOW, 1, -1) / FULL_SCALE)
-        gain = total(jump * (residual[:, row] - weight[:, row] * jump / 2), axis=0)
-        gains += np.bincount(cut * (2 * _WINDOW) + near, np.rint(gain * _UNIT), len(gains))
-    lower, upper = gains.reshape(len(cuts), 2, _WINDOW).transpose(1, 0, 2)
-    moves = np.hstack([lower[:, ::-1].cumsum(axis=1), upper.cumsum(axis=1)]) / _UNIT
-    shifts = np.concatenate([-1 - np.arange(_WINDOW), 1 + np.arange(_WINDOW)])[moves.argmax(axis=1)]
-    learned, best = list(state.learned), np.full(len(state.learned), _LEAST_GAIN)
-    for (t, a), atom, shift, worth in zip(cuts, atoms, shifts.tolist(), moves.max(axis=1), strict=True):
-        moved = product(
-            *state.learned[t][:a], *state.learned[t][a + 1 :], atom._replace(start=atom.start + shift)
-        )
-        if worth > best[t] and moved not in learned:
-            learned[t], best[t] = moved, worth
-    return replace(state, learned=learned)
+    wanted = [((), index) for index in numbers]
+    wanted += [
+        (term[:at] + term[at + 1 :], atom.source[0][0])
+        for term in state.learned
+        for at, atom in enumerate(term)
+        if len(atom.source) == 1 and not state.columns.is_indicator(atom.source)
+    ]
+    profiles = _running_sums(state, list(dict.fromkeys(wanted))[:_MOST_PROFILES])
+    learned, jumps = list(state.learned), []
+    for at, term in enumerate(state.learned):
+        moved = _moved(term, state.coefficients[:, len(state.given) + at], profiles)
+        learned[at] = term if moved in learned else moved
+    for (rest, index), sums in profiles.items():
+        steps = [Atom(column(index), Shape.RAMP, cut, 1) for cut in _jumps(*sums)]
+        jumps += [product(*rest, side) for step in steps for side in (step, opposite(step))[: 1 + bool(rest)]]
+    return replace(state, learned=learned), jumps
 
 
-def _is_cut(atom: Atom) -> bool:
-    return abs(atom.width) == 1 and len(atom.source) == 1
+def _running_sums(state: State, profiles: Sequence[Profile]) -> dict[Profile, Floats]:
+    """For each, (2, models, BINS): the residual and weight sums over all codes up to each one."""
+    fmap = state.columns.compile([rest for rest, _ in profiles])
+    covariate = state.columns.covariate[[index for _, index in profiles]]
+    sums = np.zeros((len(profiles), BINS, 2, len(state.models)), np.int64)
+    scale = _UNIT * state.dispersion[:, None]
+    for codes, *errors in state.residuals() if profiles else ():
+        residuals, weights = (np.rint(part * scale).astype(np.int16) for part in errors)
+        exact.histogram(codes, covariate, exact.features(fmap, codes), residuals, weights, sums)
+    unit = scale * np.array([FULL_SCALE, FULL_SCALE**2])[:, None, None]
+    return dict(zip(profiles, sums.cumsum(axis=1).transpose(0, 2, 3, 1) / unit, strict=True))
+
+
+def _moved(term: Term, coefficients: Floats, profiles: dict[Profile, Floats]) -> Term:
+    """Switching a jump j on for some rows adds j R - j^2 W / 2 to the log likelihood."""
+    best, most = term, _LEAST_GAIN
+    for at, atom in enumerate(term):
+        rest, below = term[:at] + term[at + 1 :], min(atom.start, atom.start + atom.width) + BINS // 2
+        sums = profiles.get((rest, atom.source[0][0]))
+        if abs(atom.width) != 1 or len(atom.source) > 1 or sums is None or not 0 <= below < BINS:
+            continue
+        first = max(below - _FURTHEST, 0)
+        residual, weight = sums[:, :, below, None] - sums[:, :, first : below + _FURTHEST]
+        jump = coefficients[:, None] * atom.width
+        gain = total(jump * residual - jump * jump * np.abs(weight) / 2, axis=0)
+        if gain.max() > most:
+            moved = atom._replace(start=atom.start + first + int(gain.argmax()) - below)
+            best, most = product(*rest, moved), float(gain.max())
+    return best
+
+
+def _jumps(residual: Floats, weight: Floats) -> list[int]:
+    """At each scale, the code after which the mean residual changes most, if that is more than chance."""
+    cuts = set()
+    for window in _WINDOWS:
+        totals, weights = (sums[:, window:] - sums[:, :-window] for sums in (residual, weight))
+        means, variances = totals / (weights + 1), 1 / (weights + 1)
+        change = means[:, window:] - means[:, :-window]
+        statistic = total(change * change / (variances[:, window:] + variances[:, :-window]), axis=0)
+        if statistic.max() > _LEAST_STATISTIC:
+            cuts.add(int(statistic.argmax()) + window - BINS // 2)
+    return sorted(cuts)

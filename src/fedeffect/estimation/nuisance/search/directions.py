@@ -1,20 +1,18 @@
 """Directions, such as a severity index, along which risk or treatment is curved.
 
 Products of three atoms cannot follow a function of ten covariates' sum. A small network finds such
-directions roughly, and Gauss-Newton steps on the whole model then aim them.
+directions roughly, and `refine` then aims them.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.nuisance.basis import prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import Gram, Linear, weigh
-from fedeffect.estimation.nuisance.newton import factorise
+from fedeffect.estimation.nuisance.likelihood import Linear
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.terms import Source, Term, directions_of, product
+from fedeffect.estimation.nuisance.terms import Source, Term, directions_of
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, WEIGHT_BUDGET, WEIGHT_UNIT
@@ -23,14 +21,10 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 _UNITS = 32
-_STEPS = 400
-_BATCH = 1024
-_RATE = 0.06
+_STEPS = 900
+_RATE = 0.035
 _ALIKE = 0.9  # the correlation beyond which two directions count as one
-_NUDGE = CODE_UNIT // 4
-_STEEPEST = 2.0  # logits to a standard deviation
-_DAMPING = 100.0
-_FAINT = 0.02  # weights well under this are drawn to zero
+FAINT = 0.02  # weights well under this are drawn to zero
 
 
 @dataclass(frozen=True)
@@ -60,7 +54,7 @@ class Space:
 
     def source(self, weights: Floats) -> Source:
         """Empty unless the weights mix two columns or more, and keep within their budget."""
-        whole = np.rint(weights * WEIGHT_UNIT) * (np.abs(weights) > _FAINT / 2)
+        whole = np.rint(weights * WEIGHT_UNIT) * (np.abs(weights) > FAINT / 2)
         if np.count_nonzero(whole) < 2 or np.abs(whole).sum() > WEIGHT_BUDGET:
             return ()
         return tuple((index, int(w)) for index, w in zip(self.indices, whole, strict=True) if w)
@@ -145,87 +139,3 @@ class _Adam:
         self._drift = 0.9 * self._drift + 0.1 * push
         self._size, self._seen = 0.97 * self._size + 0.03 * size, 0.97 * self._seen + 0.03
         return self._drift / np.sqrt(self._size / self._seen + 1e-20)
-
-
-def aim(state: State, space: Space) -> State:
-    """One Gauss-Newton step on all directions and coefficients together, kept if it lowers the loss."""
-    sources = directions_of(state.learned)
-    if not sources:
-        return state
-    used = [used_by(model, state.columns, state.terms) for model in state.models]
-    weights, prior = space.weights(sources), prior_of(state.columns, state.terms)
-    ends = np.cumsum([0, *map(len, used)])
-    size, shared = len(state.terms), ends[-1] + np.arange(weights.size)
-    curvature, score = np.zeros((ends[-1] + weights.size,) * 2), np.zeros(ends[-1] + weights.size)
-    for m, (own_score, own_curvature) in enumerate(zip(*_linearised(state, space, sources), strict=True)):
-        place, index = np.r_[ends[m] : ends[m + 1], shared], np.r_[used[m], size : size + weights.size]
-        curvature[np.ix_(place, place)] += own_curvature[np.ix_(index, index)] / state.dispersion[m]
-        score[place] += own_score[index] / state.dispersion[m]
-    at = np.concatenate(
-        [*(row[index] for row, index in zip(state.coefficients, used, strict=True)), weights.ravel()]
-    )
-    penalty = 1 / np.concatenate(
-        [*(prior.variance[index] for index in used), at[shared] * at[shared] + _FAINT * _FAINT]
-    )
-    factor = factorise(curvature, penalty + _DAMPING * (np.arange(len(at)) >= ends[-1]))
-    step = linalg.solve_factored(factor, score - penalty * at)
-    before = _loss(state)
-    for stride in (1.0, 0.4):
-        moved, coefficients = at + stride * step, state.coefficients.copy()
-        for m, index in enumerate(used):
-            coefficients[m, index] = moved[ends[m] : ends[m + 1]]
-        aimed = {
-            old: space.source(row) or old
-            for old, row in zip(sources, moved[shared].reshape(weights.shape), strict=True)
-        }
-        learned = [
-            product(*(a._replace(source=aimed.get(a.source, a.source)) for a in t)) for t in state.learned
-        ]
-        trial = replace(state, learned=learned, coefficients=coefficients)
-        if _loss(trial) < before + weights.size / 4:  # the pull towards zero may cost a little fit
-            return trial
-    return state
-
-
-def _loss(state: State) -> float:
-    return float(total(state.likelihood().evaluate(state.coefficients).loss / state.dispersion))
-
-
-def _linearised(state: State, space: Space, sources: Sequence[Source]) -> tuple[Floats, list[Floats]]:
-    """Each model's score and curvature in its coefficients and then in each direction's weights."""
-    nudged, slopes = _slopes(state, sources)
-    size, models = len(state.terms), len(state.models)
-    likelihood, width = state.likelihood([*space.terms, *nudged]), size + len(sources) * len(space.terms)
-    padded = np.pad(state.coefficients, ((0, 0), (0, len(space.terms) + len(nudged))))
-    grams, score = [Gram(width) for _ in range(models)], np.zeros((models, width), np.int64)
-    seen = rows = 0
-    for _, block, errors in likelihood.stream(padded):
-        lines = block[size : size + len(space.terms)]
-        steepness = slopes(block[size + len(lines) :]).reshape(len(sources), models, -1).clip(-1, 1)
-        along = (likelihood.sums(lines, errors.residual * slope) for slope in steepness)
-        score += np.hstack([likelihood.sums(block[:size], errors.residual), *along])
-        rows += block.shape[1]
-        if seen < 20 * width:
-            seen = rows
-            for m, gram in enumerate(grams):
-                gram.add(
-                    np.vstack([block[:size], *(weigh(lines, slope) for slope in steepness[:, m])]),
-                    errors.weight[m],
-                )
-    unit = np.concatenate([np.ones(size), np.tile(space.unit * FULL_SCALE * _STEEPEST, len(sources))])
-    return likelihood.unscaled(score) * unit, [
-        gram.matrix(rows / seen, seen) * np.outer(unit, unit) for gram in grams
-    ]
-
-
-def _slopes(state: State, sources: Sequence[Source]) -> tuple[list[Term], Linear]:
-    """Shifted terms whose differences give each model's slope along each direction, over _STEEPEST."""
-    nudged, entries = [], []
-    for at, term in enumerate(state.learned, len(state.given)):
-        for a, atom in enumerate(term):
-            for sign in (1, -1) if atom.source in sources else ():
-                nudged.append((*term[:a], atom._replace(start=atom.start - sign * _NUDGE), *term[a + 1 :]))
-                entry = np.zeros((len(sources), len(state.models)))
-                entry[sources.index(atom.source)] = sign * state.coefficients[:, at]
-                entries.append(entry.ravel())
-    return nudged, Linear(np.array(entries).T * CODE_UNIT / (2 * _NUDGE * _STEEPEST))

@@ -1,5 +1,6 @@
 """Growing a map in stages at one site: refit, refine what there is, offer candidates, keep the best."""
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -10,19 +11,24 @@ from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Gram
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.cuts import sharpen
-from fedeffect.estimation.nuisance.search.directions import Space, aim, discover
+from fedeffect.estimation.nuisance.search.directions import Space, discover
+from fedeffect.estimation.nuisance.search.refine import refine
 from fedeffect.estimation.nuisance.search.screen import candidates, variants
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.selection import select
-from fedeffect.estimation.nuisance.terms import MOST_MIXED, Columns, Term, column, directions_of
-from fedeffect.exact.linalg import matvec
+from fedeffect.estimation.nuisance.selection import eliminate, project, select
+from fedeffect.estimation.nuisance.terms import MOST_MIXED, Columns, Source, Term, column, directions_of
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 _STAGES = 5
-_NEW_DIRECTIONS = (8, 0, 4, 0, 0, 0, 0, 0)
+_NEW_DIRECTIONS = (6, 0, 4, 0, 0, 0, 0, 0)
 _MOST_SCREENED = 96
-_TOLL_TO_ENTER, _TOLL_TO_STAY = 12.0, 8.0
+_TOLL_TO_ENTER, _TOLL_PER_ATOM, _TOLL_TO_STAY = 8.0, 3.0, 12.0
+_STEPS = 3
+_ADD = 100
+_REFINES = 1
+_MIXING = 3
+_TOLL_PER_DIRECTION = 100.0
 _CURVATURE_ROWS = 32768
 _POOL = 900
 
@@ -42,26 +48,32 @@ def grow(
         columns, sample, models, given, [], np.zeros((len(models), len(given))), np.ones(len(models))
     )
     state = replace(state, coefficients=state.likelihood().calibrate([state.coefficients], 8192))
-    state = state.refit(steps=4, refreshes=2)
+    additive = state.fit(steps=4, refreshes=2)
+    state = replace(state, coefficients=additive.coefficients, dispersion=additive.dispersion)
     relevant = _relevant(state)
     space = Space.of(state, sorted(relevant[:MOST_MIXED]))
     numbers = {column(index): 0 for index in sorted(relevant) if index < columns.numbers}
     flags = [index for index in sorted(relevant) if index >= columns.numbers]
     leads: list[Term] = []
     for stage in range(_STAGES):
-        state = sharpen(aim(state, space))
+        jumps: list[Term] = []
+        if stage:
+            for _ in range(_REFINES):
+                state = refine(state, space)
+            state, jumps = sharpen(state, [index for index in sorted(relevant) if index < columns.numbers])
         sources = directions_of(state.learned)
         if (room := min(_NEW_DIRECTIONS[stage], directions - len(sources))) > 0 and len(relevant) > 1:
             sources += discover(state, space, room, stream)
         centres = numbers | {source: space.centre(source) for source in sources}
         offered = candidates(state, centres, flags, leads, _POOL)
+        if stage < _MIXING:
+            offered = [term for term in offered if len(term) == 1 or not directions_of([term])]
         leads = [term for term in offered if len(term) % 2 == 0 and not directions_of([term])][:60]
-        before = set(state.learned)
-        state = _choose(state, offered + variants(state.learned)[:_POOL], count)
-        if before >= set(state.learned):
+        larger = _add(state, jumps + offered + variants(state.learned)[:_POOL], min(count, _ADD))
+        if larger.learned == state.learned:
             return state.learned
-        state = state.refit(steps=2, refreshes=1)
-    return sharpen(aim(state, space)).learned
+        state = _prune(larger, count)
+    return sharpen(refine(state, space), [])[0].learned
 
 
 def _relevant(state: State) -> list[int]:
@@ -77,21 +89,49 @@ def _relevant(state: State) -> list[int]:
     return np.argsort(-worth[:-1], kind="stable")[:_MOST_SCREENED].tolist()
 
 
-def _choose(state: State, offered: Sequence[Term], count: int) -> State:
-    """Add the best of the offered terms, then choose afresh among old and new to drop what they replace."""
+def _add(state: State, offered: Sequence[Term], count: int) -> State:
+    """With the best of the offered terms, whose coefficients start at zero."""
     present = set(state.terms)
     offered = [term for term in dict.fromkeys(offered) if term not in present]
     terms, size = state.terms + offered, len(state.terms)
     curvature, score, weight = _quadratic(state, offered)
     penalty = 1 / (prior_of(state.columns, terms).variance * float(weight.max()))
-    added = select(curvature, score, penalty, size, count // 2 + 1, _TOLL_TO_ENTER)
-    index = np.array([*range(size), *added])
-    curvature, coefficients = curvature[np.ix_(index, index)], state.coefficients * np.sqrt(weight)[:, None]
-    score = score[:, index] + matvec(
-        curvature[:, len(state.given) : size], coefficients[:, len(state.given) :]
+    toll = np.array([_TOLL_TO_ENTER + _TOLL_PER_ATOM * len(term) for term in offered])
+    added = [terms[at] for at in select(curvature, score, penalty, size, count, toll)]
+    return replace(
+        state,
+        learned=state.learned + added,
+        coefficients=np.pad(state.coefficients, ((0, 0), (0, len(added)))),
     )
-    kept = select(curvature, score, penalty[index], len(state.given), count, _TOLL_TO_STAY)
-    return state.with_terms([terms[index[at]] for at in kept])
+
+
+def _prune(state: State, count: int) -> State:
+    """Refit, then keep up to `count` learned terms that still earn their place, best first."""
+    result, given = state.fit(steps=_STEPS, refreshes=1), len(state.given)
+    penalty = 1 / prior_of(state.columns, state.terms).variance
+    curvatures = [
+        curvature / unit for curvature, unit in zip(result.curvature, result.dispersion, strict=True)
+    ]
+    order, worth = eliminate(
+        [
+            curvature + np.diag(penalty[index])
+            for curvature, index in zip(curvatures, state.used, strict=True)
+        ],
+        [row[index] for row, index in zip(result.coefficients, state.used, strict=True)],
+        [index >= given for index in state.used],
+    )
+    earned: Counter[Source] = Counter()
+    for at, cost in zip(order, worth.tolist(), strict=True):
+        earned.update(dict.fromkeys(directions_of([state.learned[at]]), int(cost * (cost > _TOLL_TO_STAY))))
+    order = order[: np.flatnonzero(worth > _TOLL_TO_STAY).max(initial=-1) + 1]
+    order = [
+        at for at in order if all(earned[s] > _TOLL_PER_DIRECTION for s in directions_of([state.learned[at]]))
+    ][:count]
+    kept, coefficients = [*range(given), *(given + at for at in order)], result.coefficients
+    for row, curvature, index in zip(coefficients, curvatures, state.used, strict=True):
+        row[index] = project(curvature, row[index], np.isin(index, kept), penalty[index])
+    learned = [state.learned[at] for at in order]
+    return replace(state, learned=learned, coefficients=coefficients[:, kept], dispersion=result.dispersion)
 
 
 def _quadratic(state: State, offered: Sequence[Term]) -> tuple[Floats, Floats, Floats]:

@@ -7,33 +7,41 @@ import numpy as np
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.likelihood import weigh
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.terms import MOST_ATOMS, REACH, Atom, Source, Term, product, rung
+from fedeffect.estimation.nuisance.terms import (
+    MOST_ATOMS,
+    REACH,
+    Atom,
+    Source,
+    Term,
+    line,
+    opposite,
+    product,
+    rung,
+)
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, Shape
 from fedeffect.exact.maths import Floats, total
 
 # In standard deviations. Cuts and knots need only be near: later steps move them.
-_CUTS = (-1.6, -1.0, -0.5, 0.0, 0.5, 1.0, 1.6)
-_KNOTS = (-1.2, -0.6, 0.0, 0.6, 1.2)
-_SOFT_STARTS, _SOFT_WIDTH = (-1.5, -0.75, 0.0), 1.5
+_FAMILY = (
+    (Shape.LINE, REACH, (0.0,)),
+    (Shape.RAMP, 1, (0.0, -1.4, -0.7, 0.7, 1.4)),
+    (Shape.RAMP, REACH, (0.0, -0.9, 0.9)),
+    (Shape.SIGMOID, 3 * CODE_UNIT // 4, (0.0, -0.8, 0.8)),
+    (Shape.WAVE, 3 * CODE_UNIT, (0.0, 0.75)),
+)
+_PARENT_ATOMS = (1, 6)  # the central step and hinge
 _MOMENT_ROWS = 16384
 _MOST_PARENTS = 320
 
 
 def family(source: Source, centre: int) -> list[Atom]:
-    """The line first, then steps, hinges and soft thresholds."""
-    ramps = [(_CUTS, 1), (_KNOTS, REACH), (_SOFT_STARTS, round(_SOFT_WIDTH * CODE_UNIT))]
+    """The line first, then steps, hinges, sigmoids and waves."""
     return [
-        Atom(source, Shape.LINE, centre, REACH),
-        *(Atom(source, Shape.RAMP, centre + round(z * CODE_UNIT), width) for zs, width in ramps for z in zs),
+        Atom(source, shape, centre + round(start * CODE_UNIT), width)
+        for shape, width, starts in _FAMILY
+        for start in starts
     ]
-
-
-def opposite(atom: Atom) -> Atom:
-    """A hinge that faces the other way from the same knot; otherwise one minus the ramp."""
-    if atom.shape != Shape.RAMP:
-        return atom
-    return atom._replace(start=atom.start + atom.width * (abs(atom.width) < REACH), width=-atom.width)
 
 
 def candidates(
@@ -65,41 +73,41 @@ def candidates(
 
 
 def variants(terms: Sequence[Term]) -> list[Term]:
-    """Terms with one knot or soft threshold moved, made gentler or steeper, or with one atom dropped."""
+    """Terms with one atom dropped, turned round or given another shape."""
     found = []
     for term in terms:
         for at, atom in enumerate(term):
             others = term[:at] + term[at + 1 :]
-            found += [product(*others, changed) for changed in _nudged(atom)] + [others] * (len(term) > 1)
+            if others:
+                found += [
+                    others,
+                    *(product(*others, changed) for changed in (opposite(atom), *_reshaped(atom))),
+                ]
     return list(dict.fromkeys(found))
 
 
-def _nudged(atom: Atom) -> list[Atom]:
-    start, width = atom.start, atom.width
-    if atom.shape != Shape.RAMP or abs(width) == INDICATOR:
+def _reshaped(atom: Atom) -> list[Atom]:
+    if atom.shape == Shape.RAMP and abs(atom.width) == INDICATOR:
         return []
-    if abs(width) == 1:
-        return [atom._replace(start=start - 150 * width, width=300 * width)]
-    moved = [atom._replace(start=start + shift) for shift in (-90, 90)]
-    if abs(width) >= REACH:
-        return moved
-    wider = atom._replace(start=start - width // 4, width=width * 3 // 2)
-    steeper = atom._replace(
-        start=start + width // 4, width=width // 2 if abs(width) > 200 else width // abs(width)
-    )
-    return [*moved, steeper, *[wider] * (abs(wider.width) < REACH)]
+    side = 1 if atom.width > 0 else -1
+    sigmoid = atom._replace(shape=Shape.SIGMOID, width=side * CODE_UNIT)
+    hinge = atom._replace(shape=Shape.RAMP, width=side * REACH)
+    if abs(atom.width) == 1:
+        return [sigmoid._replace(width=side * CODE_UNIT // 3)]
+    if atom.shape == Shape.RAMP:
+        return [sigmoid._replace(start=atom.start + side * CODE_UNIT), line(atom.source)]
+    return [sigmoid, hinge, opposite(hinge)] if atom.shape == Shape.LINE else [hinge, line(atom.source)]
 
 
 def _parents(
     learned: Sequence[Term], families: Sequence[Sequence[Atom]], leads: Sequence[Term]
 ) -> list[Term]:
-    middle = [len(_CUTS) // 2 + 1, len(_CUTS) + len(_KNOTS) // 2 + 1]
     singles = [atoms[0] for atoms in families]
     singles += [
         side
         for atoms in families
         if len(atoms) > 1
-        for at in middle
+        for at in _PARENT_ATOMS
         for side in (atoms[at], opposite(atoms[at]))
     ]
     parts = [

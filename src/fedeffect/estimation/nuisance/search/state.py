@@ -1,7 +1,7 @@
 """A search's current model, and its residuals."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.basis import prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import Model
-from fedeffect.estimation.nuisance.likelihood import Likelihood
-from fedeffect.estimation.nuisance.newton import fit
+from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
+from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term
 from fedeffect.exact import features as exact
@@ -31,29 +31,24 @@ class State:
     def terms(self) -> list[Term]:
         return self.given + self.learned
 
+    @cached_property
+    def used(self) -> list[Index]:
+        return [used_by(model, self.columns, self.terms) for model in self.models]
+
     def likelihood(self, more: Sequence[Term] = ()) -> Likelihood:
         return Likelihood(self.sample, self.models, self.columns.compile([*self.terms, *more]))
 
-    def refit(self, steps: int, refreshes: int) -> "State":
-        used = [used_by(model, self.columns, self.terms) for model in self.models]
-        priors = [prior_of(self.columns, self.terms)] * len(used)
-        result = fit(
+    def fit(self, steps: int, refreshes: int) -> Fit:
+        priors = [prior_of(self.columns, self.terms)] * len(self.models)
+        return fit(
             self.likelihood(),
-            used,
+            self.used,
             priors,
             self.coefficients,
             borrowed=False,
             steps=steps,
             refreshes=refreshes,
         )
-        return replace(self, coefficients=result.coefficients, dispersion=result.dispersion)
-
-    def with_terms(self, learned: list[Term]) -> "State":
-        """The same model in other terms. New ones start at zero."""
-        known = {term: at for at, term in enumerate(self.terms)}
-        padded = np.pad(self.coefficients, ((0, 0), (0, 1)))
-        coefficients = padded[:, [known.get(term, -1) for term in self.given + learned]]
-        return replace(self, learned=learned, coefficients=coefficients)
 
     def residuals(self) -> Iterator[tuple[NDArray[np.int16], Floats, Floats]]:
         """Each block's codes, with its residuals and weights (models, rows) at unit dispersion."""

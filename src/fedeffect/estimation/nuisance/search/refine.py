@@ -1,0 +1,164 @@
+"""A Gauss-Newton step on everything continuous: coefficients, directions, and the place and width of atoms.
+
+Choosing among fixed atoms leaves every term with an error just too small to detect, and dozens of those add
+up to a bias. Fitting a parameter costs only its sampling error, which is ten times less.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.basis import prior_of
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Gram, Linear, weigh
+from fedeffect.estimation.nuisance.newton import factorise
+from fedeffect.estimation.nuisance.search.directions import FAINT, Space
+from fedeffect.estimation.nuisance.search.state import State
+from fedeffect.estimation.nuisance.terms import REACH, Atom, Source, Term, directions_of, product
+from fedeffect.exact import linalg
+from fedeffect.exact.features import FULL_SCALE, Shape
+from fedeffect.exact.maths import Floats, total
+
+_NUDGE = CODE_UNIT // 4
+_STEEPEST = 2.0  # logits to a standard deviation
+_WEIGHT_DAMPING = 100.0
+_KNOB_DAMPING = 0.5
+_MOST_KNOBS = 200
+_ROWS_PER_PARAMETER = 20
+
+
+@dataclass(frozen=True)
+class _Knob:
+    """One atom's start or width, in units small enough for the atom to change almost linearly."""
+
+    term: int
+    atom: int
+    widens: bool
+
+    def turn(self, term: Term, amount: float) -> Term:
+        atom = term[self.atom]
+        if self.widens:
+            stretch = 1 + abs(amount) * (0.25 if atom.shape == Shape.SIGMOID else 0.06)
+            size = abs(atom.width) * (stretch if amount > 0 else 1 / stretch)
+            atom = atom._replace(
+                width=round(min(max(size, 24), 16 * CODE_UNIT)) * (1 if atom.width > 0 else -1)
+            )
+        else:
+            unit = abs(atom.width) / (3 if atom.shape == Shape.SIGMOID else 14)
+            atom = atom._replace(start=min(max(atom.start + round(amount * unit), -4 * REACH), 4 * REACH))
+        return (*term[: self.atom], atom, *term[self.atom + 1 :])
+
+
+def refine(state: State, space: Space) -> State:
+    """The step is kept only if the exact loss bears it out."""
+    sources, knobs = directions_of(state.learned), _knobs(state)
+    if not sources and not knobs:
+        return state
+    weights, prior = space.weights(sources), prior_of(state.columns, state.terms)
+    ends = np.cumsum([0, *map(len, state.used)])
+    shared = np.arange(len(knobs) + weights.size)
+    curvature, score = np.zeros((ends[-1] + len(shared),) * 2), np.zeros(ends[-1] + len(shared))
+    before, scores, curvatures = _linearised(state, space, sources, knobs)
+    for m, used in enumerate(state.used):
+        place, index = np.r_[ends[m] : ends[m + 1], ends[-1] + shared], np.r_[used, len(state.terms) + shared]
+        curvature[np.ix_(place, place)] += curvatures[m][np.ix_(index, index)] / state.dispersion[m]
+        score[place] += scores[m, index] / state.dispersion[m]
+    fitted = [row[used] for row, used in zip(state.coefficients, state.used, strict=True)]
+    at = np.concatenate([*fitted, np.zeros(len(knobs)), weights.ravel()])
+    sparse = (weights * weights + FAINT * FAINT).ravel()
+    penalty = 1 / np.concatenate(
+        [*(prior.variance[u] for u in state.used), np.full(len(knobs), 1 / _KNOB_DAMPING), sparse]
+    )
+    damping = _WEIGHT_DAMPING * (np.arange(len(at)) >= len(at) - weights.size)
+    for caution in (0.0, 0.01):  # Levenberg and Marquardt's remedy for a step too long
+        held = caution * linalg.diagonal(curvature) * (np.arange(len(at)) >= ends[-1])
+        moved = at + linalg.solve_factored(
+            factorise(curvature, penalty + damping + held), score - penalty * at
+        )
+        *fitted, turns, aims = np.split(moved, [*ends[1:], ends[-1] + len(knobs)])
+        aimed = {
+            s: space.source(row) or s for s, row in zip(sources, aims.reshape(weights.shape), strict=True)
+        }
+        trial = _rebuilt(state, fitted, dict(zip(knobs, turns.tolist(), strict=True)), aimed)
+        loss = float(total(trial.likelihood().evaluate(trial.coefficients).loss / state.dispersion))
+        if loss < before + weights.size / 8:  # the pull towards zero may cost a little fit
+            return trial
+    return state
+
+
+def _rebuilt(
+    state: State, fitted: Sequence[Floats], turns: dict[_Knob, float], aimed: dict[Source, Source]
+) -> State:
+    coefficients, learned = state.coefficients.copy(), list(state.learned)
+    for row, used, values in zip(coefficients, state.used, fitted, strict=True):
+        row[used] = values
+    for knob, amount in turns.items():
+        learned[knob.term] = knob.turn(learned[knob.term], amount)
+    learned = [
+        product(*(atom._replace(source=aimed.get(atom.source, atom.source)) for atom in t)) for t in learned
+    ]
+    return replace(state, learned=learned, coefficients=coefficients)
+
+
+def _knobs(state: State) -> list[_Knob]:
+    return [
+        _Knob(t, a, widens)
+        for t, term in enumerate(state.learned)
+        for a, atom in enumerate(term)
+        for widens in (False, True)[: _freedom(atom)]
+    ][:_MOST_KNOBS]
+
+
+def _freedom(atom: Atom) -> int:
+    if atom.shape == Shape.RAMP:
+        return int(abs(atom.width) == REACH)
+    return 0 if atom.shape == Shape.LINE else 2
+
+
+def _linearised(
+    state: State, space: Space, sources: Sequence[Source], knobs: Sequence[_Knob]
+) -> tuple[float, Floats, list[Floats]]:
+    """The loss, and each model's score and curvature in its coefficients, the knobs and directions' weights."""
+    nudged, slopes = _slopes(state, sources)
+    turned = [knob.turn(state.learned[knob.term], amount) for amount in (1, -1) for knob in knobs]
+    size, models, more = len(state.terms), len(state.models), [*turned, *space.terms, *nudged]
+    likelihood, width = state.likelihood(more), size + len(knobs) + len(sources) * len(space.terms)
+    grams, score = [Gram(width) for _ in range(models)], np.zeros((models, width), np.int64)
+    loss, seen, rows = np.zeros(models, np.int64), 0, 0
+    for _, block, errors in likelihood.stream(np.pad(state.coefficients, ((0, 0), (0, len(more))))):
+        own, up, down, lines, rest = np.split(
+            block, np.cumsum([size, len(knobs), len(knobs), len(space.terms)])
+        )
+        own = np.vstack([own, (up.astype(np.int16) - down).clip(-FULL_SCALE, FULL_SCALE).astype(np.int8)])
+        steepness = (
+            slopes(rest).reshape(len(sources), models, -1).clip(-1, 1) if sources else np.zeros((0, models))
+        )
+        along = (likelihood.sums(lines, errors.residual * slope) for slope in steepness)
+        score += np.hstack([likelihood.sums(own, errors.residual), *along])
+        loss, rows = loss + errors.whole_loss(), rows + block.shape[1]
+        if seen < _ROWS_PER_PARAMETER * width:
+            seen = rows
+            for m, gram in enumerate(grams):
+                gram.add(np.vstack([own, *(weigh(lines, slope[m]) for slope in steepness)]), errors.weight[m])
+    levers = state.coefficients[:, [len(state.given) + knob.term for knob in knobs]] / 2
+    steps = np.tile(space.unit * FULL_SCALE * _STEEPEST, (models, len(sources)))
+    units = np.hstack([np.ones((models, size)), levers, steps])
+    curvatures = [
+        g.matrix(rows / seen, seen) * np.outer(unit, unit) for g, unit in zip(grams, units, strict=True)
+    ]
+    return float(total(loss / LOSS_UNIT / state.dispersion)), likelihood.unscaled(score) * units, curvatures
+
+
+def _slopes(state: State, sources: Sequence[Source]) -> tuple[list[Term], Linear]:
+    """Shifted terms whose differences give each model's slope along each direction, over _STEEPEST."""
+    nudged: list[Term] = [()]
+    entries = [np.zeros(len(sources) * len(state.models))]
+    for at, term in enumerate(state.learned, len(state.given)):
+        for a, atom in enumerate(term):
+            for sign in (1, -1) if atom.source in sources else ():
+                nudged.append((*term[:a], atom._replace(start=atom.start - sign * _NUDGE), *term[a + 1 :]))
+                entry = np.zeros((len(sources), len(state.models)))
+                entry[sources.index(atom.source)] = sign * state.coefficients[:, at]
+                entries.append(entry.ravel())
+    return nudged, Linear(np.array(entries).T * CODE_UNIT / (2 * _NUDGE * _STEEPEST))
