@@ -11,7 +11,7 @@ from fedeffect import estimation
 from fedeffect.estimation.estimate import Estimate, Interval, combine, predict
 from fedeffect.estimation.protocol import Bystander, Limits, NotEstimable, Step, Workspace
 from fedeffect.exact.message import Message
-from fedeffect.site.gate import _broken_limit as broken_limit
+from fedeffect.site.gate import broken_limit
 from fedeffect.site.policy import Release
 from fedeffect.study.model import Question, Study
 from fedeffect.study.table import Table

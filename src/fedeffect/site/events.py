@@ -1,19 +1,19 @@
 """What a site tells its own operator: JSON lines on standard error, and Prometheus metrics on loopback."""
 
-import sys
+import logging
 import traceback
-from datetime import UTC, datetime
 from pathlib import Path
 
-import msgspec
 from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, start_http_server
 
 from fedeffect.site.tables.source import TableError
 
+_log = logging.getLogger(__name__)
+_WARNINGS = ("trouble", "retrying", "fault")
+
 
 class Events:
-    def __init__(self, site: str) -> None:
-        self._site = site
+    def __init__(self) -> None:
         self._registry = registry = CollectorRegistry()
         self._count = Counter("fedeffect_site_events", "Lines logged.", ["event"], registry=registry)
         self.sent_bytes = Counter(
@@ -31,13 +31,7 @@ class Events:
 
     def log(self, event: str, **fields: object) -> None:
         self._count.labels(event).inc()
-        time = datetime.now(UTC).isoformat(timespec="milliseconds")
-        line = msgspec.json.encode({"time": time, "site": self._site, "event": event, **fields})
-        try:
-            sys.stderr.write(line.decode() + "\n")
-            sys.stderr.flush()
-        except OSError:
-            self._count.labels("line_lost").inc()  # a full log disk must not stop the node
+        _log.log(logging.WARNING if event in _WARNINGS else logging.INFO, event, extra=fields)
 
 
 def cause(error: Exception) -> str:

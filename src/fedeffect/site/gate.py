@@ -12,6 +12,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect import estimation
 from fedeffect.estimation.protocol import BadSummary, Draft
@@ -26,7 +27,8 @@ from fedeffect.study.roles import uses
 from fedeffect.wire import api
 
 REASON_LENGTH = 600
-_COUNT_DIGITS = 13
+_LONGEST_COUNT = 1 << 40
+_LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 1024, 65_536
 _NUMBER = re.compile(r"\d+")
 
 
@@ -99,7 +101,7 @@ class Gate:
         question = estimation.question_of(answer.request)
         reason = denied_use(question, policy)
         if answer.draft and not reason:
-            reason = _broken_limit(answer.draft, policy.release) or self._wrong_shape(answer, answer.draft)
+            reason = broken_limit(answer.draft, policy.release) or self._wrong_shape(answer, answer.draft)
         return Refusal(answer.task, answer.pin, "declined", reason, question) if reason else None
 
     def _wrong_shape(self, answer: Answer, draft: Draft) -> str | None:
@@ -121,12 +123,13 @@ class Gate:
             case Refusal(task=task, pin=pin, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
                 rows = None if rows is None else _coarse(rows, policy.release)
-                body = _padded(api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows), rows)
+                refusal = api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
+                body = _padded(refusal, replace(refusal, cohort_rows=_LONGEST_COUNT))
                 return Parcel("refusal", api.REFUSE, body, reason, task, {"pin": pin})
             case api.Registration():
                 offer = _offer(outgoing, policy)
                 note = f"about {offer.rows} rows, {len(offer.columns)} columns"
-                return Parcel("registration", api.REGISTER, _padded(offer, offer.rows), note)
+                return Parcel("registration", api.REGISTER, _padded_offer(offer), note)
             case api.Poll():
                 note = f"{len(outgoing.activity)} tasks in hand"
                 return Parcel("poll", api.POLL, msgspec.json.encode(outgoing), note)
@@ -142,7 +145,7 @@ def denied_use(question: Question, policy: Policy) -> str | None:
     return None
 
 
-def _broken_limit(draft: Draft, release: Release) -> str | None:
+def broken_limit(draft: Draft, release: Release) -> str | None:
     """The same sentence whatever broke it, since naming the cell would say which one is small."""
     for counts in map(np.asarray, draft.cells.values()):
         if not np.all((counts == 0) | (counts >= release.min_cell)):
@@ -163,12 +166,12 @@ def _safe_reason(refusal: Refusal, release: Release) -> str:
 def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
     """A column that no study may use is not even named."""
     columns = tuple(
-        msgspec.structs.replace(column, roles=None if roles == ROLES else roles)
+        replace(column, roles=None if roles == ROLES else roles)
         for column in registration.columns
         if (roles := policy.columns.roles(column.name))
     )
     rows = max(_coarse(registration.rows, policy.release), min(registration.rows, 1))
-    return msgspec.structs.replace(registration, rows=rows, columns=columns)
+    return replace(registration, rows=rows, columns=columns)
 
 
 def _coarse(count: int, release: Release) -> int:
@@ -176,6 +179,14 @@ def _coarse(count: int, release: Release) -> int:
     return count - count % release.min_cell
 
 
-def _padded(message: api.Wire, count: int | None) -> bytes:
-    """JSON whose length does not depend on the count in it."""
-    return msgspec.json.encode(message) + b" " * (_COUNT_DIGITS - len(msgspec.json.encode(count)))
+def _padded_offer(offer: api.Registration) -> bytes:
+    """More rows make more levels common enough to name, so levels get a fixed room, or go unnamed."""
+    bare = replace(offer, columns=tuple(replace(c, levels=(), complete=False) for c in offer.columns))
+    room = min(_LEVEL_BYTES_A_COLUMN * sum(c.kind == "text" for c in offer.columns), _LEVEL_BYTES)
+    fits = len(msgspec.json.encode(offer)) <= len(msgspec.json.encode(bare)) + room
+    return _padded(offer if fits else bare, replace(bare, rows=_LONGEST_COUNT), room)
+
+
+def _padded(message: api.Wire, longest: api.Wire, room: int = 0) -> bytes:
+    """JSON whose length does not depend on the rows."""
+    return msgspec.json.encode(message).ljust(len(msgspec.json.encode(longest)) + room)

@@ -22,6 +22,7 @@ from fedeffect.site.scheduler import Scheduler
 from fedeffect.site.worker import TROUBLE, Worker
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Rejected
+from fedeffect.wire.logs import log_as_json
 
 TIDY_EVERY_S = 2.0
 PAUSE_S = 0.5
@@ -30,6 +31,7 @@ PAUSE_WHEN_REJECTED_S = 5.0
 
 def serve(path: Path) -> None:
     home = SiteHome(path)
+    log_as_json("site", home.credential().identity.name, "info")
     with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
         uvloop.run(Node(home, gate, database).run_until_signalled())
 
@@ -38,7 +40,7 @@ class Node:
     def __init__(self, home: SiteHome, gate: Gate, database: Database) -> None:
         """Reads the policy and the table, so that a fault in either stops the node before it joins."""
         site = home.credential().identity.name
-        self._home, self._gate, self._events = home, gate, Events(site)
+        self._home, self._gate, self._events = home, gate, Events()
         self._responder, self._scheduler = Responder(home, site, database, self._events), Scheduler()
         self._dialler = Dialler(home)
         self._link = Link(site, self._dialler, self._events)

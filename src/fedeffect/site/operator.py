@@ -77,7 +77,7 @@ def withdraw(home: Path) -> None:
         with open_gate(site) as (gate, _):
             async with Dialler(site) as dialler:
                 name = site.credential().identity.name
-                await Link(name, dialler, Events(name)).send(gate.release(Withdrawal(), site.policy()))
+                await Link(name, dialler, Events()).send(gate.release(Withdrawal(), site.policy()))
 
     try:
         asyncio.run(tell_network())

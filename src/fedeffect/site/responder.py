@@ -4,6 +4,7 @@ It runs on one thread, one task at a time. That bounds memory however many studi
 no study can slip between another's differencing check and the record of what it released.
 """
 
+import json
 import shutil
 import sqlite3
 from collections.abc import Callable, Iterable
@@ -23,6 +24,7 @@ from fedeffect.site.gate import Answer, Refusal, denied_use
 from fedeffect.site.history import Clearance, History
 from fedeffect.site.home import SiteHome
 from fedeffect.site.outbox import Outbox
+from fedeffect.site.permitted import Permitted
 from fedeffect.site.pins import PinLost, Pins
 from fedeffect.site.policy import Policy, Release
 from fedeffect.site.row_sets import definition, row_sets
@@ -30,8 +32,8 @@ from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.source import TableError
 from fedeffect.site.workspaces import MB, Abandoned, Workspaces, threads
 from fedeffect.study.model import Question, StudyError
-from fedeffect.study.roles import conditions, measures
-from fedeffect.study.table import Table, fold
+from fedeffect.study.parse import parse_study
+from fedeffect.study.table import Table
 from fedeffect.wire import api
 
 PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
@@ -80,21 +82,13 @@ class Responder:
         try:
             request = Message.decode(body)
             question = estimation.question_of(request)
+            parse_study(json.loads(canonical_json(question)))  # the limits on size hold here too
             if reason := denied_use(question, policy) or self._rejection(task, question, policy):
                 return Refusal(task, pin, "declined", reason, question)
-            table = self._pins.snapshot(task)
-            pin = self._pins.token(task.study, table.version)
-            workspace = self._workspaces.lend(task.study, table.version, policy.resources, wanted)
-            clearance = self._clearance(question, table, policy.release, workspace)
-            limits = Limits(
-                min_cell=policy.release.min_cell,
-                rows_per_entry=policy.release.rows_per_entry,
-                withheld_subgroups=clearance.withheld,
-            )
-            key = sha256(canonical_json([_RELEASE, self._site, task.request, clearance.key]))
-            stored = self._outbox.answer(key) is not None
-            draft = None if stored else estimation.answer(request, self._site, table, limits, workspace)
-            return Answer(task, pin, request, clearance, key, draft)
+            snapshot = self._pins.snapshot(task)
+            pin = self._pins.token(task.study, snapshot.version)
+            workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
+            return self._answer(task, pin, request, snapshot, policy.release, workspace)
         except (Held, Abandoned, *PASSING_FAULTS):
             raise
         except (NotEstimable, StudyError) as error:
@@ -147,13 +141,35 @@ class Responder:
             raise Held
         return "The hospital reviewed this study and declined it." if decision == "rejected" else None
 
-    def _clearance(
-        self, question: Question, table: Snapshot, release: Release, workspace: Workspace
+    def _answer(
+        self,
+        task: api.Task,
+        pin: str,
+        request: Message,
+        snapshot: Snapshot,
+        release: Release,
+        workspace: Workspace,
+    ) -> Answer:
+        question = estimation.question_of(request)
+        table = Permitted(snapshot, question)
+        sets_key = sha256(canonical_json([definition(question), snapshot.version, release]))
+        clearance = self._history.clearance(sets_key) or self._clear(
+            sets_key, question, table, release, workspace
+        )
+        key = sha256(canonical_json([_RELEASE, self._site, task.request, sets_key]))
+        if self._outbox.answer(key) is not None:
+            return Answer(task, pin, request, clearance, key, None)
+        limits = Limits(
+            min_cell=release.min_cell,
+            rows_per_entry=release.rows_per_entry,
+            withheld_subgroups=clearance.withheld,
+        )
+        draft = estimation.answer(request, self._site, table, limits, workspace)
+        return Answer(task, pin, request, clearance, key, draft)
+
+    def _clear(
+        self, key: str, question: Question, table: Table, release: Release, workspace: Workspace
     ) -> Clearance:
-        key = sha256(canonical_json([definition(question), table.version, release]))
-        if earlier := self._history.clearance(key):
-            return earlier
-        _require_columns(question, table)
         sets = row_sets(question, table, workspace.checkpoint)
         control, treated, both = sets.cohort.parts
         few = f"fewer than {release.min_cell}"
@@ -162,10 +178,3 @@ class Responder:
         if min(control.patients, treated.patients) < release.min_cell:
             raise TooFew(f"The site has only one arm, or {few} patients in an arm.", both.rows)
         return differencing.clear(key, sets, self._history, release)
-
-
-def _require_columns(question: Question, table: Table) -> None:
-    uses = [(role, column) for role, condition in conditions(question) for column in condition.columns()]
-    for role, column in (*uses, *measures(question)):
-        if role not in ("subgroup", "negative_control") and fold(column) not in table.kinds:
-            raise NotEstimable(f"The site's table has no column {column!r}.")

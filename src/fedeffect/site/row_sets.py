@@ -5,13 +5,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.cohort.absent import WithBlanks
+from fedeffect.estimation.cohort.selection import numbers, select, truth
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.sketch import Arms, Block, Sketch
-from fedeffect.study.conditions import Condition, Mask
-from fedeffect.study.grammar import parse_condition
+from fedeffect.study.conditions import Condition
 from fedeffect.study.model import Question
 from fedeffect.study.roles import Role, conditions, measures
-from fedeffect.study.table import Table, Values, fold, read_columns, spans
+from fedeffect.study.table import Table, fold, read_columns, spans
 
 
 @dataclass(frozen=True)
@@ -38,8 +39,8 @@ def definition(question: Question) -> str:
 
 
 def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = lambda: None) -> RowSets:
-    flags, numbers = _flags(question), list(measures(question))
-    totals = [Arms()] * (2 + len(question.subgroups) + 2 * len(flags) + len(numbers))
+    table, flags, measured = WithBlanks(table, question), _flags(question), list(measures(question))
+    totals = [Arms()] * (2 + len(question.subgroups) + 2 * len(flags) + len(measured))
     for start, stop in spans(table):
         checkpoint()
         block = _sketch_block(question, table, start, stop)
@@ -52,7 +53,7 @@ def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = 
         events, blanks = next(each), next(each)
         readings = (events + blanks.as_blanks(), cohort - events - blanks + blanks.as_blanks())
         outcomes.append(Outcome(role, tuple(map(fold, condition.columns())), readings))
-    outcomes += [Outcome(role, (fold(column),), (next(each),)) for role, column in numbers]
+    outcomes += [Outcome(role, (fold(column),), (next(each),)) for role, column in measured]
     return RowSets(everyone, cohort, subgroups, tuple(outcomes))
 
 
@@ -62,29 +63,17 @@ def _flags(question: Question) -> list[tuple[Role, Condition]]:
 
 def _sketch_block(question: Question, table: Table, start: int, stop: int) -> list[Arms]:
     """All rows; the cohort; each subgroup; each flag's events, then its blanks; each measure."""
-    numbers = [column for _, column in measures(question)]
-    columns = {*numbers, *(column for _, condition in conditions(question) for column in condition.columns())}
-    absent = {column for column in columns if fold(column) not in table.kinds}
-    blank = np.full(stop - start, np.nan)
-    values = read_columns(table, columns - absent, start, stop) | dict.fromkeys(absent, blank)
-    measured = {name: v if isinstance(v := values[name], np.ndarray) else blank for name in numbers}
-
-    eligible, treated = _assignment(question, values)
-    members = [parse_condition(text).evaluate(values).holds for text in question.subgroups.values()]
+    selection = select(question, table, start, stop)
+    members = [truth(text, table, start, stop).holds for text in question.subgroups.values()]
     for role, condition in _flags(question):
-        holds, known = condition.evaluate(values)
+        holds, known = condition.evaluate(read_columns(table, condition.columns(), start, stop))
         if question.follow_up and role != "negative_control":
-            holds = holds & (measured[question.follow_up.time] <= question.follow_up.horizon)
+            holds = holds & (
+                numbers(table, question.follow_up.time, start, stop) <= question.follow_up.horizon
+            )
         members += (holds, ~known)
-    block = Block(table.keys(start, stop), treated)
+    block, kept = Block(table.keys(start, stop), selection.treated), selection.kept
     return [
-        *block.sketches([np.ones_like(eligible), eligible, *(member & eligible for member in members)]),
-        *(block.sketch_values(eligible, measured[name]) for name in numbers),
+        *block.sketches([np.ones_like(kept), kept, *(member & kept for member in members)]),
+        *(block.sketch_values(kept, numbers(table, name, start, stop)) for _, name in measures(question)),
     ]
-
-
-def _assignment(question: Question, values: Mapping[str, Values]) -> tuple[Mask, Mask]:
-    treated, eligible = parse_condition(question.treatment).evaluate(values)
-    if question.cohort is not None:
-        eligible = eligible & parse_condition(question.cohort).evaluate(values).holds
-    return eligible, treated

@@ -18,7 +18,7 @@ from fedeffect.exact.random import Keys, hash64, mix
 from fedeffect.study.conditions import Mask
 
 BUCKETS = 512
-"""Sets exactly 11 patients apart look closer one time in eight; sets 13 apart, under one time in 500."""
+"""Sets exactly 11 patients apart look closer one time in ten; sets 13 apart, almost never."""
 
 BLANK_FACTOR = 3
 

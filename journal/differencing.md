@@ -1,0 +1,89 @@
+# Stopping two studies from revealing the patients between them
+
+## The problem
+
+A minimum cell size guards one release. Two releases over 5,000 and 4,999 patients pass it, and their difference
+is one patient's covariates, treatment and outcome. The site must compare each new group with all that it has
+released: by any analyst, from any extract, for years, at 8M rows in 1 GiB. And it must not refuse ordinary work.
+
+Figures come from `python -m benchmarks.differencing` and `journal/paths/differencing_rules.py`, on one core of a
+busy shared machine.
+
+## How to remember a set
+
+| Option | Cost a set | Verdict |
+|---|---|---|
+| The condition's text, evaluated again | A pass over the table for each past study | Not built: linear in the past, and useless once the old extract is deleted |
+| A bitmap of rows | 1 MB, 0.33 ms a comparison at 8M rows | Exact, but 1.8M sets (50,000 studies) are 1.8 TB, and positions shift at every refresh |
+| The count alone | 8 bytes | Misses swapping one patient for another, and refuses unrelated sets of like size. Kept only as the index |
+| MinHash, 64 keys | 512 bytes | Measures a ratio. It noticed one more patient in a million 0 times in 100 |
+| **Sums of random weights in 512 buckets** | 512 bytes | Chosen |
+
+A patient's key picks the bucket, so sets d patients apart differ in at most d buckets at any size, and a patient
+with many admissions counts once. It errs only towards refusing: 11 patients share a bucket one time in ten.
+
+| Case | Sketching | Comparing and recording | History |
+|---|---|---|---|
+| 8M rows, 5 subgroups, 500 past studies | 0.39 s | 0.03 s | 13 MB |
+| 8M rows, 50,000 past studies with no set repeated | the same | 0.29 s | 1.1 GB |
+| 20,000 rows, the same past (many sets of like size) | 0.07 s | 1.3 s | 1.1 GB |
+
+The first version gathered each set's rows and took 2.2 s. Totalling rows by the combination of sets that they
+are in, five sets a pass, gave 0.39 s. A study with the same conditions on the same extract skips all of it.
+
+## Pairs are not enough
+
+Ages under 50, 50 to 79 and over 80 are far from each other, and subtracted from the whole they leave the
+80-year-olds. My first plan was to search all triples, which is quadratic and still misses four bands. But
+sketches are linear. Regress the new sketch on recent ones, round the coefficients, and count the buckets in the
+exact remainder. That finds combinations of any length, and a refusal always has a real combination behind it.
+It needs more buckets than sets, so it covers the 192 latest arms, where pairs cover all time.
+
+## Outcomes need another rule
+
+The obvious rule treats an arm's events as one more set. On the International Stroke Trial (Sandercock and others,
+doi:10.7488/ds/104), one site a country, with seven analyses run in turn, these of the 32 sites declined:
+
+| Study | One rule for all sets | Chosen |
+|---|---|---|
+| Heparin, recurrent stroke | 0 | 0 |
+| Heparin, haemorrhagic stroke | 22 | 0 |
+| Heparin, death | 16 | 0 |
+| Heparin, other bleeding | 27 | 0 |
+| Aspirin, recurrent stroke | 23 | 0 |
+| Heparin, dependency, in a cohort that drops unknown outcomes | 24 | 23 |
+| Aspirin, the same | 22 | 24 |
+
+Two rare events at a small site always differ in few patients, so that rule selects sites by their outcomes. And
+it buys nothing: each small event set was already derivable alone. What subtraction adds is the removal of a crowd
+that hid someone. So the chosen rule asks whether one outcome is a *variant* of another, over the very same group:
+few differences, and shared events (one if they read a common column, 11 if not). In a first study there is
+nothing to compare with, so outcomes cannot decide who takes part, unless the study's own negative control is a
+variant of its outcome.
+
+## The loss that remains
+
+The last two studies drop the 150 patients with an unknown outcome, which at most sites is 1 to 10 in an arm. That
+is a true differencing pair: the balance sums would give those patients' covariates. I considered two ways to keep
+the sites, and built neither.
+
+- **Drop random others too, until the difference is 11.** Each variant needs fresh random patients while the target
+  is dropped every time, so averaging variants recovers the target. The estimate would also depend on history.
+- **Answer for the earlier cohort.** That reports one population under another's name.
+
+The remedy is to say what is meant: map the unknown codes to blank. The rows then stay in every covariate sum and
+are weighted for. Run that way, all seven studies keep all 32 sites.
+
+## Counts leak too
+
+The table's registered size minus a cohort's size counts those left out, so `NOT (age = 93 AND hiv = 1)` would be a
+question about one person. Treating the whole table as a released set would refuse `age >= 18` wherever there
+are three children. So the registered size is rounded down to the cell size, as is the count of rows outside a
+cohort. A cohort near the *complement* of an earlier one is still declined, since rounding can be probed at its edges.
+
+## Wrong guesses
+
+- That exact repeats could be skipped by comparing conditions' text. The same rows are asked for in many words, and
+  the same words mean other rows after a refresh. The sketch decides both.
+- That the rows with a recorded outcome should be one more group. A study with three missing outcomes would then
+  block every later study of a complete outcome in that cohort. A blank is a third value of the outcome instead.

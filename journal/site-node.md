@@ -1,0 +1,41 @@
+# The site node: one way out, one version, one task at a time
+
+## One way out
+
+The dsBase guard that we read blanks one field and returns another. So here nothing is blanked, and the network code
+accepts only a `Parcel`, which only `Gate.release` makes, after the log is synced. Polls and registration pass it too.
+
+- **Polls.** Logging each would add about 30,000 synced lines a day to an idle site. A poll that repeats unchanged
+  is the same parcel sent again, and is logged once.
+- **Errors.** Exception text quotes values (`KeyError(987654.3)`), so it is neither sent nor logged; the operator
+  gets the type and the stack's places. A refusal written by the estimator may hold only numbers that are in the
+  question or the policy. The tests plant both leaks, and take out each check to see the promise's checker fail.
+- **Column names.** I first registered denied columns, so that an analyst would be told "declined" and not
+  "unknown". But a CSV file saved without its header has a patient for its names. Denied columns are not named.
+- **Stored answers** are keyed by request, table version, limits and release, so one store serves retries, repeats
+  by other analysts, and the hospital's view of the exact bytes. The column policy is checked again on each use.
+
+## One version of the table
+
+| Option | Fails when |
+|---|---|
+| Keep the file open | The node restarts, or the file is rewritten in place |
+| A pin in the site's database | The data folder is lost: the site takes the next round for a new study, on the new table |
+| Send the table's hash | It would be a fingerprint of patients' rows, and link studies |
+| **The pin, and an HMAC of study and version that coordinators echo** | Chosen. The secret lives with the keys |
+
+After losing its data folder the site rebuilds its snapshot. If the token matches, it carries on with the same
+bytes; if not, it declines. Working files live under the version's name, so none can outlive its rows.
+
+## One task at a time
+
+Two studies at once would halve each one's speed on two cores, double the memory, and let two near-equal cohorts
+both pass the differencing check before either was recorded. One thread does all work on rows and lends the cores to
+the task in hand. The cost is that a small task waits for the round that is running.
+
+A thread, not a child process: a thousand sites on one machine cannot afford two processes each. The price is that
+cancelling and the memory limit act between blocks of rows, and are not hard limits.
+
+Taking analysts in turn by *task* is unfair when one's rounds take ten times as long, so the scheduler is start-time
+fair queueing on seconds used. Within an analyst the oldest study goes first, which finishes studies one by one
+and keeps few working folders alive.

@@ -1,0 +1,32 @@
+"""The part of a table that one study may read."""
+
+from fedeffect.estimation.protocol import NotEstimable
+from fedeffect.exact.random import Keys
+from fedeffect.site.tables.snapshots import Snapshot
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.model import Question
+from fedeffect.study.roles import uses
+from fedeffect.study.table import Values, fold
+
+
+class Permitted:
+    """Only the columns that the question names, since those are what the policy is checked against.
+
+    A request holds more than its question, so without this an encoding could name any column.
+    """
+
+    def __init__(self, snapshot: Snapshot, question: Question) -> None:
+        named = sorted({fold(column) for _, column in uses(question)})
+        for column in named:
+            if column in snapshot.problems:
+                raise NotEstimable(snapshot.problems[column])
+        self._snapshot, self.rows = snapshot, snapshot.rows
+        self.kinds = {column: snapshot.kinds[column] for column in named if column in snapshot.kinds}
+
+    def keys(self, start: int, stop: int) -> Keys:
+        return self._snapshot.keys(start, stop)
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        if fold(column) not in self.kinds:
+            raise ColumnMismatch("The request reads a column that its question does not name.")
+        return self._snapshot.read(column, start, stop)

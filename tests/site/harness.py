@@ -1,0 +1,249 @@
+"""A real site process, and a scripted coordinator that records all that the site sends it."""
+
+import asyncio
+import socket
+import subprocess
+import sys
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from aiohttp import web
+
+from fedeffect import estimation
+from fedeffect.exact.message import Message, sha256
+from fedeffect.site.home import SiteHome
+from fedeffect.site.policy import open_policy
+from fedeffect.site.tables.source import Source
+from fedeffect.study.model import Question
+from fedeffect.wire import api
+from fedeffect.wire.authority import Authority
+from fedeffect.wire.home import Network, Replica
+from fedeffect.wire.pki import Identity
+
+SITE = "county"
+PATIENCE_S = 180
+
+
+def question(**parts):
+    defaults = {"treatment": "drug", "outcome": "died", "covariates": ("age", "ward", "lab")}
+    return Question(outcome_type="binary", **defaults | parts)
+
+
+def patients(rows=600, seed=0):
+    random = np.random.default_rng(seed)
+    return {
+        "patient_id": np.arange(rows) + seed * 10**6,
+        "n": np.arange(rows),
+        "age": random.integers(20, 90, rows),
+        "ward": random.choice(["north", "south", "east"], rows).astype(object),
+        "lab": random.normal(100, 15, rows),
+        "drug": random.integers(2, size=rows),
+        "died": (random.random(rows) < 0.3).astype(float),
+    }
+
+
+async def until(condition):
+    async with asyncio.timeout(PATIENCE_S):
+        while not (found := condition()):
+            await asyncio.sleep(0.02)
+    return found
+
+
+@dataclass
+class Call:
+    route: str
+    parts: dict
+    head: bytes
+    body: bytes
+
+    @property
+    def refusal(self):
+        return msgspec.json.decode(self.body, type=api.Refusal) if self.route == "refuse" else None
+
+
+@dataclass
+class Script:
+    """What the coordinators of one network share. Tests change it directly."""
+
+    tasks: list = field(default_factory=list)
+    requests: dict = field(default_factory=dict)
+    finished: set = field(default_factory=set)
+    calls: list = field(default_factory=list)
+    registered: bool = False
+    forgetful: bool = False
+    """Answers are accepted and then lost, as when a coordinator dies before its round closes."""
+    silent: set = field(default_factory=set)
+    last_polled: int | None = None
+
+    def application(self, index):
+        @web.middleware
+        async def record(request, handler):
+            await until(lambda: index not in self.silent)
+            head = b"".join([request.raw_path.encode(), *(k + v for k, v in request.raw_headers)])
+            parts = {**request.match_info, **request.query}
+            self.calls.append(Call(request.match_info.route.name, parts, head, await request.read()))
+            if request.match_info.route.name == "poll":
+                self.last_polled = index
+            return await handler(request)
+
+        application = web.Application(middlewares=[record], client_max_size=api.MAX_SUMMARY_BYTES)
+        for route, handler in (
+            (api.PING, self._done),
+            (api.REGISTER, self._register),
+            (api.POLL, self._poll),
+            (api.REQUEST, self._request),
+            (api.SUMMARY, self._answer),
+            (api.REFUSE, self._answer),
+            (api.WITHDRAW, self._done),
+        ):
+            application.router.add_route(route.method, route.path, handler, name=route.name)
+        return application
+
+    def sent(self, *routes):
+        return [call for call in self.calls if call.route in routes]
+
+    def post(self, study, step, round=0, **parts):
+        body = self.requests[study, round] = step.request.encode()
+        parts = {"owner": "ann", "final": step.final} | parts
+        self.tasks.append(api.Task(study=study, round=round, step=step.name, request=sha256(body), **parts))
+
+    async def answer(self, study, round=0, after=0):
+        def answers():
+            calls = self.sent("summary", "refuse")
+            return [c for c in calls if (c.parts["study"], c.parts["round"]) == (study, str(round))][after:]
+
+        return (await until(answers))[0]
+
+    async def ask(self, study, step, round=0, **parts):
+        self.post(study, step, round, **parts)
+        return await self.answer(study, round)
+
+    async def run(self, study, asked):
+        """A whole study. Gives each step with the site's answer, which is None if it was not asked."""
+        step, rounds, pin = estimation.first_step(asked), [], None
+        while True:
+            call = None
+            if step.asked is None or SITE in step.asked:
+                call = await self.ask(study, step, len(rounds), pin=pin)
+                pin = call.parts.get("pin")
+            rounds.append((step, call))
+            if step.final or (call and call.refusal):
+                return rounds
+            step = estimation.next_step(step, {SITE: Message.decode(call.body)} if call else {})
+
+    def _cursor(self):
+        return sha256(repr((self.tasks, self.finished)).encode())
+
+    async def _poll(self, request):
+        poll = msgspec.json.decode(await request.read(), type=api.Poll)
+        for _ in range(10):
+            if poll.cursor == self._cursor():
+                await asyncio.sleep(0.02)
+        finished = tuple(self.finished.intersection(poll.pinned))
+        tasks = tuple(self.tasks)
+        return _reply(
+            api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, registered=self.registered)
+        )
+
+    async def _register(self, _):
+        self.registered = True
+        return _reply(api.Done())
+
+    async def _done(self, _):
+        return _reply(api.Done())
+
+    async def _request(self, request):
+        return web.Response(body=self.requests[request.match_info["study"], int(request.match_info["round"])])
+
+    async def _answer(self, request):
+        if not self.forgetful:
+            answered = (request.match_info["study"], int(request.match_info["round"]))
+            self.tasks = [task for task in self.tasks if (task.study, task.round) != answered]
+        return _reply(api.Receipt(outcome="accepted"))
+
+
+def _reply(message):
+    return web.Response(body=msgspec.json.encode(message), content_type="application/json")
+
+
+class Hospital:
+    """A site in a network of two coordinators, each behind a tap that notes the TLS records sent to it."""
+
+    def __init__(self, folder):
+        self.folder, self.script, self.records, self.process = folder, Script(), [], None
+        self._runners, self._taps = [], []
+
+    async def __aenter__(self):
+        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
+        replicas = (Replica(f"c{i}", "127.0.0.1", s.getsockname()[1]) for i, s in enumerate(listeners))
+        authority = Authority.create(self.folder / "authority", Network("test", tuple(replicas)))
+        for index, listener in enumerate(listeners):
+            home = authority.enrol(self.folder / f"c{index}", Identity("coordinator", f"c{index}"))
+            runner = web.AppRunner(self.script.application(index), shutdown_timeout=0.1, access_log=None)
+            await runner.setup()
+            await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=home.server_context()).start()
+            self._runners.append(runner)
+            self._taps.append(await asyncio.start_server(self._tap(runner.addresses[0]), sock=listener))
+        self.home = SiteHome(authority.enrol(self.folder / SITE, Identity("site", SITE)).path)
+        self.home.configure(Source(path="table.parquet"), open_policy())
+        self.replace_table(patients())
+        return self
+
+    async def __aexit__(self, *_):
+        self.kill()
+        for tap in self._taps:
+            tap.close()
+        for runner in self._runners:
+            await runner.cleanup()
+
+    def replace_table(self, columns):
+        pq.write_table(pa.table(columns), self.home.path / "next")
+        (self.home.path / "next").replace(self.home.path / "table.parquet")
+
+    def start(self, prelude=""):
+        """`prelude` is Python that runs in the site's process first, to plant a fault."""
+        code = (
+            f"import pathlib, sys, fedeffect.site\n{prelude}\nfedeffect.site.serve(pathlib.Path(sys.argv[1]))"
+        )
+        with (self.folder / "stderr").open("a") as stderr:
+            self.process = subprocess.Popen([sys.executable, "-c", code, self.home.path], stderr=stderr)
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    @property
+    def events(self):
+        return (self.folder / "stderr").read_text()
+
+    def _tap(self, address):
+        async def upward(reader, writer):
+            while header := await reader.readexactly(5):
+                record = header + await reader.readexactly(int.from_bytes(header[3:]))
+                self.records.append(record)
+                writer.write(record)
+
+        async def downward(reader, writer):
+            while data := await reader.read(1 << 16):
+                writer.write(data)
+
+        async def connect(from_site, to_site):
+            from_server, to_server = await asyncio.open_connection(*address)
+            pumps = [
+                asyncio.create_task(pump)
+                for pump in (upward(from_site, to_server), downward(from_server, to_site))
+            ]
+            try:
+                await asyncio.wait(pumps, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                to_server.close()
+                to_site.close()
+                for pump in pumps:
+                    pump.cancel()
+                await asyncio.gather(*pumps, return_exceptions=True)
+
+        return connect

@@ -1,0 +1,91 @@
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedeffect import estimation
+from fedeffect.estimation.protocol import Limits, Part, Workspace
+from fedeffect.exact.message import Message
+from fedeffect.site.catalogue import offer
+from fedeffect.site.database import Database
+from fedeffect.site.gate import Answer, Gate, Refusal
+from fedeffect.site.history import Clearance, History, Released
+from fedeffect.site.policy import Columns, Policy, open_policy
+from fedeffect.site.release_log import ReleaseLog, read_log
+from fedeffect.site.sketch import EMPTY
+from fedeffect.study.check import Offer
+from fedeffect.study.memory import MemoryTable
+from fedeffect.wire import api
+from tests.site.harness import SITE, patients, question
+
+TASK = api.Task(study="s", round=0, step="profile", request="", owner="ann")
+
+
+@pytest.fixture
+def database(tmp_path):
+    return Database(tmp_path / "site.sqlite")
+
+
+@pytest.fixture
+def gate(tmp_path, database):
+    return Gate(SITE, ReleaseLog(tmp_path / "log"), database)
+
+
+@pytest.fixture
+def answer(tmp_path):
+    request = estimation.first_step(question()).request
+    draft = estimation.answer(request, SITE, MemoryTable.of(patients()), Limits(), Workspace(tmp_path))
+    clearance = Clearance("cleared", frozenset(), (Released(EMPTY),))
+    return lambda **changes: Answer(
+        TASK, "pin", request, clearance, "key", dataclasses.replace(draft, **changes)
+    )
+
+
+def test_a_sound_summary_is_logged_and_remembered(gate, answer, database, tmp_path):
+    parcel = gate.release(answer(cells={"arms": [0, 11]}, parts=(Part("gradient", 10, 30),)), open_policy())
+    assert parcel.body == answer().draft.summary.encode()
+    assert [(e.kind, e.study, e.analyst, e.bytes) for e in read_log(tmp_path / "log")] == [
+        ("summary", "s", "ann", len(parcel.body))
+    ]
+    assert History(database).clearance("cleared")
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"cells": {"arms": [500, 10]}},
+        {"cells": {"levels": np.array([[0, 1], [50, 50]])}},
+        {"cells": {"rest": -1}},
+        {"cells": {"rest": np.nan}},
+        {"parts": (Part("gradient", 11, 32),)},
+        {"summary": Message({"row": "a patient"})},
+    ],
+)
+def test_a_summary_that_breaks_a_limit_becomes_a_refusal(gate, answer, database, tmp_path, changes):
+    parcel = gate.release(answer(**changes), open_policy())
+    assert msgspec.json.decode(parcel.body, type=api.Refusal).status == "declined"
+    assert [entry.kind for entry in read_log(tmp_path / "log")] == ["refusal"]
+    assert History(database).clearance("cleared") is None
+
+
+def test_a_column_is_checked_in_its_role(gate, answer):
+    columns = Columns(covariate=("*",), treatment=("drug",), cohort=("died",))
+    assert "'died' in the role 'outcome'" in gate.release(answer(), Policy(columns=columns)).note
+
+
+@pytest.mark.parametrize(
+    ("reason", "released"),
+    [("Fewer than 11 patients.", True), ("No column 'x37'.", True), ("Only 4 patients.", False)],
+)
+def test_a_reason_holds_only_numbers_that_the_analyst_knows(gate, reason, released):
+    refusal = Refusal(TASK, None, "not_estimable", reason, question(covariates=("x37",)))
+    assert (gate.release(refusal, open_policy()).note == reason) == released
+
+
+def test_only_values_that_enough_patients_share_are_registered():
+    ward = ["north"] * 11 + ["south"] * 10 + ["east"] * 30
+    table = MemoryTable.of({"patient_id": [*range(21), *[99] * 30], "ward": ward, "same": ["x"] * 51})
+    assert offer(table, "ward", 11) == Offer("text", ("north",), complete=False)
+    assert offer(table, "ward", 1) == Offer("text", ("east", "north", "south"), complete=True)
+    assert offer(table, "same", 11) == Offer("text")
