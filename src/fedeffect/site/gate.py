@@ -28,7 +28,7 @@ from fedeffect.wire import api
 
 REASON_LENGTH = 600
 _LONGEST_COUNT = 1 << 40
-_LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 1024, 65_536
+_LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 256, 65_536
 _NUMBER = re.compile(r"\d+")
 
 
@@ -182,9 +182,10 @@ def _coarse(count: int, release: Release) -> int:
 def _padded_offer(offer: api.Registration) -> bytes:
     """More rows make more levels common enough to name, so levels get a fixed room, or go unnamed."""
     bare = replace(offer, columns=tuple(replace(c, levels=(), complete=False) for c in offer.columns))
-    room = min(_LEVEL_BYTES_A_COLUMN * sum(c.kind == "text" for c in offer.columns), _LEVEL_BYTES)
+    room = min(_LEVEL_BYTES_A_COLUMN * len(offer.columns), _LEVEL_BYTES)
     fits = len(msgspec.json.encode(offer)) <= len(msgspec.json.encode(bare)) + room
-    return _padded(offer if fits else bare, replace(bare, rows=_LONGEST_COUNT), room)
+    longest_columns = tuple(replace(column, kind="number") for column in bare.columns)
+    return _padded(offer if fits else bare, replace(bare, rows=_LONGEST_COUNT, columns=longest_columns), room)
 
 
 def _padded(message: api.Wire, longest: api.Wire, room: int = 0) -> bytes:
