@@ -122,7 +122,10 @@ class Script:
         return await self.answer(study, round)
 
     async def run(self, study, asked):
-        """A whole study. Gives each step with the site's answer, which is None if it was not asked."""
+        """A whole study, with a twin that answers alike so that there is something to pool.
+
+        Gives each step with the site's answer, which is None if it was not asked.
+        """
         step, rounds, pin = estimation.first_step(asked), [], None
         while True:
             call = None
@@ -132,7 +135,8 @@ class Script:
             rounds.append((step, call))
             if step.final or (call and call.refusal):
                 return rounds
-            step = estimation.next_step(step, {SITE: Message.decode(call.body)} if call else {})
+            sites = [site for site in (SITE, "twin") if call and site in (step.asked or [site])]
+            step = estimation.next_step(step, {site: Message.decode(call.body) for site in sites})
 
     def _cursor(self):
         return sha256(repr((self.tasks, self.finished)).encode())
