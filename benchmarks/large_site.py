@@ -1,0 +1,87 @@
+"""One cold study of Meridian's largest hospital, from its Parquet file to the answer, on two cores.
+
+    python -m benchmarks.large_site FOLDER [--scale 0.1] [--tool doubleml]
+
+The table is made in FOLDER unless it is there. Memory is the peak of the site's process, or of DoubleML's.
+"""
+
+import json
+import os
+import resource
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import click
+import psutil
+
+from fedeffect import synth
+
+SITE = "hospital_01"
+
+
+def with_fedeffect(folder: Path, features: int) -> tuple[float, float, float, int]:
+    study = folder / "timed.toml"
+    study.write_text(f"features = {features}\n" * bool(features) + (folder / "study.toml").read_text())
+    command = [sys.executable, "-m", "fedeffect", "run", study, "--sites", folder, "--json"]
+    peak = 0
+    with (folder / "result.json").open("w") as out:
+        run = psutil.Popen(command, stdout=out, stderr=subprocess.DEVNULL)
+        while run.poll() is None:
+            with suppress(psutil.Error, OSError, IndexError):
+                peak = max([peak, *(_peak_bytes(node) for node in run.children())])
+            time.sleep(0.1)
+    effect = json.loads((folder / "result.json").read_text())["effect"]
+    return effect["estimate"], effect["low"], effect["high"], peak
+
+
+def _peak_bytes(process: psutil.Process) -> int:
+    return 1024 * int(Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
+def with_doubleml(folder: Path, study: synth.Study, folds: int) -> tuple[float, float, float, int]:
+    """LightGBM at its defaults. Text becomes integer codes, which is quicker for it than dummies."""
+    import pandas
+    from doubleml import DoubleMLData, DoubleMLIRM
+    from lightgbm import LGBMClassifier
+
+    columns = [*study.covariates, study.outcome, study.treatment]
+    cohort = [("age", ">=", 18), ("hospice", "=", 0)]
+    rows = pandas.read_parquet(folder / f"{SITE}.parquet", columns=columns, filters=cohort)
+    for name in rows.select_dtypes(exclude="number"):
+        rows[name] = rows[name].astype("category").cat.codes
+    x, y, d = rows[list(study.covariates)].to_numpy("float32"), rows[study.outcome], rows[study.treatment]
+    data = DoubleMLData.from_arrays(x, y.to_numpy(), d.to_numpy(), force_all_x_finite="allow-nan")
+    learner = LGBMClassifier(n_jobs=2, verbose=-1)
+    model = DoubleMLIRM(data, learner, learner, n_folds=folds).fit()
+    return model.coef[0], *model.confint().iloc[0], 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+
+
+@click.command(help=__doc__)
+@click.argument("folder", type=Path)
+@click.option("--tool", type=click.Choice(["fedeffect", "doubleml", "none"]), default="fedeffect")
+@click.option("--scale", default=1.0)
+@click.option("--seed", default=0)
+@click.option("--features", default=4000, help="0 lets the planner choose.")
+@click.option("--folds", default=5, help="DoubleML's; its default is 5.")
+def main(folder: Path, tool: str, scale: float, seed: int, features: int, folds: int) -> None:
+    world = synth.make_world("meridian", scale, seed)
+    if not (folder / f"{SITE}.truth.json").exists():
+        synth.write(world, folder, sites=[SITE])
+    if tool == "none":
+        return
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
+    began = time.monotonic()
+    estimate, low, high, peak = (
+        with_fedeffect(folder, features) if tool == "fedeffect" else with_doubleml(folder, world.study, folds)
+    )
+    seconds = time.monotonic() - began
+    truth = json.loads((folder / f"{SITE}.truth.json").read_text())["effect"]
+    print(f"{tool}: {estimate:.5f} ({low:.5f} to {high:.5f}), truth {truth:.5f}")
+    print(f"{world.site(SITE).rows:,} rows: {seconds:.1f} s, {peak / 2**20:.0f} MiB")
+
+
+if __name__ == "__main__":
+    main()
