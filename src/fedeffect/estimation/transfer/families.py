@@ -8,6 +8,7 @@ gamma_k adds a level and named terms of the family's own. The ridge variances ar
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, PARTS, Evidence, median
 from fedeffect.exact.linalg import (
@@ -24,9 +25,11 @@ from fedeffect.exact.maths import Floats, log, total
 
 FIRST_RIDGE = np.array([0.03 * 0.03, 0.01 * 0.01, 0.05 * 0.05, 0.02 * 0.02])
 """Prior variances of a coefficient: common named, common Fourier, a family's level, its named terms."""
-RIDGE_FLOOR = 0.3
-FAMILY_FLOOR = np.array([0.0, 0.0, 4.0, 0.02])
+_FLOOR_BY_NETWORK = np.array([0.3, 0.075, 0.0, 0.0])
+_FLOOR_BY_SITE = np.array([0.0, 0.0, 4.0, 0.02])
 _LEAST_DONATION = 1e-2  # a hundredth of a patient keeps every leave-one-out fit proper
+
+Groups = NDArray[np.int_]
 
 
 @dataclass(frozen=True)
@@ -83,8 +86,7 @@ def fit_families(evidence: Evidence, core: Floats, spread: Floats, ridge: Floats
     precision = core / noise[:, :, None]
     precision[LEVEL] += _LEAST_DONATION
     groups = _groups(count, columns, named)
-    prior = np.append(1 / ridge, 0.0)[groups]
-    information, pull, square = np.diag(prior), np.zeros(len(groups)), 0.0
+    information, pull, square = np.zeros((len(groups), len(groups))), np.zeros(len(groups)), 0.0
     for family in range(count):
         form = evidence.weighted(LEVEL, precision[LEVEL, :, family])
         form += evidence.weighted(NAMED, precision[NAMED, :, family])
@@ -95,19 +97,30 @@ def fit_families(evidence: Evidence, core: Floats, spread: Floats, ridge: Floats
         pull[places] += form[sources, -1]
         square += form[-1, -1]
     information += np.diag(1e-11 * diagonal(information) * (groups >= 0))
-    lower = cholesky(information)
-    half = solve_lower(lower, np.eye(len(groups)))
-    covariance, whitened = matmul(transpose(half), half), matvec(half, pull)
-    mean = matvec(transpose(half), whitened)
-    constant = total(log(prior[1:])) - dot(total(evidence.degrees * log(noise), 0), total(core))
-    log_evidence = 0.5 * float(constant - log_determinant(lower) - square + dot(whitened, whitened))
+    # The common variances are learned with one family and then held, so that splits are judged on equal terms.
+    learned = (np.arange(len(ridge)) < 2) == (count == 1)
+    for _ in range(3 if count == 1 else 1):
+        mean, covariance, log_marginal = _posterior(information, pull, np.append(1 / ridge, 0.0)[groups])
+        ridge = np.where(learned, _next_ridge(evidence, groups, ridge, mean, covariance), ridge)
+    noise_term = dot(total(evidence.degrees * log(noise), 0), total(core))
+    log_evidence = log_marginal - 0.5 * float(square + noise_term)
+    return Families(count, columns, named, mean, covariance, precision, ridge, log_evidence)
+
+
+def _posterior(information: Floats, pull: Floats, prior: Floats) -> tuple[Floats, Floats, float]:
+    lower = cholesky(information + np.diag(prior))
+    half = solve_lower(lower, np.eye(len(pull)))
+    whitened = matvec(half, pull)
+    log_marginal = 0.5 * float(total(log(prior[1:])) - log_determinant(lower) + dot(whitened, whitened))
+    return matvec(transpose(half), whitened), matmul(transpose(half), half), log_marginal
+
+
+def _next_ridge(evidence: Evidence, groups: Groups, ridge: Floats, mean: Floats, covariance: Floats) -> Floats:
+    """MacKay's update, with a floor, because a variance that falls to zero can never rise again."""
     member = groups == np.arange(len(ridge))[:, None]
-    used = matvec(member, 1 - prior * diagonal(covariance))
-    # MacKay's update, with a floor: a variance that falls to zero can never rise again.
-    typical = median(evidence.variance)
-    least = np.array([RIDGE_FLOOR, RIDGE_FLOOR / 4, 0.0, 0.0]) / total(evidence.rows) + typical * FAMILY_FLOOR
-    next_ridge = np.maximum((matvec(member, mean * mean) + ridge) / (np.maximum(used, 0.0) + 1), least)
-    return Families(count, columns, named, mean, covariance, precision, next_ridge, log_evidence)
+    used = np.maximum(total(member) - matvec(member, diagonal(covariance)) / ridge, 0.0)
+    least = _FLOOR_BY_NETWORK / total(evidence.rows) + _FLOOR_BY_SITE * median(evidence.variance)
+    return np.maximum((matvec(member, mean * mean) + 0.1 * ridge) / (used + 0.1), least)
 
 
 def forecast(evidence: Evidence, families: Families) -> Forecast:
@@ -151,7 +164,7 @@ def _layout(family: int, count: int, columns: int, named: int) -> tuple[list[int
     return [*range(columns), *(columns + family * named + j for j in own)], [*range(columns), *own]
 
 
-def _groups(count: int, columns: int, named: int) -> np.ndarray:
+def _groups(count: int, columns: int, named: int) -> Groups:
     """Each parameter's place in the ridge variances, with -1 for the flat intercept."""
     own = [2, *[3] * (named - 1)] if count > 1 else []
     return np.array([-1, *[0] * (named - 1), *[1] * (columns - named), *own * count])

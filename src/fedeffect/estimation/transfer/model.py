@@ -15,9 +15,11 @@ from fedeffect.estimation.transfer.kinship import family_priors
 from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
 from fedeffect.exact.maths import Floats, exp, log, total
 
-_TAIL_SD = np.array([2.0, 6.0, 20.0, 80.0, 400.0, 4000.0])
+_TAIL_SD = np.array([0.0, 2.0, 6.0, 20.0, 80.0, 400.0, 4000.0])
 """Multiples of a core site's whole error: far enough for an outcome in the wrong units."""
-_TAIL_WEIGHT = np.array([0.35, 0.3, 0.2, 0.1, 0.04, 0.01])
+_TAIL_WEIGHT = np.array([0.0, 0.35, 0.3, 0.2, 0.1, 0.04, 0.01])
+_ODD_SHAPE_WEIGHT = 0.1 * _TAIL_WEIGHT + 0.2 * (_TAIL_SD == 0)
+"""A few extreme scores make a small site's shape look odd, so that alone says little about its level."""
 _GRID_POINTS = 28
 TAIL_PRIOR = 1.0
 NO_SPREAD = 0.5
@@ -74,7 +76,7 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
 
     grid = _spread_grid(evidence)
     gain = _log_likelihood(evidence, predicted, grid) - now[..., None]
-    belief = shares(spread_likelihood(log_core, log_tail, gain) + log(spread_prior()))
+    belief = shares(total(site_spread_likelihood(log_core, log_tail, gain), -2) + log(spread_prior()))
     in_core = exp(np.maximum(log_core, -200.0))
     in_tail = evidence.sites - float(total(in_core.ravel()))
     following = Guess(
@@ -97,10 +99,10 @@ def spread_prior() -> Floats:
     return (1 - NO_SPREAD) / _GRID_POINTS + NO_SPREAD * (np.arange(_GRID_POINTS) == 0)
 
 
-def spread_likelihood(log_core: Floats, log_tail: Floats, gain: Floats) -> Floats:
-    """The sum over sites of each one's log predictive density, at each point of the grid."""
+def site_spread_likelihood(log_core: Floats, log_tail: Floats, gain: Floats) -> Floats:
+    """(site, grid): the site's log predictive density at each spread, up to a constant."""
     outside = log_total(log_tail.reshape(len(log_tail), -1))
-    return total(log_add(log_total(log_core[..., None] + gain, -2), outside[:, None]), -2)
+    return log_add(log_total(log_core[..., None] + gain, -2), outside[:, None])
 
 
 def _family_priors(evidence: Evidence, guess: Guess, log_likelihood: Floats) -> tuple[Floats, float]:
@@ -124,7 +126,10 @@ def _log_likelihood(evidence: Evidence, predicted: Forecast, spread: Floats) -> 
 
 
 def _tail(evidence: Evidence, predicted: Forecast, spread: Floats, core: Floats) -> Floats:
-    """(site, family, tail scale of the level). A tail site's shapes may stray too, but mostly do not."""
-    strayed = _log_likelihood(evidence, predicted, tail_spreads(evidence, spread)) + log(_TAIL_WEIGHT)
-    ordinary, odd = core[NAMED] + core[FOURIER], log_total(strayed[NAMED]) + log_total(strayed[FOURIER])
-    return strayed[LEVEL] + log_add(ordinary + log(0.8), odd + log(0.2))[..., None]
+    """(site, family, tail scale of the level). A tail site strays in its level, in a shape, or in both."""
+    wide = _log_likelihood(evidence, predicted, tail_spreads(evidence, spread))
+    strayed = log_total(wide + log(_TAIL_WEIGHT))
+    ordinary, odd = core[NAMED] + core[FOURIER], log_add(core[FOURIER], strayed[FOURIER]) + strayed[NAMED]
+    odd = log_add(odd, core[NAMED] + strayed[FOURIER]) - log(3.0)
+    shapes = log_add(ordinary[..., None] + log(0.7 * _TAIL_WEIGHT), odd[..., None] + log(_ODD_SHAPE_WEIGHT))
+    return wide[LEVEL] + shapes

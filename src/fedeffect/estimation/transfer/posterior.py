@@ -7,10 +7,10 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.transfer.evidence import LEVEL, Evidence, Flags, Sums, weigh_evidence
 from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
-from fedeffect.estimation.transfer.model import Model, spread_likelihood, spread_prior, tail_spreads
+from fedeffect.estimation.transfer.model import Model, site_spread_likelihood, spread_prior, tail_spreads
 from fedeffect.estimation.transfer.search import fit
 from fedeffect.exact.linalg import dot, matmul, transpose
-from fedeffect.exact.maths import Floats, log, total
+from fedeffect.exact.maths import Floats, log, normal_cdf, total
 
 SPLIT_CAUTION = 3.5
 CAUTION = 0.75
@@ -69,6 +69,8 @@ class Borrowing:
     implied_variance: Floats
     outside: Flags
     """Nine to one, the site is not in the main family's core."""
+    surprise: Floats
+    """The chance of a gap from `implied` as wide as the site's, by the spread that the others show."""
     spread: float
     """The SD of core sites' effects about their family's prediction."""
 
@@ -126,6 +128,7 @@ def borrow(sums: Sums) -> Borrowing:
         implied=unit * predicted.level[:, main],
         implied_variance=unit * unit * predicted.doubt[LEVEL, :, main],
         outside=best.model.next.core[:, main] < 0.1,
+        surprise=_surprise(evidence, best.model, int(main)),
         spread=unit * float(np.sqrt(best.model.guess.spread[LEVEL])),
     )
 
@@ -149,9 +152,18 @@ def _shrink(evidence: Evidence, model: Model) -> Shrinkage:
 
 def _components(model: Model, log_prior: Floats) -> Floats:
     """(site, family, core at each spread then each tail scale): posterior probabilities."""
-    belief = shares(log_prior + spread_likelihood(model.log_core, model.log_tail, model.level_gain))
+    belief = shares(log_prior + total(site_spread_likelihood(model.log_core, model.log_tail, model.level_gain), 0))
     core = model.log_core[..., None] + model.level_gain
     outside = log_total(model.log_tail.reshape(len(core), -1))
     weight = log(belief) - log_add(log_total(core, 1), outside[:, None])
     logs = np.concatenate([core + weight[:, None], model.log_tail + log_total(weight)[:, None, None]], -1)
     return shares(logs.reshape(len(logs), -1)).reshape(logs.shape)
+
+
+def _surprise(evidence: Evidence, model: Model, main: int) -> Floats:
+    """A Student's t test in effect: the fewer the other sites, the less sure their spread."""
+    each = site_spread_likelihood(model.log_core, model.log_tail, model.level_gain)
+    each[model.next.core[:, main] < 0.1] = 0.0
+    belief = shares(log(spread_prior()) + total(each, 0) - each)
+    variance = (evidence.variance + model.forecast.doubt[LEVEL, :, main])[:, None] + model.spread_grid
+    return dot(belief, 2 * normal_cdf(-np.sqrt(model.forecast.misfit[LEVEL, :, main, None] / variance)))

@@ -10,7 +10,6 @@ from fedeffect.exact.linalg import dot, matvec, transpose
 from fedeffect.exact.maths import Floats, exp, log, total
 
 MOST_FAMILIES = 4
-SETTLED = 1e9
 SIZE_PRICE = 0.5
 NARROW = 2.0
 FAMILY_PRICE = 3.0
@@ -53,7 +52,7 @@ def _size_splits(evidence: Evidence, single: Model) -> list[Model]:
 
 
 def _fresh(model: Model) -> Floats:
-    return np.maximum(model.next.ridge, [0.0, 0.0, *FIRST_RIDGE[2:]])
+    return np.concatenate([model.next.ridge[:2], np.maximum(model.next.ridge[2:], FIRST_RIDGE[2:])])
 
 
 def _one_family(evidence: Evidence) -> Model:
@@ -82,10 +81,10 @@ def _bound(model: Model) -> float:
 def settle(evidence: Evidence, guess: Guess, most_sweeps: int) -> Model:
     model = sweep(evidence, guess)
     for _ in range(most_sweeps - 1):
-        before, model = model.families.log_evidence, sweep(evidence, model.next)
+        model = sweep(evidence, model.next)
         moved = np.max(np.abs(model.next.core - model.guess.core))
         rescaled = np.max(np.abs(log(model.next.spread / model.guess.spread)))
-        if moved < 0.05 and rescaled < 0.3 and abs(model.families.log_evidence - before) < SETTLED:
+        if moved < 0.05 and rescaled < 0.3:
             break
     return model
 
