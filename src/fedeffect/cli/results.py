@@ -8,16 +8,17 @@ import click
 from rich.console import Group, RenderableType
 from rich.panel import Panel
 from rich.table import Table
+from rich.text import Text
 
 from fedeffect.cli.exits import FAILED
-from fedeffect.cli.terminal import Cell, note, show, table, text
+from fedeffect.cli.terminal import Cell, console, note, show, table, text
 from fedeffect.console import wording
 from fedeffect.console.wording import count, interval, plural
 from fedeffect.wire.api import Status
 from fedeffect.wire.shown import Shown
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.estimate.types import Estimate
+    from fedeffect.estimation.estimate.types import Estimate, Site
 
 MOST_SITES = 50
 _STYLES = {
@@ -51,7 +52,7 @@ def finish(result: Shown, as_json: bool, truths: Truths | None = None) -> None:
         sys.exit(FAILED)
 
 
-def state_cell(state: str) -> Cell:
+def state_cell(state: str) -> Text:
     return text(state.replace("_", " "), _STYLES.get(state, "bold red"))
 
 
@@ -126,15 +127,20 @@ def _sites(estimate: "Estimate", truths: Truths | None) -> Iterator[RenderableTy
     """In a large network, every site that needs attention comes before any that does not."""
     ranked = sorted(estimate.sites, key=lambda site: (site.status == "included", -(site.rows or 0)))
     listed = sorted(ranked[:MOST_SITES], key=lambda site: (site.status != "included", -(site.rows or 0)))
-    places = wording.decimals(*(site.effect for site in listed))
-    rows = (
-        [site.site, state_cell(site.status), count(site.rows)]
-        + [interval(each, places) if each else wording.NOTHING for each in (site.own, site.effect)]
-        + ([wording.number(truths.sites.get(site.site), places)] if truths else [])
-        for site in listed
-    )
-    headings = ["Site", "Status", ">Rows", ">Own patients alone", ">After borrowing"]
-    yield table(headings + [">Truth"] * bool(truths), rows)
+    places, is_wide = wording.decimals(*(site.effect for site in listed)), console().width >= 110
+
+    def cells(site: "Site") -> list[Cell]:
+        name = (
+            text(site.site) if site.status == "included" else text(f"{site.site} ") + state_cell(site.status)
+        )
+        own = (
+            interval(site.own, places) if is_wide else wording.number(site.own and site.own.estimate, places)
+        )
+        numbers = [count(site.rows), own, interval(site.effect, places)] if site.effect else [""] * 3
+        return [name, *numbers, *([wording.number(truths.sites.get(site.site), places)] if truths else [])]
+
+    headings = ["Site", ">Rows", ">Own patients alone" if is_wide else ">Alone", ">After borrowing"]
+    yield table(headings + [">Truth"] * bool(truths), map(cells, listed))
     if more := len(ranked) - len(listed):
         yield f"... and {more:,} more. `--json` and `fedeffect report` list every site."
     for site in listed:
