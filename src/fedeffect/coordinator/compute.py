@@ -27,7 +27,8 @@ class ComputeError(Exception):
 class Compute(Protocol):
     """`summaries` maps sites to files in the ledger. Any call may raise `MissingFile` or `Unavailable`."""
 
-    async def first(self, question: Question) -> Plan: ...
+    async def first(self, question: Question) -> Plan:
+        """Raises `StudyError` if no estimator can answer the question."""
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan: ...
 

@@ -116,7 +116,7 @@ async def _listen(
     door.add(handlers.changes(), sync_first=True)
     door.add(handlers.reads() | peers.peer_handlers(coordinator.gossip), sync_first=False)
     door.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
-    runner = web.AppRunner(door.app, access_log=None, shutdown_timeout=DRAIN_S, auto_decompress=False)
+    runner = web.AppRunner(door.finish(), access_log=None, shutdown_timeout=DRAIN_S, auto_decompress=False)
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
     server = runner.server

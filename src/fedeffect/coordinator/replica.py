@@ -40,7 +40,7 @@ class Coordinator:
         stages = Stages(ledger, compute, mirror.roster)
         self.parts = Parts(settings, ledger, mirror, board, presence, self.gossip, stages, calendar)
         self.sites = SiteDesk(self.parts, compute)
-        self.studies = StudyDesk(self.parts)
+        self.studies = StudyDesk(self.parts, compute)
         self.network = NetworkDesk(self.parts)
         self._driver = Driver(self.parts)
 

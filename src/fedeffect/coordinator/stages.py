@@ -18,6 +18,7 @@ from fedeffect.coordinator.records import Answer, Roll, Round, Seats, Stage
 from fedeffect.coordinator.roster import Roster
 from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger
+from fedeffect.study.model import StudyError
 from fedeffect.wire.api import SiteCount
 
 log = logging.getLogger(__name__)
@@ -47,6 +48,8 @@ class Stages:
                 await self._open(live, *await asyncio.gather(self._put_roll(seats), plan))
         except ComputeError as error:
             await self.end(live, f"The summaries could not be combined: {error}")
+        except StudyError as error:
+            await self.end(live, str(error))
 
     async def end(self, live: Live, reason: str | None = None) -> None:
         """Fail a pending study, or close a published one, whose versions all stand."""

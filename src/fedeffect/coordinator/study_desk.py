@@ -7,6 +7,7 @@ from itertools import islice
 import msgspec
 
 from fedeffect.coordinator import records
+from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.driver import Parts
 from fedeffect.coordinator.records import Roll, Stage, Submitted
@@ -35,8 +36,8 @@ class Found:
 
 
 class StudyDesk:
-    def __init__(self, parts: Parts) -> None:
-        self._parts, self._mirror = parts, parts.mirror
+    def __init__(self, parts: Parts, compute: Compute) -> None:
+        self._parts, self._mirror, self._compute = parts, parts.mirror, compute
         self._submitting: dict[str, str] = {}
 
     async def submit(self, owner: str, submission: api.Submission) -> Found:
@@ -158,6 +159,7 @@ class StudyDesk:
             raise Denied(409, "No site has joined the network yet.")
         check_columns(study.question(), self._mirror.roster.columns.catalog)
         check_sites(study.coverage, seats)
+        await self._compute.first(study.question())
         definition = canonical_json(study)
         if len(definition) > MAX_VALUE_BYTES // 2:
             raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")

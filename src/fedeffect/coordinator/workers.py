@@ -67,7 +67,8 @@ class Workers:
         self._requests: Recent[tuple[Message, int]] = Recent(REQUEST_CACHE_BYTES, lambda pair: pair[1])
 
     async def first(self, question: Question) -> Plan:
-        return await self._run(jobs.first, question)
+        """In a thread, as it only frames the question, and a submission waits for it."""
+        return await asyncio.to_thread(jobs.first, question)
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan:
         request, memo = await self._ledger.file_path(round.request), await self._ledger.file_path(round.memo)
@@ -85,7 +86,7 @@ class Workers:
         return await self._run(jobs.attrition, await file_paths(self._ledger, summaries))
 
     async def summary_bytes(self, round: Round, site: str) -> int:
-        return estimation.summary_bytes(await self._request(round), site)
+        return await asyncio.to_thread(estimation.summary_bytes, await self._request(round), site)
 
     async def inspect(self, round: Round, site: str, summary: str) -> int | None:
         """In a thread: it is quick, and an upload must not queue behind a planner."""

@@ -23,7 +23,7 @@ _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
 class Door:
     def __init__(self, mirror: Mirror, metrics: Metrics) -> None:
         self._mirror, self._metrics = mirror, metrics
-        self.app = web.Application(client_max_size=api.MAX_JSON_BYTES)
+        self._app = web.Application(client_max_size=api.MAX_JSON_BYTES)
 
     def add(self, handlers: Mapping[api.Route, Handler], *, sync_first: bool) -> None:
         """A revocation counts from the moment that it is acknowledged, on any coordinator.
@@ -32,7 +32,16 @@ class Door:
         up by the time it has an answer, and is checked then, which saves it a round trip.
         """
         for route, handler in handlers.items():
-            self.app.router.add_route(route.method, route.path, self._guarded(route, handler, sync_first))
+            self._app.router.add_route(route.method, route.path, self._guarded(route, handler, sync_first))
+
+    def finish(self) -> web.Application:
+        """The application, with an error in the API's own form for any call that was not added."""
+
+        async def unknown(request: web.Request) -> web.Response:
+            return message(api.Problem(error=f"There is no call {request.method} {request.path[:200]}."), 404)
+
+        self._app.router.add_route("*", "/{rest:.*}", unknown)
+        return self._app
 
     def expel(self, server: web.Server) -> None:
         """Cut the connections of revoked certificates, downloads in progress included."""

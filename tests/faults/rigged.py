@@ -1,0 +1,43 @@
+"""A real coordinator that kills itself at a chosen moment: `rigged.py TRIGGER HOME`.
+
+TRIGGER is a file such as `after ^study/`: a side, and a pattern for what is being stored. Whichever
+coordinator gets there first deletes the file and dies by SIGKILL, having told nobody. A record is matched
+as its key, a space and its value; an accepted summary as `answer`.
+"""
+
+import os
+import re
+import signal
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from fedeffect import coordinator
+from fedeffect.coordinator.gossip import Gossip
+from fedeffect.ledger.replica import Replica
+
+
+def rig(owner, method, trigger, describe):
+    genuine = getattr(owner, method)
+
+    def die_if_due(side, what):
+        with suppress(FileNotFoundError):
+            wanted_side, _, pattern = trigger.read_text().partition(" ")
+            if side == wanted_side and re.search(pattern, what):
+                trigger.unlink()
+                os.kill(os.getpid(), signal.SIGKILL)
+
+    async def rigged(self, *arguments):
+        die_if_due("before", describe(*arguments))
+        result = await genuine(self, *arguments)
+        die_if_due("after", describe(*arguments))
+        return result
+
+    setattr(owner, method, rigged)
+
+
+if __name__ == "__main__":
+    trigger, home = map(Path, sys.argv[1:])
+    rig(Replica, "create", trigger, lambda key, value, *_: f"{key} {value.decode()}")
+    rig(Gossip, "agree", trigger, lambda entry: "answer")
+    coordinator.serve(home)
