@@ -58,7 +58,7 @@ def state_cell(state: str) -> Text:
 
 def _unpublished(status: Status) -> Iterator[RenderableType]:
     if status.counts is not None:
-        rows = ([c.site, state_cell(c.status), count(c.rows), c.reason or ""] for c in status.counts)
+        rows = ((c.site, state_cell(c.status), count(c.rows), c.reason or "") for c in status.counts)
         yield table(["Site", "Status", ">Cohort", "Reason"], rows)
         counted = [c.rows or 0 for c in status.counts if c.status == "included"]
         sites = f"{len(counted):,} of {plural(len(status.counts), 'site')}"
@@ -134,7 +134,9 @@ def _sites(estimate: "Estimate", truths: Truths | None) -> Iterator[RenderableTy
             text(site.site) if site.status == "included" else text(f"{site.site} ") + state_cell(site.status)
         )
         own = (
-            interval(site.own, places) if is_wide else wording.number(site.own and site.own.estimate, places)
+            interval(site.own, places)
+            if is_wide
+            else wording.number(site.own.estimate if site.own else None, places)
         )
         numbers = [count(site.rows), own, interval(site.effect, places)] if site.effect else [""] * 3
         return [name, *numbers, *([wording.number(truths.sites.get(site.site), places)] if truths else [])]

@@ -71,10 +71,10 @@ def list_studies(home: Path, state: State | None, owner: str | None, limit: int,
     if as_json:
         return options.print_json(studies)
     rows = (
-        [s.study, state_cell(s.state), wording.moment(s.submitted), s.owner, s.title, wording.standing(s)]
+        (s.study, state_cell(s.state), wording.moment(s.submitted), s.owner, s.title, wording.standing(s))
         for s in studies
     )
-    return show(table(["Study", "State", "Submitted", "Owner", "Title", "Note"], rows))
+    return show(table(["<Study", "<State", "Submitted", "Owner", "Title", "Note"], rows))
 
 
 @click.command()
@@ -152,7 +152,7 @@ def status(home: Path, as_json: bool) -> None:
     if as_json:
         return options.print_json({"health": health, "sites": sites})
     rows = (
-        [s.site, state_cell(s.state), count(s.rows), s.extract_date or "", wording.workload(s)]
+        (s.site, state_cell(s.state), count(s.rows), s.extract_date or "", wording.workload(s))
         for s in sorted(sites, key=lambda site: site.state != "online")
     )
     return show(

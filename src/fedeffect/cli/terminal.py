@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from rich import box
-from rich.console import Console, RenderableType
+from rich.console import Console, JustifyMethod, RenderableType
 from rich.table import Table
 from rich.text import Text
 
@@ -25,11 +25,12 @@ def text(content: str, style: str = "") -> Text:
 
 
 def table(headings: Sequence[str], rows: Iterable[Sequence[Cell]]) -> Table:
-    """A heading that starts with ">" has its column set to the right."""
+    """A heading that starts with ">" sets its column to the right. That, or "<", keeps cells on one line."""
     made = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False, header_style="bold")
     for heading in headings:
-        side = "right" if heading.startswith(">") else "left"
-        made.add_column(heading.lstrip(">"), justify=side, overflow="fold")  # type: ignore[arg-type]
+        whole = heading.startswith((">", "<"))
+        side: JustifyMethod = "right" if heading.startswith(">") else "left"
+        made.add_column(heading.lstrip("<>"), justify=side, no_wrap=whole, overflow="fold")
     for row in rows:
         made.add_row(*(text(cell) if isinstance(cell, str) else cell for cell in row))
     return made
