@@ -29,7 +29,7 @@ class PredictionError(ValueError):
 
 
 def combine(request: Message, summaries: Mapping[str, Message], bystanders: Sequence[Bystander]) -> Estimate:
-    """The estimate from one summary a contributing site. The order of the arguments' entries is immaterial."""
+    """The estimate from one summary a contributing site. The order of the sites is immaterial."""
     listed = [*summaries, *(site.site for site in bystanders)]
     if not summaries or len(set(listed)) < len(listed):
         raise ValueError("An estimate needs at least one summary, and each site listed once.")

@@ -91,7 +91,7 @@ def _linked(
         return None
     gradient = slope(risks) * np.array([-1.0, 1.0])
     variance = dot(gradient, matvec(effect.arm_covariance, gradient))
-    floor = dot(gradient * gradient, effect.expected) / (effect.weight * effect.weight)
+    floor = dot(gradient * gradient, effect.expected + effect.one_event) / (effect.weight * effect.weight)
     return float(link(risks)[TREATED] - link(risks)[CONTROL]), math.sqrt(max(variance, floor))
 
 

@@ -4,12 +4,12 @@ import math
 
 from fedeffect.estimation.estimate.types import Interval
 from fedeffect.estimation.score.moments import Effect
-from fedeffect.exact.maths import t_quantile
+from fedeffect.exact.maths import Floats, t_quantile
 
 UPPER_95 = 0.975
 
 
-def around(centre: float, reach: float) -> Interval:
+def around(centre: float | Floats, reach: float | Floats) -> Interval:
     return Interval(float(centre), float(centre - reach), float(centre + reach))
 
 

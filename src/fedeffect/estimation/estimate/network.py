@@ -23,7 +23,7 @@ from fedeffect.exact.maths import Floats, normal_quantile, t_quantile, total
 
 MARGIN = 0.003
 """A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
-FALSE_ALARM = 0.02
+FALSE_ALARM = 0.01
 """The most, over all sites, by which chance alone may make a gap look real."""
 
 Pick = Callable[[SiteSums], Effect | None]
@@ -54,7 +54,7 @@ class Network:
         """At least 80% of sites agree, and they hold most of the patients."""
         rows = self.borrowing.evidence.rows
         dissent = self.unlike | ((self.borrowing.family > 0) & self._material)
-        return 5 * np.count_nonzero(dissent) <= len(rows) and bool(2 * dot(dissent, rows) < total(rows))
+        return bool(5 * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows))
 
     @cached_property
     def discordant(self) -> Flags:
@@ -88,7 +88,7 @@ class Network:
         shown = [found for found in map(show, self.readings(pick)) if found is not None]
         return spanning(shown[0], shown[-1]) if shown else None
 
-    def consensus(self, pick: Pick, column: int | None, quantile: float = UPPER_95) -> Interval | None:
+    def consensus(self, pick: Pick, column: int, quantile: float = UPPER_95) -> Interval | None:
         """With discordant sites replaced by what the main family implies for the same patients.
 
         `column` is the basis's flag for those patients, with 0 for everyone.
@@ -114,21 +114,21 @@ class Network:
         margin = share * (margin + kept.allowance) + (1 - share) * reach(kept, quantile)
         return around(share * implied[0] + (1 - share) * kept.estimate, margin)
 
-    def headline(self, pick: Pick, column: int | None, quantile: float = UPPER_95) -> Interval | None:
-        """Face value, unless some sites are discordant: then the consensus, in an interval that spans both."""
+    def headline(self, pick: Pick, column: int, quantile: float = UPPER_95) -> Interval | None:
+        """Face value, unless some sites are discordant: then the consensus, in an interval spanning both."""
         face_value, consensus = _pool(self.sums, pick), self.consensus(pick, column, quantile)
         if face_value is None or consensus is None:
             return None
         return self.possible(spanning(consensus, interval(face_value, quantile)))
 
-    def _mix(self, index: int, column: int | None) -> Floats:
+    def _mix(self, index: int, column: int) -> Floats:
         """The mean of psi over a site's flagged patients, or over the network's if the site withheld it."""
         basis = self.sums[index].basis
         if basis is not None and column == 0:
             return basis.mix / basis.mix[0]
         for sites in ([self.sums[index]], self.sums):
             rows = [
-                site.basis.gram[column or 0]
+                site.basis.gram[column]
                 for site in sites
                 if site.basis is not None
                 and site.basis.gram is not None
@@ -160,12 +160,10 @@ def _stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> Sums:
 
 
 def _unlike(borrowing: Borrowing, effects: Sequence[Effect]) -> Flags:
-    """Outside the main core, by more than core sites differ, than matters, and than chance or bias explains."""
-    own, variance, degrees, allowance = np.array(
-        [(e.estimate, e.variance, e.degrees_of_freedom, e.allowance) for e in effects]
+    """Outside the main core by more than sites differ, than chance or bias explains, and than matters."""
+    own, error, degrees, allowance = np.array(
+        [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
     ).T
-    gap = np.abs(own - borrowing.implied)
-    ordinary = borrowing.spread * borrowing.spread
-    chance = t_quantile(1 - FALSE_ALARM / (2 * len(own)), degrees)
-    real = gap > chance * np.sqrt(variance + borrowing.implied_variance + ordinary)
+    gap, level = np.abs(own - borrowing.implied), FALSE_ALARM / len(own)
+    real = (borrowing.surprise < level) & (gap > t_quantile(1 - level / 2, degrees) * error)
     return borrowing.outside & real & (gap > MARGIN * borrowing.evidence.scaling.unit + allowance)

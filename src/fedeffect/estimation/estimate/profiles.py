@@ -67,7 +67,7 @@ class Profiles:
         variance = dot(curve.slope, matvec(moments, curve.slope)) + total(
             (moments * curve.covariance).ravel()
         )
-        return curve.scaling.unit * math.sqrt(max(variance, 0.0) + curve.omitted)
+        return curve.scaling.unit * math.sqrt(max(float(variance), 0.0) + curve.omitted)
 
 
 def heterogeneity(network: Network, profiles: Profiles | None) -> Heterogeneity:

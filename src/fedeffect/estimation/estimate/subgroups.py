@@ -62,10 +62,9 @@ def _outside(name: str) -> Pick:
         moments = Moments(
             whole.moments.totals - part.moments.totals, whole.moments.products - part.moments.products
         )
-        least = whole.expected / whole.rows
-        expected = (whole.expected - part.expected).clip(least)
+        expected, fourth = (whole.expected - part.expected).clip(0.0), abs(whole.fourth - part.fourth)
         return Effect(
-            whole.rows - part.rows, moments, expected, abs(whole.fourth - part.fourth), whole.bias - part.bias
+            whole.rows - part.rows, moments, expected, fourth, whole.bias - part.bias, whole.one_event
         )
 
     return pick
@@ -77,7 +76,7 @@ def _correlation(profiles: Profiles | None, first: str, second: str) -> float:
         return 0.0
     basis, noise = profiles.network.request.basis, profiles.sums.noise
     i, j = basis.subgroup_column(first), basis.subgroup_column(second)
-    if i is None or j is None or noise[i, i] * noise[j, j] <= 0:
+    if noise[i, i] * noise[j, j] <= 0:
         return 0.0
     return min(float(noise[i, j]) / math.sqrt(noise[i, i] * noise[j, j]), 0.99)
 

@@ -29,8 +29,8 @@ def _missing(network: Network, sites: Sequence[Site]) -> Iterator[str]:
         share = rows / (rows + sum(site.expected_rows or 0 for site in sites))
         listed = "; ".join(f"{word}: {_names(names)}" for word, names in groups.items() if names)
         yield (
-            f"{count} of {len(sites)} sites did not contribute ({listed}). The effect is for the other sites' "
-            f"patients, {100 * share:.4g}% of all; whole_network allows for the rest."
+            f"{count} of {len(sites)} sites did not contribute ({listed}). The effect is for the other "
+            f"sites' patients, {100 * share:.4g}% of all; whole_network allows for the rest."
         )
 
 
@@ -40,9 +40,9 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
     families = len({site.family for site in sites if site.family is not None})
     if discordant:
         yield (
-            f"Discordant with the other sites, for like patients: {_names(discordant)}. The headline replaces "
-            "each by what the others imply for its patients, and its interval also spans face_value, which "
-            "takes every site as it reports. The data cannot tell bias from a true difference."
+            f"Discordant with the other sites, for like patients: {_names(discordant)}. The headline "
+            "replaces each by what the others imply for its patients, and its interval also spans "
+            "face_value, which takes every site as it reports. The data cannot tell bias from a true difference."
         )
     elif families > 1 and not network.has_majority:
         yield (
@@ -78,4 +78,4 @@ def _withheld(network: Network, subgroups: Mapping[str, Subgroup]) -> Iterator[s
 
 def _names(names: Sequence[str]) -> str:
     rest = len(names) - _MOST_NAMED
-    return ", ".join(names[:_MOST_NAMED]) + (f" and {rest} more" if rest > 0 else "")
+    return ", ".join(f"'{name}'" for name in names[:_MOST_NAMED]) + (f" and {rest} more" if rest > 0 else "")

@@ -149,7 +149,7 @@ def choose_scaling(gram: Floats, unit: float) -> Scaling:
 
 
 def within_site(gram: Floats, pull: Floats, scaling: Scaling) -> Floats:
-    """Scaled sums of products of (psi, score) about each site's own means. The last corner is left at zero."""
+    """Scaled sums of products of (psi, score) about each site's own means. The last corner stays zero."""
     sites, columns = pull.shape
     joint = np.zeros((sites, columns + 1, columns + 1))
     joint[:, :-1, :-1] = gram

@@ -97,7 +97,7 @@ def fit_families(evidence: Evidence, core: Floats, spread: Floats, ridge: Floats
         pull[places] += form[sources, -1]
         square += form[-1, -1]
     information += np.diag(1e-11 * diagonal(information) * (groups >= 0))
-    # The common variances are learned with one family and then held, so that splits are judged on equal terms.
+    # The common variances are learned with one family and then held, so that splits compete fairly.
     learned = (np.arange(len(ridge)) < 2) == (count == 1)
     for _ in range(3 if count == 1 else 1):
         mean, covariance, log_marginal = _posterior(information, pull, np.append(1 / ridge, 0.0)[groups])
@@ -115,7 +115,9 @@ def _posterior(information: Floats, pull: Floats, prior: Floats) -> tuple[Floats
     return matvec(transpose(half), whitened), matmul(transpose(half), half), log_marginal
 
 
-def _next_ridge(evidence: Evidence, groups: Groups, ridge: Floats, mean: Floats, covariance: Floats) -> Floats:
+def _next_ridge(
+    evidence: Evidence, groups: Groups, ridge: Floats, mean: Floats, covariance: Floats
+) -> Floats:
     """MacKay's update, with a floor, because a variance that falls to zero can never rise again."""
     member = groups == np.arange(len(ridge))[:, None]
     used = np.maximum(total(member) - matvec(member, diagonal(covariance)) / ridge, 0.0)

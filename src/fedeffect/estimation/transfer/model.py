@@ -21,7 +21,6 @@ _TAIL_WEIGHT = np.array([0.0, 0.35, 0.3, 0.2, 0.1, 0.04, 0.01])
 _ODD_SHAPE_WEIGHT = 0.1 * _TAIL_WEIGHT + 0.2 * (_TAIL_SD == 0)
 """A few extreme scores make a small site's shape look odd, so that alone says little about its level."""
 _GRID_POINTS = 28
-TAIL_PRIOR = 1.0
 NO_SPREAD = 0.5
 """The prior probability that like patients respond alike at every core site."""
 
@@ -83,7 +82,7 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
         core=in_core,
         spread=exp(total(belief * log(grid))),
         ridge=families.next_ridge,
-        tail_share=min((in_tail + TAIL_PRIOR) / (evidence.sites + 20), 0.3),
+        tail_share=min((in_tail + 1) / (evidence.sites + 20), 0.3),
         price=log_evidence - float(total((in_core * total(now, 0)).ravel())),
         fixed=guess.fixed,
     )

@@ -13,7 +13,9 @@ from fedeffect.exact.linalg import dot, matmul, transpose
 from fedeffect.exact.maths import Floats, log, normal_cdf, total
 
 SPLIT_CAUTION = 3.5
+"""For intervals, the log odds of having several families are raised by this."""
 CAUTION = 0.75
+"""For intervals, the prior density of the log spread grows as the spread to this power."""
 SITES_PER_ERROR = 6
 """A site moves at most one of its own standard errors for every six sites, or half of one if that is more.
 
@@ -147,12 +149,16 @@ def _shrink(evidence: Evidence, model: Model) -> Shrinkage:
     cautious = _components(model, 0.5 * CAUTION * log(model.spread_grid))
     error = means - effect[:, None, None]
     variance = total(total(cautious * ((1 - lean) * noise + error * error)))
-    return Shrinkage(model, effect, variance, total(chance[..., :points]), total(chance), total(chance * lean))
+    return Shrinkage(
+        model, effect, variance, total(chance[..., :points]), total(chance), total(chance * lean)
+    )
 
 
 def _components(model: Model, log_prior: Floats) -> Floats:
     """(site, family, core at each spread then each tail scale): posterior probabilities."""
-    belief = shares(log_prior + total(site_spread_likelihood(model.log_core, model.log_tail, model.level_gain), 0))
+    belief = shares(
+        log_prior + total(site_spread_likelihood(model.log_core, model.log_tail, model.level_gain), 0)
+    )
     core = model.log_core[..., None] + model.level_gain
     outside = log_total(model.log_tail.reshape(len(core), -1))
     weight = log(belief) - log_add(log_total(core, 1), outside[:, None])

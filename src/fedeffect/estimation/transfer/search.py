@@ -7,20 +7,26 @@ from fedeffect.estimation.transfer.families import FIRST_RIDGE
 from fedeffect.estimation.transfer.logspace import log_add, log_total
 from fedeffect.estimation.transfer.model import Guess, Model, sweep
 from fedeffect.exact.linalg import dot, matvec, transpose
-from fedeffect.exact.maths import Floats, exp, log, total
+from fedeffect.exact.maths import Floats, exp, floats, log, total
 
 MOST_FAMILIES = 4
-SIZE_PRICE = 0.5
-NARROW = 2.0
-FAMILY_PRICE = 3.0
 SPLIT_GAIN = 6.0
-"""Nats of evidence that a new family must earn."""
+"""Nats of evidence that a new family must earn before it is reported."""
+FAMILY_PRICE = 3.0
+"""Prior log odds against each further family, when effects are averaged over models."""
+SIZE_PRICE = 0.5
+"""Likewise against a cut at a fixed size, beside the log of the number of sites."""
+NARROW_CREDIT = 2.0
+"""What the prior on the spread adds to a narrow core, which the bound leaves out."""
 
 
 def fit(evidence: Evidence) -> list[tuple[float, Model]]:
     """Models and their log probabilities, up to a constant. The first is the one to report."""
     single = best = _one_family(evidence)
-    others = [(model.bound - SIZE_PRICE - float(log(evidence.sites)), model) for model in _size_splits(evidence, single)]
+    others = [
+        (model.bound - SIZE_PRICE - float(log(evidence.sites)), model)
+        for model in _size_splits(evidence, single)
+    ]
     while best.families.count < min(MOST_FAMILIES, evidence.sites // 3):
         trial = max((settle(evidence, start, 3) for start in _splits(evidence, best)), key=_bound)
         if trial.bound > best.bound:
@@ -45,7 +51,7 @@ def _size_splits(evidence: Evidence, single: Model) -> list[Model]:
     rank = np.argsort(np.argsort(evidence.rows, kind="stable"), kind="stable")
     models = []
     for cut in sorted({evidence.sites // part for part in (2, 3, 5)} - {0, 1}):
-        fixed = 1.0 * np.column_stack([rank >= cut, rank < cut])
+        fixed = floats(np.column_stack([rank >= cut, rank < cut]))
         start = Guess(fixed * single.next.core, single.next.spread, _fresh(single), fixed=fixed)
         models.append(settle(evidence, start, 4))
     return models
@@ -66,12 +72,12 @@ def _one_family(evidence: Evidence) -> Model:
     residual -= median(residual)
     square = residual * residual
     typical = max(2 * median(square - 0.5 * evidence.variance), wide.spread_grid[0])
-    core = 1.0 * (square < 9 * (evidence.variance + typical))[:, None]
+    core = floats(square < 9 * (evidence.variance + typical))[:, None]
     if np.max(wide.next.core - core) < 0.5:
         return wide
     spread = np.minimum(wide.next.spread, typical)
     narrow = settle(evidence, Guess(core, spread, wide.next.ridge, 0.1), 8)
-    return narrow if narrow.bound + NARROW > wide.bound else wide
+    return narrow if narrow.bound + NARROW_CREDIT > wide.bound else wide
 
 
 def _bound(model: Model) -> float:
@@ -119,7 +125,7 @@ def _by_direction(pull: Floats) -> tuple[float, Floats]:
     for _ in range(20):
         direction = matvec(transpose(pull), along)
         along = matvec(pull, direction / np.sqrt(dot(direction, direction) + 1e-100))
-    return float(dot(along, along)), 1.0 * (along > 0)
+    return float(dot(along, along)), floats(along > 0)
 
 
 def _by_size(pull: Floats, rows: Floats) -> tuple[float, Floats]:
