@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import os
 import shutil
 
 import pytest
@@ -66,6 +67,16 @@ async def test_a_file_streams_in_and_a_broken_stream_leaves_nothing(ledger, conf
     digest = await ledger.put_file(chunks(fail=False))
     assert hashlib.sha256(await ledger.read_file(digest)).hexdigest() == digest
     assert list(config.folder.glob("files/?/*")) == [await ledger.file_path(digest)]
+
+
+async def test_a_file_and_its_name_are_synced_before_a_record_names_it(ledger, monkeypatch):
+    await ledger.create("first", b"", [await ledger.put_file(b"first")])
+    synced, fsync = [], os.fsync
+    monkeypatch.setattr(os, "fsync", lambda fd: (synced.append(os.fstat(fd).st_ino), fsync(fd)))
+    digest = await ledger.put_file(b"summary")
+    await ledger.create("key", b"", [digest])
+    path = await ledger.file_path(digest)
+    assert synced == [path.stat().st_ino, path.parent.stat().st_ino]
 
 
 async def test_no_record_names_a_missing_or_damaged_file(ledger):

@@ -1,13 +1,15 @@
 """The scenarios, and the share of the schedules that each gets."""
 
-from tests.simulation import ledger_scenarios
+from tests.simulation import ledger_scenarios, study_scenario
 from tests.simulation.world import simulate
 
 SCENARIOS = {
     "storm": (ledger_scenarios.storm, (3, 3, 3, 5)),
     "nuisance": (ledger_scenarios.nuisance, (3, 3, 5)),
+    "lost-race": (ledger_scenarios.lost_race, (3, 3, 5)),
+    "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
 }
-MIX = ["storm"] * 4 + ["nuisance"]
+MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"]
 
 
 def scenario_for(seed):

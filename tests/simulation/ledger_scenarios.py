@@ -60,11 +60,11 @@ class Clients:
         self.world, self.random, self.history = world, world.random, History(world)
         self._serial, self._keys = count(), ["key 0"]
 
-    async def create(self, run):
+    async def create(self, run, key=None):
         """Most keys are recent ones, so that writers race, and retry what may have half happened."""
         if self.random.random() < 0.4:
             self._keys.append(f"key {len(self._keys)}")
-        key, value = self.random.choice(self._keys[-4:]), b"value %d" % next(self._serial)
+        key, value = key or self.random.choice(self._keys[-4:]), b"value %d" % next(self._serial)
         kept, working = [await run.ledger.put_file(prefix + value) for prefix in (b"", b"working ")]
         self.history.told(key, await run.ledger.create(key, value, [kept], [working]))
         self.world.tally["writes"] += 1
@@ -122,6 +122,51 @@ async def storm(world):
     await world.all_serving(15)
     for machine in world.machines.values():
         await eventually(world, machine, clients.create, 10)
+        await eventually(world, machine, clients.audit, 10)
+
+
+async def lost_race(world):
+    """A value reaches one disk, which vanishes while the key may go to another. Then everyone restarts.
+
+    Random faults seldom line this up, so only the cast and the timing are left to the seed.
+    """
+    clients, random, network = Clients(world), world.random, world.network
+    loner, *rest = random.sample(list(world.machines.values()), len(world.machines))
+    world.boot_all()
+    await world.all_serving(5)
+    await eventually(world, loner, clients.create, 5)
+
+    async def contend(run):
+        await clients.create(run, "contested")
+
+    for other in rest:
+        network.held["Put", loner.name, other.name] = random.uniform(0.5, 3)
+        network.held["Tail", other.name, loner.name] = 3
+        network.held["Seal", other.name, loner.name] = network.held["Begin", other.name, loner.name] = 3
+    loner.run.mesh.tasks.spawn(contend(loner.run))
+    await asyncio.sleep(0.2)
+    if random.random() < 0.3:
+        loner.run.mesh.tasks.spawn(clients.read(loner.run))
+        await asyncio.sleep(0.1)
+    if random.random() < 0.5:
+        loner.crash()
+    else:
+        network.refused.update((other.name, loner.name) for other in rest)
+        network.held.update({("Greet", loner.name, other.name): 3 for other in rest})
+    rest[0].run.arbiter_killed.set()
+    await asyncio.sleep(random.uniform(1.5, 3))
+    await eventually(world, rest[1], contend, 10)
+    await asyncio.sleep(random.uniform(0, 1))
+
+    network.held.clear()
+    network.refused.clear()
+    for machine in world.machines.values():
+        machine.crash(power_loss=True)
+    random.choice(rest).load(random.choice([None, loner.images[0]]))
+    for machine in random.sample(list(world.machines.values()), len(world.machines)):
+        await asyncio.sleep(random.choice([0, 0.7]))
+        machine.boot()
+    for machine in world.machines.values():
         await eventually(world, machine, clients.audit, 10)
 
 

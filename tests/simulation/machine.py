@@ -83,7 +83,7 @@ class Run:
         mesh = self.mesh = Mesh(self.name, list(self.world.machines), self, self.world.random)
         self.files = Files(self)
         store = Store(machine.db, machine.db, mesh.token())
-        self.ledger = Replica(mesh, store, self, self.files, self.world.arbiter(self))
+        self.ledger = Replica(mesh, store, self, self.files, Mortal(self.world.arbiter(self), self))
         mesh.tasks.spawn(self.ledger.start())
         self.world.on_boot(self)
 
@@ -121,7 +121,8 @@ class Run:
             return result
 
     async def call(self, peer, request):
-        return await self.world.network.call(self, peer, lambda run: run.mesh.answer(request))
+        kind = type(request).__name__
+        return await self.world.network.call(self, peer, lambda run: run.mesh.answer(request), kind)
 
     async def copy_file(self, peer, digest):
         try:
@@ -210,6 +211,23 @@ class IdealEtcd:
         winner = cluster["values"].setdefault(record.key, record)
         await self._run.delay(network.latency() * 2)
         return winner
+
+
+class Mortal:
+    """An arbiter that can be killed while its replica lives, which makes the replica leave its epoch."""
+
+    def __init__(self, arbiter, run):
+        self._arbiter, self._run, self.decide = arbiter, run, arbiter.decide
+        run.arbiter_killed = asyncio.Event()
+
+    async def run(self, term):
+        running = asyncio.create_task(self._arbiter.run(term))
+        try:
+            self._run.arbiter_killed.clear()
+            await self._run.arbiter_killed.wait()
+        finally:
+            running.cancel()
+        raise Unavailable("the arbiter exited")
 
 
 def arbiters(kind):

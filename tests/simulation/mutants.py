@@ -1,15 +1,19 @@
 """Each mutant takes one protection out of the production code, and names the checker that must notice."""
 
+import asyncio
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from unittest.mock import patch
 
-from fedeffect.ledger import epoch, membership
+from fedeffect.coordinator import rounds
+from fedeffect.coordinator.mirror import Mirror
+from fedeffect.coordinator.stages import Stages
+from fedeffect.ledger import epoch
 from fedeffect.ledger.catch_up import CatchUp
 from fedeffect.ledger.copies import Copies
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
-from fedeffect.ledger.rows import Rows
+from fedeffect.ledger.rows import Rows, Snapshot
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
 from tests.simulation.machine import Files
@@ -37,8 +41,9 @@ async def own_proposal(_, term, record):
     return record
 
 
-async def local_position(term):
-    return term.store.rows.position()
+async def own_value(replica, proposal, term, create=Replica._create):
+    await create(replica, proposal, term)
+    return proposal
 
 
 async def local_put(term, records):
@@ -57,29 +62,55 @@ async def no_reads_of_peers(term):
     return term._settled
 
 
-def always_wants_epoch(self, cards):
-    standings = [card.standing for card in cards.values()]
-    settled = self.epoch and all(card.epoch == self.epoch for card in cards.values()) and self.alive()
-    return epoch.enough(standings, len(self._mesh.names)) and not settled
+async def wait_for_all(term, call):
+    return await asyncio.gather(*(term.mesh.tasks.spawn(call(name)) for name in term.epoch.members))
+
+
+def any_epoch(replica, nonce=None, current=Replica._current):
+    return current(replica)
+
+
+async def write_without_summaries(stages, study, after, stage, summaries=None, write=Stages.write):
+    return await write(stages, study, after, stage)
+
+
+def keep_earlier_answers(seats, answers, dates, close=rounds.close):
+    earlier = {site: seat.answer for site, seat in seats.items() if seat.answer}
+    return close(seats, earlier | dict(answers), dates)
+
+
+def absences_unlisted(seats, bystanders=rounds.bystanders):
+    return [other for other in bystanders(seats) if other.status != "absent"]
+
+
+async def last_view(mirror, sync=Mirror.sync):
+    if not mirror.loaded:
+        return await sync(mirror)
+    return Snapshot(mirror._ledger.store.rows, mirror._position)
 
 
 MUTANTS = {
+    "summaries-not-replicated": Mutant("studies", "1: durable", [(Stages, "write", write_without_summaries)]),
+    "earlier-answer-stands-in": Mutant("studies", "2: one round", [(rounds, "close", keep_earlier_answers)]),
+    "absences-unlisted": Mutant("studies", "3: marked", [(rounds, "bystanders", absences_unlisted)]),
+    "coverage-rule-ignored": Mutant("studies", "3: marked", [(rounds, "decide", lambda *_: rounds.CLOSE)]),
+    "readers-see-a-cached-view": Mutant("studies", "4: latest", [(Mirror, "sync", last_view)]),
     "acknowledge-from-one-disk": Mutant("storm", "durable", [(Term, "put", local_put)]),
-    "no-write-back": Mutant("storm", "durable", [(Term, "_write_back", nothing)]),
+    "no-write-back": Mutant("lost-race", "durable", [(Term, "_write_back", nothing)]),
     "files-not-spread": Mutant("storm", "durable", [(Replica, "_spread", nothing)]),
     "folders-not-synced": Mutant("storm", "durable", [(Files, "flush", nothing)]),
     "collect-needed-files": Mutant("storm", "durable", [(Rows, "pinned", lambda *_: False)]),
-    "holds-do-not-spare": Mutant("storm", "durable", [(Copies, "_secure", nothing)]),
-    "no-fence": Mutant("storm", "durable", [(Store, "check_installed", lambda *_: None)]),
-    "read-without-a-majority": Mutant("storm", "fresh", [(Term, "_settle", no_reads_of_peers)]),
-    "no-arbiter": Mutant("storm", "one value", [(PaxosArbiter, "decide", own_proposal)]),
-    "trust-any-majority": Mutant("storm", "caught up", [(epoch, "enough", any_majority)]),
-    "merge-older-stores": Mutant("storm", "caught up", [(epoch, "sources_among", tuple)]),
-    "no-file-catch-up": Mutant("storm", "caught up", [(CatchUp, "_copy_files", nothing)]),
-    "no-second-round": Mutant("storm", "caught up", [(membership.Membership, "_confirm", nothing)]),
-    "admit-at-once": Mutant(
-        "nuisance",
-        "no stall",
-        [(membership, "READMIT_S", 0), (membership.Membership, "_wants_epoch", always_wants_epoch)],
+    "holds-not-honoured": Mutant("storm", "durable", [(Copies, "_secure", nothing)]),
+    "no-fence": Mutant(
+        "lost-race",
+        "one value",
+        [(Store, "check_installed", lambda *_: None), (Replica, "_current", any_epoch)],
     ),
+    "read-without-a-majority": Mutant("storm", "fresh", [(Term, "_settle", no_reads_of_peers)]),
+    "loser-told-it-won": Mutant("storm", "one value", [(Replica, "_create", own_value)]),
+    "no-arbiter": Mutant("storm", "no crash", [(PaxosArbiter, "decide", own_proposal)]),
+    "trust-any-majority": Mutant("lost-race", "caught up", [(epoch, "enough", any_majority)]),
+    "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", tuple)]),
+    "no-file-catch-up": Mutant("storm", "caught up", [(CatchUp, "_copy_files", nothing)]),
+    "wait-for-every-member": Mutant("nuisance", "progress", [(Term, "quorum", wait_for_all)]),
 }

@@ -15,6 +15,8 @@ class Network:
         """Pairs whose packets are lost. As with TCP, that spoils calls in both directions."""
         self.refused = set()
         """Pairs in which the first cannot call the second, though it can answer it: a firewall."""
+        self.held = {}
+        """Extra delay for one kind of request on one link. It opens windows that chance seldom does."""
 
     def connected(self, one, other):
         return (one, other) not in self.cut and (other, one) not in self.cut
@@ -40,7 +42,7 @@ class Network:
 
         loop.call_later(self.latency(), deliver)
 
-    async def call(self, caller, callee, handle):
+    async def call(self, caller, callee, handle, kind=None):
         """Runs `handle(run)` on whichever run of the callee the request finds. It may never return."""
         if caller.stopped:
             raise asyncio.CancelledError
@@ -63,7 +65,9 @@ class Network:
         async def answer(run):
             return await handle(run)
 
-        if (caller.name, callee) not in self.refused:
+        if delay_s := self.held.get((kind, caller.name, callee)):
+            asyncio.get_running_loop().call_later(delay_s, self._send, caller.name, callee, arrive)
+        elif (caller.name, callee) not in self.refused:
             for _ in range(2 if self.stray and self._random.random() < self.stray else 1):
                 self._send(caller.name, callee, arrive)
         return await reply

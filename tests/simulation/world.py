@@ -69,12 +69,24 @@ class World:
 class Nemesis:
     """Each schedule draws its own mix of faults, so that rare kinds are not always drowned by the rest."""
 
-    FAULTS = ("crash", "outage", "pause", "isolate", "cut_links", "firewall", "slow", "fill", "rot", "ambush")
+    FAULTS = (
+        "crash",
+        "outage",
+        "pause",
+        "isolate",
+        "cut_links",
+        "firewall",
+        "slow",
+        "fill",
+        "rot",
+        "ambush",
+        "kill_arbiter",
+    )
 
     def __init__(self, world):
         self.world, self.random = world, world.random
         self.active, self._undo, self._ambushes = True, {}, []
-        self._mix = ["crash", *self.random.sample(self.FAULTS, self.random.randint(2, 6))]
+        self._mix = ["crash", "hold_back", *self.random.sample(self.FAULTS, self.random.randint(2, 6))]
         self._damage = self.random.choice([0.3, 0.9])
         world.event_hooks.append(self._spring)
 
@@ -126,6 +138,10 @@ class Nemesis:
             delay_s = self.random.choice([0, 1e-4, self.world.network.mean_s])
             asyncio.get_running_loop().call_later(delay_s, lambda: self.active and strike(run.machine))
 
+    def kill_arbiter(self, machine):
+        if machine.run and len(self.world.machines) > 1:
+            machine.run.arbiter_killed.set()
+
     def pause(self, machine):
         machine.paused_until = now() + self.random.uniform(0.1, 3)
 
@@ -149,6 +165,21 @@ class Nemesis:
         self._sever(
             self.world.network.refused, [pair for pair in self._links() if self.random.random() < 0.4]
         )
+
+    def hold_back(self, _):
+        held, random = self.world.network.held, self.random
+        kinds = random.choice(
+            [["Put"], ["Put", "Tail"], ["Put", "Fetch"], ["Seal", "Begin"], ["Sums"], ["Hold"]]
+        )
+        share, longest_s = random.choice([0.5, 0.8, 1]), random.choice([0.5, 1.9, 6])
+        delays = {
+            (kind, *pair): random.uniform(0, longest_s)
+            for pair in self._links()
+            if random.random() < share
+            for kind in kinds
+        }
+        held.update(delays)
+        self._later(lambda: [held.pop(link, None) for link in delays], longest_s=8)
 
     def slow(self, machine):
         machine.disk_s = self.random.choice([0.05, 0.5, 2])

@@ -98,7 +98,7 @@ def back_up(folder: Path, destination: Path) -> int:
     if not (folder / RECORDS).exists():
         raise LedgerError(f"{folder} holds no ledger")
     if destination.exists() and any(destination.iterdir()):
-        raise LedgerError(f"{destination} is not empty; name a new folder")
+        raise LedgerError(f"{destination} is not empty; move its contents away first")
     destination.absolute().parent.mkdir(parents=True, exist_ok=True)
     with TemporaryDirectory(dir=destination.absolute().parent) as scratch:
         (draft := Path(scratch) / "ledger").mkdir()
@@ -110,8 +110,12 @@ def back_up(folder: Path, destination: Path) -> int:
                 if not store.installed:
                     raise LedgerError(f"{folder} has not caught up yet; use another coordinator's")
                 count = _copy_files(store, folder / FILES, draft / FILES)
-        except (Damaged, sqlite3.DatabaseError) as error:
-            raise LedgerError(f"the records in {folder} cannot be copied: {error}") from error
+            with closing(sqlite3.connect(draft / RECORDS)) as copy:  # so that read-only media can hold it
+                copy.execute("pragma journal_mode = delete")
+        except Damaged as error:
+            raise LedgerError(f"the records in {folder} are damaged; use another copy") from error
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise LedgerError(f"{folder} cannot be copied to {destination}: {error}") from error
         sync_path(draft)
         draft.rename(destination)
     sync_path(destination.absolute().parent)

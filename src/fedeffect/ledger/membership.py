@@ -49,6 +49,7 @@ class Membership:
         self._latest: Epoch | None = None
         self._part: asyncio.Task[None] | None = None
         self._admitted_at: dict[str, float] = {}
+        self._expected_by: dict[str, float] = {}
         mesh.serve(Greet, self._greet)
         mesh.serve(Seal, self._seal)
         mesh.serve(Begin, self._begin)
@@ -74,13 +75,18 @@ class Membership:
         return self.card()
 
     async def _listen(self, name: str) -> None:
+        took_s = 0.0
         while True:
+            asked_at = self._clock()
+            self._expected_by[name] = asked_at + 2 * took_s + BEAT_S
             try:
                 self.heard[name] = card = await self._mesh.ask(name, Greet(), SILENCE_S)
+                took_s = self._clock() - asked_at
                 if card.epoch:
                     await self._begin(Begin(card.epoch))
             except Unavailable:
                 self.heard.pop(name, None)
+            del self._expected_by[name]
             await asyncio.sleep(BEAT_S)
 
     # Proposing
@@ -105,13 +111,18 @@ class Membership:
                 cards = {self._mesh.name: await self._greet(Greet()), **self.heard}
                 if not self._wants_epoch(cards) or was != self._store.standing():
                     calm_at, was = self._clock(), self._store.standing()
-                elif self._clock() - calm_at >= self._turn(cards):
+                elif self._clock() - calm_at >= self._turn(cards) and not self._in_doubt():
                     try:
                         await self._propose(cards)
                     finally:
                         await asyncio.sleep(TURN_S * self._mesh.random.uniform(1, 2))
                         calm_at = self._clock()
             await asyncio.sleep(BEAT_S)
+
+    def _in_doubt(self) -> bool:
+        """An admission can wait to see if a member has just hung: etcd takes seconds to start beside one."""
+        late = (name for name, at in self._expected_by.items() if at < self._clock())
+        return self.alive() and any(name in self.heard for name in late)
 
     def _turn(self, cards: dict[str, Card]) -> float:
         order = sorted(

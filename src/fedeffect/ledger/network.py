@@ -20,6 +20,7 @@ T = TypeVar("T")
 
 PROTOCOL = 1
 MAX_MESSAGE_BYTES = 16 << 20
+CONNECTIONS = 64
 STALL_S = 3.0
 
 
@@ -51,7 +52,7 @@ def _reaching(peer: str) -> Iterator[None]:
     try:
         yield
     except (aiohttp.ClientError, OSError, DecodeError) as error:
-        raise Unavailable(f"{peer} cannot be reached: {error or 'timed out'}") from error
+        raise Unavailable(f"{peer} cannot be reached: {str(error) or 'timed out'}") from error
 
 
 async def _check(peer: str, response: aiohttp.ClientResponse) -> None:
@@ -67,15 +68,28 @@ class HttpTransport:
 
     def __init__(self, config: LedgerConfig, files: Files, session: aiohttp.ClientSession | None) -> None:
         self._files, self._session = files, session
+        self._pooled: set[str] = set()
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
 
     async def call(self, peer: str, request: Request[T]) -> T:
+        """Any request may be repeated. A peer that lost power resets each pooled connection in turn."""
+        with _reaching(peer):
+            for _ in range(CONNECTIONS):
+                try:
+                    return await self._post(peer, request)
+                except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError) as error:
+                    if isinstance(error, aiohttp.ClientConnectorError) or peer not in self._pooled:
+                        raise
+            self._pooled.discard(peer)
+            raise Unavailable(f"{peer} closes every connection")
+
+    async def _post(self, peer: str, request: Request[T]) -> T:
         assert self._session is not None
         url = f"{self._urls[peer]}/{type(request).__name__}"
-        with _reaching(peer):
-            async with self._session.post(url, data=msgpack.encode(request)) as response:
-                await _check(peer, response)
-                return _reply_decoder(type(request)).decode(await response.read())
+        async with self._session.post(url, data=msgpack.encode(request)) as response:
+            self._pooled.add(peer)
+            await _check(peer, response)
+            return _reply_decoder(type(request)).decode(await response.read())
 
     async def copy_file(self, peer: str, digest: str) -> bool:
         assert self._session is not None
@@ -96,7 +110,7 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
         yield HttpTransport(config, files, None)
         return
     context = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
-    connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=64)
+    connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=CONNECTIONS)
     async with aiohttp.ClientSession(connector=connector) as session:
         yield HttpTransport(config, files, session)
 

@@ -1,0 +1,192 @@
+"""Studies on the production coordinators and ledger, with toy statistics, and one checker a promise.
+
+The fifth promise is about what leaves a site. It does not depend on faults, and the sites' tests cover it.
+"""
+
+import asyncio
+import json
+from contextlib import suppress
+
+from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.records import stage_key
+from fedeffect.ledger import MissingFile
+from fedeffect.wire import api
+from fedeffect.wire.pki import Identity
+from tests.coordinator.toy import Analyst, ToySite, install, summary_of
+from tests.simulation.loop import now
+from tests.simulation.world import Nemesis
+
+ROWS = {"north": 5000, "south": 3000, "east": 800, "west": 200}
+DECLINES = api.Refusal(status="declined", reason="Its policy declines.")
+RULES = (
+    None,
+    {"min_site_share": 0.5, "min_patient_share": 0.5, "wait_s": 1},
+    {"min_site_share": 0.75, "min_patient_share": 0.3, "wait_s": 2},
+    {"min_site_share": 0.5, "min_patient_share": 0.1, "wait_s": 1, "required": ["east"]},
+)
+
+
+class Promises:
+    """Judges by what readers are shown and by what is on the disks, never by the coordinators' own rolls."""
+
+    def __init__(self, world, declining):
+        self.world, self.declining = world, declining
+        self.rules, self.shown, self.reached = {}, {}, {}
+
+    async def read(self, coordinator, study, version=None):
+        """One request of a reader, as the web layer serves it."""
+        before = self.reached.get(study)
+        try:
+            found = await coordinator.studies.find(study, version)
+        except Denied as denied:
+            self.world.check(before is None, "4: latest", f"{study} version {version} is gone: {denied}")
+            return None
+        status = coordinator.studies.status(found)
+        self.latest_or_pending(study, before, status, found.shown)
+        if found.shown.result:
+            with suppress(MissingFile):
+                await coordinator.parts.ledger.read_file(found.shown.result)
+            self.durable(study, found)
+        return status
+
+    def latest_or_pending(self, study, before, status, stage):
+        check, state = self.world.check, (status.versions, status.closed, status.state)
+        check(
+            before is None or state[:2] >= before[:2], "4: latest", f"{study} went from {before} to {state}"
+        )
+        check(not (before and before[1]) or state == before, "4: latest", f"{study} changed after closing")
+        check((status.state == "published") == bool(stage.result), "4: latest", f"{study} is partial")
+        self.reached[study] = max(state, self.reached.get(study, state))
+
+    def content(self, digest, what):
+        machines = self.world.machines.values()
+        holders = sum(machine.damaged or machine.has_file(digest) for machine in machines)
+        self.world.check(holders >= self.world.majority, "1: durable", f"{what} is on {holders} disks")
+        return next((machine.files[digest] for machine in machines if machine.has_file(digest)), b"{}")
+
+    def durable(self, study, found):
+        version, digest = found.shown.version, found.shown.result
+        same = self.shown.setdefault((study, version), digest) == digest
+        self.world.check(same, "1: durable", f"version {version} of {study} changed")
+        key = stage_key(study, found.number)
+        holders = sum(m.damaged or m.value(key) is not None for m in self.world.machines.values())
+        self.world.check(holders >= self.world.majority, "1: durable", f"{key} is on {holders} disks")
+        if estimate := json.loads(self.content(digest, "an estimate")):
+            self.content(estimate["round"], "a Score request")
+            stored = {site: self.content(d, "a summary") for site, d in estimate["summaries"].items()}
+            self.one_summary_a_site(estimate, stored, found.shown)
+            self.nobody_dropped(estimate, self.rules[study])
+            self.world.tally["estimates read"] += 1
+
+    def one_summary_a_site(self, estimate, stored, stage):
+        """The stored roll must name just the summaries that were combined, or an audit would differ."""
+        for site, content in stored.items():
+            expected = summary_of(site, estimate["round"], ROWS[site])
+            self.world.check(content == expected, "2: one round", f"{site}'s summary answers another round")
+        seats = json.loads(self.content(stage.roll, "a roll")).get("seats", {})
+        rolled = {site: d for site, seat in seats.items() if (d := seat.get("answer", {}).get("summary"))}
+        same = rolled == estimate["summaries"] and stage.round.request == estimate["round"]
+        self.world.check(same, "2: one round", "the stored inputs would recompute to another estimate")
+
+    def nobody_dropped(self, estimate, rule):
+        included, marked = (
+            set(estimate["summaries"]),
+            {b["site"]: b["status"] for b in estimate["bystanders"]},
+        )
+        check = self.world.check
+        check(sorted([*included, *marked]) == sorted(ROWS), "3: marked", f"lists {included} and {marked}")
+        for site, status in marked.items():
+            check(status == "absent" or site in self.declining, "3: marked", f"{site} is called {status}")
+        if "absent" in marked.values():
+            self.world.tally["estimates with an absence"] += 1
+            allowed = rule is not None and (
+                len(included) / len(ROWS) >= rule["min_site_share"]
+                and sum(ROWS[site] for site in included) / sum(ROWS.values()) >= rule["min_patient_share"]
+                and included.issuperset(rule.get("required", ()))
+            )
+            check(allowed, "3: marked", f"published with only {included} under {rule}")
+
+
+class UnreliableSite(ToySite):
+    """It sends answers twice, and sends old ones again long after their round."""
+
+    async def send(self, task, content, pin="pin"):
+        if self.world.random.random() < 0.3:
+            self.echoes.append(asyncio.create_task(self._echo(task, content)))
+        return await super().send(task, content, pin)
+
+    async def _echo(self, task, content):
+        await asyncio.sleep(self.world.random.choice([0, 0.1, 2]))
+        with suppress(Denied):
+            await ToySite(self.world, self.name, self.rows).send(task, content)
+
+    async def come_and_go(self):
+        random = self.world.random
+        while True:
+            await asyncio.sleep(random.choice([0, 1, 2]) * random.random())
+            self.stop() if random.random() < 0.6 else setattr(self, "took_s", random.choice([0.05, 3]))
+            await asyncio.sleep(random.choice([1, 12]) * random.random())
+            self.start()
+
+
+async def follow(world, promises, name):
+    """An analyst submits a study, perhaps twice, reads it from any coordinator, and may cancel it."""
+    random, analyst = world.random, Analyst(world, name)
+    await asyncio.sleep(random.uniform(0, 1.5))
+    rule = random.choice(RULES)
+    keys = {"coverage": rule} if rule else {}
+    try:
+        (study,) = {await analyst.submit("key", **keys) for _ in range(random.choice([1, 2]))}
+    except Denied as denied:
+        return world.check(False, "4: latest", f"a coordinator does not see what was just stored: {denied}")
+    promises.rules[study], promises.reached[study] = rule, (0, False, "pending")
+    cancel_at = now() + random.uniform(0, 6) if random.random() < 0.15 else None
+    while True:
+        random.shuffle(analyst.reaches)
+        if cancel_at and now() > cancel_at:
+            with suppress(Denied):
+                await analyst.call(lambda c: c.studies.cancel(Identity("analyst", name), study))
+                promises.reached[study] = (0, True, "cancelled")
+            cancel_at = None
+        version = random.choice([None, None, random.randint(0, promises.reached[study][0]) or None])
+        await analyst.call(lambda c, version=version: promises.read(c, study, version))
+        await asyncio.sleep(random.expovariate(1 / 0.25))
+
+
+async def studies(world):
+    random = world.random
+    declining = ["west"] * (random.random() < 0.3)
+    promises, notebooks = Promises(world, declining), install(world, tidy_every_s=random.choice([1, 3, 120]))
+    world.boot_hooks.insert(0, lambda run: run.machine.rolled_back and notebooks[run.name].entries.clear())
+    world.boot_all()
+    await world.all_serving(5)
+    sites = [UnreliableSite(world, s, n, 0.05, DECLINES if s in declining else None) for s, n in ROWS.items()]
+    for site in sites:
+        site.echoes = []
+        await site.register()
+        site.start()
+    troubles = [
+        asyncio.create_task(site.come_and_go()) for site in random.sample(sites, random.randint(1, 2))
+    ]
+    analysts = [asyncio.create_task(follow(world, promises, name)) for name in ("ann", "bob")]
+    await asyncio.sleep(random.choice([0, 1.5]))
+    await Nemesis(world).run(random.choice([3, 6]))
+    await asyncio.sleep(random.choice([0, 3]))
+
+    for task in troubles:
+        task.cancel()
+    for site in sites:
+        site.took_s = 0.05
+        site.start()
+    deadline = now() + 60
+    while sum(closed for _, closed, _ in promises.reached.values()) < len(analysts):
+        world.check(now() < deadline, "progress", f"studies are stuck at {promises.reached}")
+        for analyst in filter(asyncio.Task.done, analysts):
+            analyst.result()
+        await asyncio.sleep(0.2)
+    auditor = Analyst(world, "auditor")
+    for study, version in list(promises.shown):
+        await auditor.call(lambda c, study=study, version=version: promises.read(c, study, version))
+    for versions, _, state in promises.reached.values():
+        world.check(state != "failed", "progress", "a study failed although its rule could be met")
+        world.tally.update([f"studies {state}", *["later versions"] * (versions - 1)])

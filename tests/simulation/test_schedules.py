@@ -1,0 +1,44 @@
+"""A quick subset of the schedules, and proof that every checker can fail."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.catalogue import MIX, run_schedule, scenario_for
+from tests.simulation.mutants import MUTANTS
+from tests.simulation.world import Violation
+
+SLOW_TO_CATCH = ("no-fence", "coverage-rule-ignored")
+"""Their checkers have quicker mutants. Run these with `python -m tests.simulation --mutant`."""
+
+
+@pytest.mark.parametrize("seed", range(2 * len(MIX)))
+def test_the_promises_hold(seed):
+    assert run_schedule(scenario_for(seed), seed)["virtual ms"] > 0
+
+
+@pytest.mark.parametrize("name", [name for name in MUTANTS if name not in SLOW_TO_CATCH])
+def test_a_checker_notices_when_its_protection_is_taken_out(name):
+    mutant = MUTANTS[name]
+    with mutant.applied():
+        for seed in range(300):
+            try:
+                run_schedule(mutant.scenario, seed)
+            except Violation as violation:
+                if violation.checker == mutant.checker:
+                    return
+    pytest.fail(f"the checker {mutant.checker!r} never noticed")
+
+
+def test_a_seed_replays_in_another_process():
+    command = [sys.executable, "-m", "tests.simulation", "--first=7", "--schedules=2", "--jobs=1"]
+    tallies = {
+        subprocess.check_output(
+            command, cwd=Path(__file__).parents[2], env=os.environ | {"PYTHONHASHSEED": salt}
+        )
+        for salt in "12"
+    }
+    assert len(tallies) == 1
