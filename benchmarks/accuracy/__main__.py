@@ -106,8 +106,13 @@ def _fill(jobs: list[Job], shard: tuple[int, int], workers: int) -> None:
     index, shards = shard
     share = sorted(jobs, key=lambda job: job.kind is Peers)[index::shards]
     missing = [job for job in share if not job.path.exists()]
-    for _ in track(run(missing, workers), "Drawing", len(missing), console=Console(stderr=True)):
-        pass
+    ends = track(
+        run(missing, workers), "Drawing", len(missing), console=Console(stderr=True), disable=not missing
+    )
+    if failed := list(ends).count(False):
+        raise click.ClickException(
+            f"{failed} draws failed. Figures without them would flatter, so none are given."
+        )
 
 
 def _figures(store: Store, case: str, check: Check, trials: list[Trial]) -> list[Figure]:

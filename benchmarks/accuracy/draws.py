@@ -1,6 +1,7 @@
 """Running draws and keeping their records, so that a run can be resumed, or shared among machines."""
 
 import hashlib
+import logging
 import multiprocessing
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -60,20 +61,22 @@ class Job:
     kind: Kind
     path: Path
 
-    def run(self, spread: Spread = map) -> Path:
+    def run(self, spread: Spread = map) -> bool:
+        """Whether it succeeded. One failure must not cost the hours of draws queued behind it."""
         work: Callable[[Trial, Spread], Any] = product.measure if self.kind is Product else peers.measure
         try:
             record = work(self.trial, spread)
-        except Exception as error:
-            error.add_note(f"In {self.trial}.")
-            raise
+        except Exception:
+            logging.exception("%s failed on %s.", self.kind.__name__, self.trial)
+            return False
         self.path.parent.mkdir(parents=True, exist_ok=True)
         self.path.with_suffix(".partial").write_bytes(msgspec.json.encode(record))
-        return self.path.with_suffix(".partial").replace(self.path)
+        self.path.with_suffix(".partial").replace(self.path)
+        return True
 
 
-def run(jobs: Sequence[Job], workers: int) -> Iterator[Path]:
-    """Small worlds run a draw to a worker, and large ones a site to a worker. Yields each record's path."""
+def run(jobs: Sequence[Job], workers: int) -> Iterator[bool]:
+    """Small worlds run a draw to a worker, and large ones a site to a worker. Yields each job's success."""
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
     try:
         yield from pool.map(Job.run, [job for job in jobs if not job.trial.large])

@@ -8,11 +8,11 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-from fedeffect.local.inprocess import Run, run_study
 
 from benchmarks.accuracy.records import Product, Scored, SiteRecord, Target
 from benchmarks.accuracy.trial import Spread, Trial
 from fedeffect.estimation.estimate.types import Interval, Site, Subgroup
+from fedeffect.local.inprocess import Run, run_study
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tables.source import Source
 from fedeffect.study.memory import MemoryTable

@@ -8,11 +8,11 @@ from typing import Any
 import numpy as np
 import pandas as pd
 import pyarrow as pa
-from fedeffect.local.inprocess import Run, run_study
 
 from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.product import memory_table, predictions
 from fedeffect.estimation.protocol import Limits
+from fedeffect.local.inprocess import Run, run_study
 from fedeffect.study.parse import parse_study
 
 

@@ -10,7 +10,8 @@ pytest.importorskip("doubleml", reason="The benchmark needs the bench extra.")
 
 from benchmarks.accuracy import peers, product, trial
 from benchmarks.accuracy.__main__ import main
-from benchmarks.accuracy.records import Fit
+from benchmarks.accuracy.draws import Job
+from benchmarks.accuracy.records import Fit, Product
 
 
 def test_shards_make_up_a_run_that_then_only_reports(tmp_path):
@@ -52,3 +53,10 @@ def test_the_meta_analysis_pools_like_sites_and_spares_unlike_ones():
     assert np.allclose(list(like.shrunk.values()), 0)
     assert np.allclose(list(unlike.shrunk.values()), [30, 0, -30], atol=0.1)
     assert unlike.pool.estimate == pytest.approx(-10)
+
+
+def test_a_failed_draw_is_logged_and_leaves_no_record(tmp_path, caplog):
+    job = Job(trial.Trial("mild", 0.1, seed=-1), Product, tmp_path / "record.json")
+    assert not job.run()
+    assert "seed=-1" in caplog.text
+    assert not job.path.exists()

@@ -109,3 +109,13 @@ def test_the_wide_study_has_a_thousand_mostly_rare_covariates():
     table = sample(world, "hospital_01").table
     assert len(world.study.covariates) == 1_000
     assert sum(np.mean(table[name]) < 0.01 for name in world.columns if name.startswith("code_")) > 600
+
+
+def test_adjusting_for_all_that_is_recorded_leaves_the_hidden_confounding():
+    rows = all_rows(one_site("latent", 60_000))
+    seen = [
+        rows[name] for name in (TREATMENT, "prognosis", "hidden.odds", "z.age", "triage_score", "grip_loss")
+    ]
+    fitted = np.linalg.lstsq(np.column_stack([*seen, rows.constant(1)]), rows["recovery_score"])[0][0]
+    network = truths(rows.world, [rows.world.study])[0].network
+    assert abs(fitted - network.effect) > 5 * network.oracle_error
