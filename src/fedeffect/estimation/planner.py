@@ -18,8 +18,6 @@ from fedeffect.study.model import Question, StudyError
 def first_step(question: Question) -> Step:
     if question.proxies:
         raise StudyError("This version has no estimator for a latent confounder. Remove [proxies].")
-    if question.follow_up:
-        raise StudyError("This version has no estimator for censored outcomes.")
     return Step("profile", Header("profile", question).request())
 
 

@@ -71,5 +71,5 @@ class ScoreRequest:
         names += [f"subgroup {index}" for index in range(len(self.question.subgroups))]
         names += [f"control {index}" for index in range(len(self.question.negative_controls))]
         if self.times:
-            names += ["restricted mean", *(f"curve {index}" for index in range(CURVE_POINTS))]
+            names += ["restricted mean", "time lost", *(f"curve {index}" for index in range(CURVE_POINTS))]
         return tuple(names)

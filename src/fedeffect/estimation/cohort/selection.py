@@ -52,6 +52,7 @@ class Census(Struct, frozen=True):
     rows: tuple[int, int]
     patients: tuple[int, int]  # by each patient's first row, if it has an outcome
     unknown: tuple[int, int]  # rows whose outcome is missing, or censored before the horizon
+    reached: tuple[int, int]  # rows followed to the horizon
     lost: tuple[int, ...]  # rows at each of STEPS
     lost_patients: tuple[int, ...]
 
@@ -71,6 +72,10 @@ class Census(Struct, frozen=True):
         for arm, patients in zip(("untreated", "treated"), self.patients, strict=True):
             if patients < limits.min_cell:
                 raise NotEstimable(f"It has {_too_few(limits)} {arm} patients with a recorded outcome.")
+        if not any(self.reached) and 2 * sum(self.unknown) > sum(self.rows):
+            raise NotEstimable(
+                "Its follow-up stops short of the horizon. An earlier horizon would include it."
+            )
 
 
 def _too_few(limits: Limits) -> str:
@@ -145,15 +150,13 @@ def take_census(question: Question, table: Table, workspace: Workspace) -> Censu
         if repeats := not first_rows(keys).all():
             counted[kept] &= first_rows(keys[kept])
         patients = [first_rows(keys[rows]) for rows in lost] if repeats else lost
-        arms = [
-            rows & arm
-            for rows in (kept, counted, lost[-1])
-            for arm in (~selection.treated, selection.treated)
-        ]
+        reached = kept & ~unknown if selection.ending is None else kept & (selection.ending == Ending.HORIZON)
+        groups = (kept, counted, lost[-1], reached)
+        arms = [rows & arm for rows in groups for arm in (~selection.treated, selection.treated)]
         return np.array([np.count_nonzero(rows) for rows in (*arms, *lost, *patients)])
 
-    counts = np.zeros(6 + 2 * len(STEPS), np.int64)
+    counts = np.zeros(8 + 2 * len(STEPS), np.int64)
     for block in blocks.each_block(count, spans(table, 2 * blocks.BLOCK_ROWS), workspace):
         counts += block
     n = counts.tolist()
-    return Census((n[0], n[1]), (n[2], n[3]), (n[4], n[5]), tuple(n[6:10]), tuple(n[10:]))
+    return Census((n[0], n[1]), (n[2], n[3]), (n[4], n[5]), (n[6], n[7]), tuple(n[8:12]), tuple(n[12:]))

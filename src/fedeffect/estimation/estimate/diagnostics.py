@@ -5,6 +5,7 @@ or small sites would fail most of them.
 """
 
 import math
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -15,7 +16,7 @@ from fedeffect.estimation.estimate.types import Balance, Diagnostic, Overlap
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.checks import BALANCE_ROWS, BINS, balance_terms
 from fedeffect.estimation.score.moments import pooled
-from fedeffect.estimation.score.view import SiteSums
+from fedeffect.estimation.score.view import SiteSums, Support
 from fedeffect.exact.maths import Floats, normal_quantile, total
 
 __all__ = ["attrition", "balance", "network_diagnostics", "overlap", "site_diagnostics"]
@@ -23,11 +24,14 @@ __all__ = ["attrition", "balance", "network_diagnostics", "overlap", "site_diagn
 MOST_IMBALANCE = 0.1
 LEAST_EQUIPOISE = 0.2
 MOST_WITHOUT_CHOICE = 0.05
+MOST_BARRED = 0.01
 LEAST_EFFECTIVE_SHARE = 0.1
 MOST_LOSS_GAP = 0.05
+LEAST_FOLLOWED = 0.1
 MOST_CONTROL_RATIO = 0.05
 FALSE_ALARM = 0.01
 _MOST_NAMED = 5
+_REMEDY = "Narrow the cohort, or read the effect for the overlap population instead."
 
 Sites = Sequence[SiteSums]
 
@@ -52,6 +56,7 @@ def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
         _bias(sites),
         _loss(request, sites),
     ]
+    checks += [_follow_up(sites)] if request.times else []
     return checks + [_controls(request, sites)] * bool(request.question.negative_controls)
 
 
@@ -134,43 +139,54 @@ def overlap(sites: Sites) -> Overlap | None:
 
 
 def _support(sites: Sites) -> list[Diagnostic]:
-    found = [
-        (*site.arm_rows, s.equipoise, s.never_treated, s.always_treated, s.capped, *s.effective)
-        for site in sites
-        if (s := site.checks.support) is not None
-    ]
+    found = [(site.arm_rows, site.checks.support) for site in sites if site.checks.support is not None]
     if not found:
         return [_unevaluated(name) for name in ("equipoise", "overlap", "effective_sample_size")]
-    control, treated, equipoise, never, always, capped, *effective = map(sum, zip(*found, strict=True))
-    rows = control + treated
-    share, stuck = min(equipoise / rows, 1.0), min((never + always) / rows, 1.0)
-    kept = min(effective[0] / control, effective[1] / treated, 1.0)
-    remedy = "Narrow the cohort, or read the effect for the overlap population instead."
+    control, treated = np.sum([rows for rows, _ in found], axis=0).tolist()
+    supports = [support for _, support in found]
+    share = min(sum(support.equipoise for support in supports) / (control + treated), 1.0)
+    effective = np.sum([support.effective for support in supports], axis=0).tolist()
     return [
         _verdict(
             "equipoise",
             share,
             share >= LEAST_EQUIPOISE,
             f"{share:.0%} of patients could well have been in either arm (preference score 0.3 to 0.7).",
-            f"Under {LEAST_EQUIPOISE:.0%}, the arms are different kinds of patient. {remedy}",
+            f"Under {LEAST_EQUIPOISE:.0%}, the arms are different kinds of patient. {_REMEDY}",
         ),
-        _verdict(
-            "overlap",
-            stuck,
-            stuck <= MOST_WITHOUT_CHOICE,
-            f"About {never:,} patients are of a kind that is almost never treated, and {always:,} almost "
-            f"always ({stuck:.1%} in all); weights are clipped for {min(capped / rows, 1.0):.1%}.",
-            f"Overlap is poor: their effect is extrapolated, not observed. {remedy}",
-        ),
+        _positivity(supports, control + treated),
         _verdict(
             "effective_sample_size",
             min(effective),
-            kept >= LEAST_EFFECTIVE_SHARE,
+            min(effective[0] / control, effective[1] / treated) >= LEAST_EFFECTIVE_SHARE,
             f"After weighting, {treated:,} treated rows count for about {effective[1]:,}, and {control:,} "
             f"untreated rows for about {effective[0]:,}.",
-            f"A few heavily weighted patients carry the estimate. {remedy}",
+            f"A few heavily weighted patients carry the estimate. {_REMEDY}",
         ),
     ]
+
+
+def _positivity(supports: Sequence[Support], rows: int) -> Diagnostic:
+    """By the propensity model, or by a covariate's value at which an arm is empty, whichever finds more."""
+    never = sum(max(support.never_treated, support.barred[1]) for support in supports)
+    always = sum(max(support.always_treated, support.barred[0]) for support in supports)
+    stuck, capped = min((never + always) / rows, 1.0), min(sum(s.capped for s in supports) / rows, 1.0)
+    causes = Counter[str | None]()
+    for support in supports:
+        for column, count in zip(support.barred_by, support.barred, strict=True):
+            causes[column] += count
+    cause, barred = causes.most_common(1)[0]
+    named = f"For about {barred:,} patients, one arm has nobody with such a value of {cause!r}. " * (
+        barred > 0
+    )
+    return _verdict(
+        "overlap",
+        stuck,
+        stuck <= MOST_WITHOUT_CHOICE and barred <= MOST_BARRED * rows,
+        f"About {never:,} patients are of a kind that is almost never treated, and {always:,} almost "
+        f"always ({stuck:.1%} in all); weights are clipped for {capped:.1%}.",
+        f"{named}Overlap is poor: their effect is extrapolated, not observed. {_REMEDY}",
+    )
 
 
 def _model_fit(sites: Sites) -> Diagnostic:
@@ -216,6 +232,21 @@ def _loss(request: ScoreRequest, sites: Sites) -> Diagnostic:
         gap <= MOST_LOSS_GAP or gap <= _critical(1) * error,
         f"{what} for about {shares[1]:.1%} of treated and {shares[0]:.1%} of untreated patients.",
         "Loss differs by arm. Weighting corrects that only if the covariates explain who is lost.",
+    )
+
+
+def _follow_up(sites: Sites) -> Diagnostic:
+    """Of those who had no event, the share seen to the horizon, in the arm where it is smaller."""
+    reached, censored = np.sum([(site.checks.reached, site.checks.unknown) for site in sites], axis=0)
+    if not (reached + censored).all():
+        return _unevaluated("follow_up")
+    share = float(np.min(reached / (reached + censored)))
+    return _verdict(
+        "follow_up",
+        share,
+        share >= LEAST_FOLLOWED,
+        f"In each arm, at least {share:.0%} of those with no event were followed to the horizon.",
+        "The risk late in follow-up rests on very few patients. Choose an earlier horizon.",
     )
 
 

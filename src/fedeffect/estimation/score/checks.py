@@ -13,6 +13,7 @@ from fedeffect.estimation.cohort.selection import Census, Ending
 from fedeffect.estimation.disclosure import rounded
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT
 from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.score.barred import barred, code_counts
 from fedeffect.estimation.score.fixed import ONE, Integers, fixed, product, totals
 from fedeffect.estimation.score.scores import Scores, in_own_arm, least_propensities
 from fedeffect.exact.maths import Floats
@@ -85,9 +86,12 @@ def residual_variances(sums: dict[str, Floats], census: Census) -> Floats:
     return sums["arms"][:, 3] / ONE / np.array(census.rows)
 
 
-def support(sums: dict[str, Floats], limits: Limits) -> NDArray[np.int64]:
+def support(sums: dict[str, Floats], encoding: Encoding, census: Census, limits: Limits) -> NDArray[np.int64]:
+    """Four groups' rows, then by arm: its effective size, the rows barred from it, and by which covariate."""
+    columns, shares = np.array([barred(encoding, sums["codes"], arm) for arm in (0, 1)]).T
     weights, squares = sums["arms"][:, 0] / ONE, sums["arms"][:, 1] / ONE
-    return rounded(np.r_[sums["groups"], weights * weights / squares], limits)
+    counts = rounded(np.r_[sums["groups"], weights * weights / squares, shares * sum(census.rows)], limits)
+    return np.r_[counts, columns.astype(np.int64) * (counts[-2:] > 0)]
 
 
 def explained(sums: dict[str, Floats], census: Census) -> NDArray[np.int16]:
@@ -100,11 +104,9 @@ def explained(sums: dict[str, Floats], census: Census) -> NDArray[np.int16]:
     return np.rint(THOUSAND * np.clip(shares, -9.0, 1.0)).astype(np.int16)
 
 
-def balance_sums(
-    block: Block, scores: Scores, terms: Sequence[BalanceTerm], start: int
-) -> dict[str, Integers]:
+def balance_sums(block: Block, scores: Scores, encoding: Encoding, start: int) -> dict[str, Integers]:
     """By arm: sums over patients, over rows, and over weighted rows, of 1 and each term. Then the squares."""
-    rows = slice(0, BALANCE_ROWS - start)
+    rows, terms = slice(0, BALANCE_ROWS - start), balance_terms(encoding)
     treated = block.treated[rows]
     values = np.ones((1 + len(terms), len(treated)))
     for row, term in zip(values[1:], terms, strict=True):
@@ -115,7 +117,10 @@ def balance_sums(
         [arm * each for each in (block.first[rows], 1.0, weight) for arm in (~treated, treated)]
     )
     sums = product(values, weights, CODE_LIMIT).T
-    return {"balance": np.vstack([sums, totals(np.square(values, out=values))])}
+    return {
+        "balance": np.vstack([sums, totals(np.square(values, out=values))]),
+        "codes": code_counts(encoding, block.codes[:, rows], treated),
+    }
 
 
 def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits) -> NDArray[np.int16]:

@@ -39,6 +39,7 @@ def _offers(request: ScoreRequest, survey: Survey, rows: int) -> Iterator[tuple[
     yield effects("everyone", ["everyone"])
     if request.times:
         yield effects("restricted mean", ["restricted mean"])
+        yield effects("time lost", ["time lost"])
     for index in np.flatnonzero(survey.subgroups):
         yield effects(f"subgroup {index}", [f"subgroup {index}"])
     yield ["vectors"], [Part(f"basis vector {index}", size, rows) for index in range(3 + BIAS_TERMS)]
@@ -53,7 +54,7 @@ def _offers(request: ScoreRequest, survey: Survey, rows: int) -> Iterator[tuple[
     yield effects("treated", ["treated"])
     yield effects("overlap", ["overlap"])
     yield ["sensitivity"], [Part("sensitivity: totals", 4, rows), Part("sensitivity: products", 10, values)]
-    yield ["support", "explained"], [Part("support", 6, rows), Part("explained", 2, rows)]
+    yield ["support", "explained"], [Part("support", 10, rows), Part("explained", 2, rows)]
     yield effects("negative controls", [f"control {index}" for index in np.flatnonzero(survey.controls)])
     yield effects("curve", [name for name in request.effects if name.startswith("curve")])
     terms = len(checks.balance_terms(request.encoding))
@@ -79,7 +80,9 @@ def draft(
     released, declared = _choose(request, survey, cohort.rows, limits)
     arrays["released"][:] = [name in released for name in summary.parts(request)]
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
-    arrays["unknown"][:], arrays["odd"][list(cohort.odd_columns)] = rounded(census.unknown, limits), 1
+    arrays["unknown"][:] = rounded(census.unknown, limits)
+    arrays["reached"][:] = rounded(census.reached, limits) * bool(request.times)
+    arrays["odd"][list(cohort.odd_columns)] = 1
     noise = np.ones(2)
     if request.question.outcome_type == "continuous":
         noise = checks.residual_variances(sums, census)
@@ -97,7 +100,7 @@ def draft(
         "vectors": np.vstack([sums["gram"][0] / (UNIT * UNIT), sums["vectors"] / (UNIT * ONE)]),
         "matrices": np.array([sums["gram"][triangle], variance[triangle]]) / (UNIT * UNIT),
         "explained": checks.explained(sums, census),
-        "support": checks.support(sums, limits),
+        "support": checks.support(sums, request.encoding, census, limits),
         "histogram": rounded(sums["histogram"], limits),
         "balance": checks.balance(sums, checks.balance_terms(request.encoding), limits),
     }

@@ -8,12 +8,12 @@ from fedeffect.estimation.score import checks, estimands, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
+from fedeffect.estimation.score.survival import survival_scorer
 
 
 def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
     survey, survival = take_survey(request, cohort, limits, workspace), bool(request.times)
-    scorer = plain_scorer(request, cohort, survey)
-    terms = checks.balance_terms(request.encoding)
+    scorer = (survival_scorer if survival else plain_scorer)(request, cohort, survey)
 
     def sum_block(start: int, stop: int) -> dict[str, Integers]:
         block = cohort.block(start, stop)
@@ -22,7 +22,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         sums |= estimands.basis_sums(block, scores, request.basis, survey)
         sums |= checks.support_sums(block, scores, cohort.census, survival)
         if start < checks.BALANCE_ROWS:
-            sums |= checks.balance_sums(block, scores, terms, start)
+            sums |= checks.balance_sums(block, scores, request.encoding, start)
         return sums
 
     sums = add_up(blocks.each_block(sum_block, cohort.spans(), workspace))

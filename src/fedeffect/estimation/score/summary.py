@@ -46,6 +46,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "events": ("int64", (2,)),
         "attrition": ("int64", (len(STEPS),)),
         "unknown": ("int64", (2,)),
+        "reached": ("int64", (2,)),
         "odd": ("uint8", (len(request.encoding.columns) + 1,)),
         "effects": ("float64", (len(request.effects), BIAS.start + BIAS_TERMS)),
         "sensitivity": ("float64", (14,)),
@@ -53,7 +54,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "matrices": ("float64", (2, size * (size + 1) // 2)),  # upper triangles of A and C
         "levelled": ("uint8", (size,)),
         "explained": ("int16", (2,)),
-        "support": ("int64", (6,)),
+        "support": ("int64", (10,)),
         "histogram": ("int64", (2, BINS)),
         "balance": ("int16", (2, len(balance_terms(request.encoding)))),
     }
@@ -74,13 +75,15 @@ def check(request: ScoreRequest, summary: Message) -> None:
     rows = int(arrays["rows"].sum())
     for name, low, high in [
         *((name, 0, 1) for name in ("released", "odd", "levelled")),
-        *((name, 0, 2 * rows) for name in ("unknown", "support", "histogram")),
+        *((name, 0, 2 * rows) for name in ("unknown", "reached", "histogram")),
         *((name, -_LARGEST, _LARGEST) for name in ("effects", "sensitivity", "vectors", "matrices")),
+        ("support", 0, layout.MOST_ROWS),
         ("attrition", MASKED, layout.MOST_ROWS),
         ("explained", -9 * THOUSAND, THOUSAND),
     ]:
         layout.check_range(summary, name, low, high)
     layout.check_range(summary, "events", 0, arrays["rows"])
+    layout.require((arrays["support"][8:] < len(arrays["odd"])).all(), "it names a column that is not there")
     released, effects = dict(zip(parts(request), arrays["released"], strict=True)), arrays["effects"]
     layout.require(released["everyone"] and effects[0, 0] == rows, "it lacks its patients' scores")
     layout.require((effects[0, ARM_ROWS] == arrays["rows"]).all(), "its arms do not add up")
@@ -158,7 +161,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     effects: dict[str, Effect | None] = {}
     for name, sums in zip(request.effects, arrays["effects"], strict=True):
         units = (0.0, 1.0) if name.startswith("control") else (outcome.centre, outcome.scale)
-        if name == "restricted mean" and question.follow_up:
+        if name in ("restricted mean", "time lost") and question.follow_up:
             units = (0.0, question.follow_up.horizon - (question.follow_up.landmark or 0.0))
         effects[name] = _effect(sums, *units) if released[name] else None
     everyone, (control, treated) = effects["everyone"], arrays["rows"].tolist()
@@ -178,6 +181,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         sensitivity=None,
         controls={name: effects[f"control {index}"] for index, name in enumerate(question.negative_controls)},
         restricted_mean=effects.get("restricted mean"),
+        time_lost=effects.get("time lost"),
         curve=curve if len(curve) == CURVE_POINTS else None,
         basis=_basis(summary, outcome.scale, released["matrices"]) if released["vectors"] else None,
         checks=_checks(request, summary, released),
@@ -210,14 +214,17 @@ def lost_rows(summary: Message) -> tuple[int | None, ...]:
 def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) -> Checks:
     arrays, question = summary.arrays, request.question
     names = [*question.covariates, question.outcome]
-    equipoise, never, always, capped, *effective = arrays["support"].tolist()
+    n = arrays["support"].tolist()
+    causes = tuple(names[index] if rows else None for rows, index in zip(n[6:8], n[8:], strict=True))
+    support = Support(n[0], n[1], n[2], n[3], (n[4], n[5]), (n[6], n[7]), causes)
     balance = np.where(arrays["balance"] == WITHHELD, np.nan, arrays["balance"] / THOUSAND)
     return Checks(
         lost=lost_rows(summary),
         unknown=tuple(arrays["unknown"].tolist()),
+        reached=tuple(arrays["reached"].tolist()),
         odd_columns=tuple(names[index] for index in np.flatnonzero(arrays["odd"])),
         explained=tuple((arrays["explained"] / THOUSAND).tolist()) if released["explained"] else None,
-        support=Support(equipoise, never, always, capped, tuple(effective)) if released["support"] else None,
+        support=support if released["support"] else None,
         histogram=arrays["histogram"] if released["histogram"] else None,
         balance=balance if released["balance"] else None,
     )

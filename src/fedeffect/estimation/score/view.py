@@ -35,6 +35,8 @@ class Support:
     always_treated: int  # propensity near 1
     capped: int  # whose weight, in the arm that they are least likely to be in, is capped
     effective: tuple[int, int]  # (sum w)^2 / sum w^2
+    barred: tuple[int, int] = (0, 0)  # with a covariate's value at which this arm has nobody
+    barred_by: tuple[str | None, ...] = (None, None)
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,7 @@ class Checks:
 
     lost: tuple[int | None, ...] = ()  # rows at each attrition step; None for a few
     unknown: tuple[int, int] = (0, 0)  # outcomes missing or censored, rounded
+    reached: tuple[int, int] = (0, 0)  # followed to the horizon, rounded
     odd_columns: tuple[str, ...] = ()  # coded unlike the network's
     explained: tuple[float, float] | None = None  # out-of-fold R^2 of the treatment and outcome models
     support: Support | None = None
@@ -63,7 +66,8 @@ class SiteSums:
     overlap: Effect | None
     sensitivity: Moments | None  # means: the effect, sigma^2 = E (Y - m)^2, nu^2 = E alpha^2
     controls: dict[str, Effect | None]  # negative controls
-    restricted_mean: Effect | None  # survival: time free of the event, up to the horizon
+    restricted_mean: Effect | None  # survival: time with neither the event nor the competing one
     curve: tuple[Effect, ...] | None  # survival: risk at each of the request's `times`
     basis: BasisSums | None
+    time_lost: Effect | None = None  # survival: time after the event, which is the area under `curve`
     checks: Checks = Checks()

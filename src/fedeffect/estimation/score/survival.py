@@ -1,0 +1,166 @@
+"""Scores for a censored time to an event, which are doubly robust to the censoring as well.
+
+Let G(t) be the chance of not being censored by t, M the censoring martingale, and Q(t) the expected
+outcome of a patient still followed at t. An outcome Y that is known once follow-up ends is replaced by
+
+    Y* = 1{not censored} Y / G(T-) + integral of Q(t) dM(t) / G(t),
+
+whose mean is Y's if either G or Q is right. The integral is exact in G, with Q held at its value in the
+middle of each of the curve's intervals.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
+from fedeffect.estimation.cohort.selection import Ending
+from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
+from fedeffect.estimation.score import hazards
+from fedeffect.estimation.score.hazards import CELLS, Hazard
+from fedeffect.estimation.score.scores import (
+    Response,
+    Scorer,
+    Scores,
+    control_responses,
+    in_own_arm,
+    inverse_propensities,
+    least_chance,
+)
+from fedeffect.estimation.score.survey import Survey
+from fedeffect.exact.maths import Floats, total
+
+_FIT_ROWS, _FIT_BLOCK = 1 << 18, 4096
+_MODELS = {Ending.EVENT: "outcome", Ending.COMPETING: "competing", Ending.CENSORED: "censored"}
+_EDGES = np.arange(CURVE_POINTS + 1) * (CELLS // CURVE_POINTS)
+_TIME_LEFT = (1 - (np.arange(CURVE_POINTS) + 0.5) / CURVE_POINTS)[:, None]
+
+Hazards = dict[Ending, Hazard]
+
+
+def survival_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
+    predictor = nuisance.correct(request.message, cohort)
+    fitted, most_weight = _fit(predictor, cohort), 1 / least_chance(cohort.rows)
+
+    def score(block: Block) -> Scores:
+        predictions = predictor.predict(block.labelled(cohort.models))
+        course = _course(block, _indices(predictions), fitted, most_weight)
+        responses = _responses(block, course, nuisance.bias_terms(predictions, "treatment", "outcome"))
+        propensity = predictions.means["treatment"]
+        others = responses | control_responses(block, predictions, survey)
+        risk = responses[f"curve {CURVE_POINTS - 1}"]
+        return Scores(propensity, inverse_propensities(propensity, cohort.census), risk, others)
+
+    return score
+
+
+def _indices(predictions: nuisance.Predictions) -> Floats:
+    """(causes, arms, rows)"""
+    chances = [predictions.means[name] for name in _MODELS.values() if name in predictions.means]
+    return hazards.implied_log_hazards(np.array(chances))
+
+
+def _fit(predictor: nuisance.Predictor, cohort: EncodedCohort) -> list[Hazards]:
+    """On the leading rows, and further only if an arm is scarce there."""
+    kept: list[list[Floats]] = [[], []]
+    wanted = [min(rows, _FIT_ROWS // 2) for rows in cohort.census.rows]
+    for start in range(0, cohort.rows, _FIT_BLOCK):
+        block = cohort.block(start, start + _FIT_BLOCK)
+        indices = _indices(predictor.predict(block.labelled(cohort.models)))
+        for arm in (0, 1):
+            rows = np.flatnonzero(block.treated == arm)[: wanted[arm]]
+            cells = hazards.cells_of(block.outcome[rows], block.known[rows])
+            kept[arm].append(np.vstack([cells, block.ending[rows], indices[:, arm, rows]]))
+            wanted[arm] -= len(rows)
+        held = [sum(part.shape[1] for part in parts) for parts in kept]
+        if start >= _FIT_ROWS and all(n >= 4096 or not more for n, more in zip(held, wanted, strict=True)):
+            break
+    causes = [cause for cause, name in _MODELS.items() if any(model.name == name for model in cohort.models)]
+    return [_fit_arm(np.hstack(parts), causes) for parts in kept]
+
+
+def _fit_arm(sample: Floats, causes: list[Ending]) -> Hazards:
+    cells, ending = sample[0].astype(np.intp), sample[1].astype(np.uint8)
+    censorable = hazards.last_at_risk_of_censoring(cells, ending)
+    return {
+        cause: hazards.fit_hazard(
+            sample[2:], censorable if cause == Ending.CENSORED else cells, ending == cause, own
+        )
+        for own, cause in enumerate(causes)
+    }
+
+
+def _growth(hazard: Floats) -> Floats:
+    """Near enough exp(hazard), at a third of the cost: within 0.01% up to 1, and rising thereafter."""
+    quarter = hazard / 4
+    return np.square(np.square(1 + quarter * (1 + quarter * (1 / 2 + quarter * (1 / 6 + quarter / 24)))))
+
+
+@dataclass(frozen=True)
+class _Course:
+    """What the hazards say of each patient, by the curve's intervals."""
+
+    events: Floats  # (arms, intervals, rows): the chance of the event in each interval
+    exits: Floats  # likewise, of the event or the competing one
+    weight: Floats  # 1 / G(T-) if the event or the competing one was seen, and otherwise 0
+    earlier: Floats  # (intervals, rows): the integral of dM / (G S) before each interval
+    during: Floats  # and within it
+
+
+def _course(block: Block, indices: Floats, fitted: list[Hazards], most_weight: float) -> _Course:
+    rows = len(block.treated)
+    events, alive = np.empty((2, CURVE_POINTS, rows)), np.ones((2, CURVE_POINTS + 1, rows))
+    for arm, causes in enumerate(fitted):
+        steps = [
+            np.diff(hazard.baseline[_EDGES])[:, None] * hazard.ratio(indices[:, arm])
+            for cause, hazard in causes.items()
+            if cause != Ending.CENSORED
+        ]
+        leaving = total(steps, 0)
+        np.multiply.accumulate(1 / _growth(np.minimum(leaving, 5.0)), axis=0, out=alive[arm, 1:])
+        events[arm] = steps[0] / np.maximum(leaving, 1e-300)
+    exits = alive[:, :-1] - alive[:, 1:]
+    events *= exits
+
+    censoring = [causes[Ending.CENSORED] for causes in fitted]
+    ratio = in_own_arm(np.array([h.ratio(indices[:, arm]) for arm, h in enumerate(censoring)]), block.treated)
+    cells = hazards.cells_of(block.outcome, block.known)
+    until = np.minimum(_EDGES[:, None], hazards.last_at_risk_of_censoring(cells, block.ending))
+    baselines = np.concatenate([hazard.baseline for hazard in censoring])
+    inverse = np.minimum(_growth(ratio * baselines.take(until + (CELLS + 1) * block.treated)), most_weight)
+    # 1/G grows while a patient is at risk; at censoring, the martingale's jump cancels all of it.
+    standing = inverse * ((block.ending != Ending.CENSORED) | (_EDGES[:, None] < cells))
+    own = in_own_arm(alive, block.treated)
+    during = (standing[:-1] - standing[1:]) * 2 / (own[:-1] + own[1:])
+    earlier = np.add.accumulate(np.vstack([1 - standing[0], during[:-1]]), axis=0)
+    return _Course(events, exits, inverse[-1] * (block.ending <= Ending.COMPETING), earlier, during)
+
+
+def _responses(block: Block, course: _Course, bias: Floats) -> dict[str, Response]:
+    had_event, cells = block.ending == Ending.EVENT, hazards.cells_of(block.outcome, block.known)
+    risks = np.add.accumulate(course.events, axis=1)
+    imputed = in_own_arm(course.events, block.treated) * (course.earlier + course.during / 2)
+    pseudo = course.weight * (had_event & (cells <= _EDGES[1:, None])) + np.add.accumulate(imputed, axis=0)
+    whole = np.maximum(in_own_arm(risks[:, -1], block.treated), 1e-12)
+    responses = {}
+    for point in range(CURVE_POINTS):
+        means = risks[:, point]
+        own = in_own_arm(means, block.treated)
+        squared = pseudo[point] * (1 - 2 * own) + own * own
+        response = Response(means, pseudo[point] - own, means * (1 - means), squared, bias * (own / whole))
+        responses[f"curve {point}"] = response
+    lost = _time_lost(block, course, course.events, had_event * course.weight, bias)
+    gone = _time_lost(block, course, course.exits, course.weight, bias)
+    free = Response(1 - gone.means, -gone.residual, gone.variance, gone.squared, -gone.bias)
+    return responses | {"restricted mean": free, "time lost": lost}
+
+
+def _time_lost(block: Block, course: _Course, chances: Floats, weight: Floats, bias: Floats) -> Response:
+    """The share of the follow-up period that comes after an ending with these chances."""
+    means = total(chances * _TIME_LEFT, 1)
+    variance = np.maximum(total(chances * (_TIME_LEFT * _TIME_LEFT), 1) - means * means, 0.0)
+    ahead = course.earlier * _TIME_LEFT + course.during * ((_TIME_LEFT - 0.25 / CURVE_POINTS) / 2)
+    pseudo = weight * (1 - block.outcome) + total(in_own_arm(chances, block.treated) * ahead, 0)
+    residual = pseudo - in_own_arm(means, block.treated)
+    return Response(means, residual, variance, residual * residual, bias / 2)
