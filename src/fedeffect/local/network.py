@@ -10,6 +10,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import pyarrow
+
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
 from fedeffect.console.wording import some_of
@@ -95,6 +97,7 @@ def _only_one_in(home: Path) -> Iterator[None]:
 
 def _prepare_to_fork() -> None:
     importlib.import_module("fedeffect.site.node")
+    pyarrow.array([0])  # Arrow's first array imports pandas, where that is installed
     # A coordinator holds a connection or two for each site, and the usual soft limit is 1,024 files.
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
