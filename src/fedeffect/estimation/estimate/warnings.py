@@ -42,7 +42,8 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
         yield (
             f"Discordant with the other sites, for like patients: {_names(discordant)}. The headline "
             "replaces each by what the others imply for its patients, and its interval also spans "
-            "face_value, which takes every site as it reports. The data cannot tell bias from a true difference."
+            "face_value, which takes every site as it reports. "
+            "The data cannot tell bias from a true difference."
         )
     elif families > 1 and not network.has_majority:
         yield (
