@@ -88,6 +88,14 @@ async def test_each_replica_in_turn_is_replaced_by_a_blank_machine(nodes):
     assert {key: value.decode() for key, value in await nodes[0].retry("scan", "")} == digests
 
 
+async def test_a_large_file_is_streamed_to_the_others(nodes):
+    content = os.urandom(9 << 20)
+    digest = await nodes[0].retry("put_file", content)
+    await nodes[1].retry("create", "large", b"", [digest])
+    nodes[0].replace_disk()
+    assert await nodes[2].retry("read_file", digest) == content
+
+
 async def test_a_paused_replica_wakes_to_no_stale_answer(nodes):
     for i, sleeper in enumerate(nodes):
         assert await sleeper.retry("get", str(i)) is None

@@ -166,8 +166,11 @@ class Files:
             self._machine.files.pop(digest, None)
         return self._machine.files.get(digest)
 
-    async def verify(self, digest):
-        return await self.read(digest) is not None
+    def has(self, digest):
+        return digest in self._machine.files
+
+    async def unsound(self, digests):
+        return [digest for digest in digests if await self.read(digest) is None]
 
     def path(self, digest):
         return SimulatedPath(digest, self._machine.files[digest])

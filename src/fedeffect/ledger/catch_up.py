@@ -64,7 +64,8 @@ class CatchUp:
         self._drop += drop
         self._add += add.values()
 
-        records = {r.key: r for r in await self._disk(self._store.staged, add.values())}
+        staged = await self._disk(self._store.staged, buckets)
+        records = {r.key: r for r in staged if add.get(r.key) == r.fingerprint()}
         for donor, index in indexes.items():
             keys = [key for key in add if key not in records and index.get(key) == add[key]]
             async for page in fetch(self._mesh, donor, self._nonce, keys):

@@ -13,6 +13,8 @@ from fedeffect.ledger.tasks import Shared, for_each, log, pages
 from fedeffect.ledger.term import Term
 
 AT_ONCE = 8
+PAGE = 32
+"""Files checked in one trip to a thread. The trip costs more than hashing a summary does."""
 MAX_OFFERS = 20_000
 RETRY_S = 2.0
 SCRUB_PAUSE_S = 30.0
@@ -67,7 +69,7 @@ class Copies:
         digest = await self.files.put(content)
         self._loose.add(digest)
         await self.spare([digest])
-        if await self.files.lacking([digest]):
+        if not self.files.has(digest):
             raise Unavailable("the file was collected as it arrived; send it again")
         self._outbox.append(digest)
         self._advertise.start()
@@ -93,6 +95,8 @@ class Copies:
     async def _download(self, digest: str, likely: Sequence[str]) -> None:
         denied_by = [self._mesh.name]
         try:
+            if self.files.has(digest):  # it arrived while this waited its turn
+                return None
             self.files.check_room()
             for name in dict.fromkeys((*likely, *self._heard())):
                 with suppress(Unavailable):
@@ -114,9 +118,14 @@ class Copies:
                 raise
             raise Unavailable(f"too few replicas answer to find the file {digest}") from None
 
-    async def ensure_sound(self, digest: str, likely: Sequence[str] = ()) -> None:
-        if not await self.files.verify(digest):
-            await self.demand(digest, likely)
+    async def ensure_sound(self, digests: Sequence[str], likely: Sequence[str] = ()) -> None:
+        unsound: list[str] = []
+
+        async def check(page: Sequence[str]) -> None:
+            unsound.extend(await self.files.unsound(page))
+
+        await for_each(pages(digests, PAGE), check, AT_ONCE // 2)
+        await for_each(unsound, lambda digest: self.demand(digest, likely), AT_ONCE)
 
     # Holding files for a record
 
@@ -133,7 +142,7 @@ class Copies:
 
     async def _secure(self, request: Hold) -> None:
         await self.spare(request.digests)
-        await for_each(request.digests, lambda d: self.ensure_sound(d, [request.holder]), AT_ONCE)
+        await self.ensure_sound(request.digests, [request.holder])
         await self.files.flush()
 
     async def spare(self, digests: Iterable[str] | None = None) -> None:
@@ -211,11 +220,10 @@ class Copies:
         while True:
             for shelf in SHELVES:
                 with suppress(Unavailable):
-                    for digests in pages(await self.survey(shelf), 64):
+                    for digests in pages(await self.survey(shelf), PAGE):
                         began = clock()
-                        for digest in digests:
-                            if not await self.files.verify(digest):
-                                log.warning("the file %s is damaged; fetching another copy", digest)
-                                self.wanted[digest] = None
+                        for digest in await self.files.unsound(digests):
+                            log.warning("the file %s is damaged; fetching another copy", digest)
+                            self.wanted[digest] = None
                         await asyncio.sleep(min(SCRUB_PAUSE_S, SCRUB_REST * (clock() - began)))
             await asyncio.sleep(SCRUB_PAUSE_S)

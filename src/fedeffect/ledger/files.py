@@ -68,6 +68,7 @@ class _Draft:
         self.write(content)
         assert self._file is not None
         os.fsync(self._file.fileno())
+        self._file.close()
         return self._hash.hexdigest()
 
     def discard(self) -> None:
@@ -84,7 +85,7 @@ class FileFolder:
         shutil.rmtree(self._drafts, ignore_errors=True)
         self._drafts.mkdir(parents=True)
         make_shelves(folder)
-        self._threads = ThreadPoolExecutor(16, "ledger-files")
+        self._threads = ThreadPoolExecutor(8, "ledger-files")
         self._unsynced = set(SHELVES)  # an earlier run may have died between a rename and its sync
         self._naming, self._flushing = Lock(), Lock()
 
@@ -117,8 +118,9 @@ class FileFolder:
                     await self._run(draft.write, buffer)
                     buffer = bytearray()
             return await self._run(self._shelve, draft, buffer)
-        finally:
+        except BaseException:
             self._threads.submit(draft.discard)
+            raise
 
     def _shelve(self, draft: _Draft, rest: bytes | bytearray) -> str:
         digest = draft.finish(rest)
@@ -146,10 +148,16 @@ class FileFolder:
     async def lacking(self, digests: Collection[str]) -> list[str]:
         if not digests:
             return []
-        return await self._run(lambda: [d for d in dict.fromkeys(digests) if not self.path(d).exists()])
+        return await self._run(lambda: [d for d in dict.fromkeys(digests) if not self.has(d)])
 
-    async def verify(self, digest: str) -> bool:
-        return await self._run(self._check, digest, lambda path: digest_of(path) == digest or None) or False
+    def has(self, digest: str) -> bool:
+        return self.path(digest).exists()
+
+    async def unsound(self, digests: Collection[str]) -> list[str]:
+        def sound(digest: str) -> bool | None:
+            return self._check(digest, lambda path: digest_of(path) == digest or None)
+
+        return await self._run(lambda: [digest for digest in digests if not sound(digest)])
 
     async def read(self, digest: str) -> bytes | None:
         def sound_content(path: Path) -> bytes | None:

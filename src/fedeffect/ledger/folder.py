@@ -42,7 +42,10 @@ def _store(folder: Path) -> Iterator[Store]:
             stack.enter_context(closing(sqlite3.connect(folder / RECORDS, check_same_thread=False)))
             for _ in range(2)
         )
-        writer.executescript("pragma journal_mode = wal; pragma synchronous = full")
+        writer.executescript(
+            "pragma journal_mode = wal; pragma synchronous = full; pragma cache_size = -65536;"
+            "pragma journal_size_limit = 67108864"
+        )
         if writer.execute("select count(*) from sqlite_schema").fetchone() == (0,):
             writer.executescript(SCHEMA)
         if (version := writer.execute("pragma user_version").fetchone()[0]) != FORMAT:

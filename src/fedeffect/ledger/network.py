@@ -3,7 +3,7 @@
 import hashlib
 import ssl
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import cache
 from typing import Any, TypeVar, get_args
 
@@ -20,6 +20,7 @@ T = TypeVar("T")
 
 PROTOCOL = 1
 MAX_MESSAGE_BYTES = 16 << 20
+STREAM_BYTES = 4 << 20
 CONNECTIONS = 64
 STALL_S = 3.0
 
@@ -127,10 +128,14 @@ async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: Files) -> A
             return web.Response(body=msgpack.encode(await mesh.answer(decoder.decode(await request.read()))))
 
     async def send_file(request: web.Request) -> web.StreamResponse:
-        with _refusing():
-            if not await files.verify(digest := request.match_info["digest"]):
-                raise web.HTTPGone
-        return web.FileResponse(files.path(digest))
+        path = files.path(digest := request.match_info["digest"])
+        with _refusing(), suppress(FileNotFoundError):
+            if path.stat().st_size > STREAM_BYTES:
+                if not await files.unsound([digest]):
+                    return web.FileResponse(path)
+            elif (content := await files.read(digest)) is not None:
+                return web.Response(body=content)
+        raise web.HTTPGone
 
     app = web.Application(client_max_size=MAX_MESSAGE_BYTES)
     app.router.add_post(_prefix(config, own.name) + "/{kind}", answer)

@@ -238,7 +238,7 @@ class Replica:
         return content
 
     async def file_path(self, digest: str) -> Path:
-        await self.copies.ensure_sound(check_digest(digest))
+        await self.copies.ensure_sound([check_digest(digest)])
         return self.copies.files.path(digest)
 
     async def collect(self, keep: Collection[str] = ()) -> int:

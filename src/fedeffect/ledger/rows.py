@@ -18,7 +18,8 @@ SCHEMA = f"""
         bucket integer not null, fingerprint blob not null, body blob not null);
     create index by_bucket on record(bucket, key, fingerprint);
     create table pin(digest blob, position integer, primary key(digest, position)) without rowid;
-    create table staged(fingerprint blob primary key, body blob not null);
+    create table staged(bucket integer not null, fingerprint blob not null, body blob not null);
+    create index staged_by_bucket on staged(bucket);
     create table mark(sealed integer not null, installed integer not null, checksum blob not null);
     insert into mark values(0, 0, zeroblob(16));
     pragma user_version = {FORMAT};

@@ -42,11 +42,13 @@ class Files(Protocol):
 
     async def lacking(self, digests: Collection[str]) -> list[str]: ...
 
-    async def verify(self, digest: str) -> bool:
-        """Whether the file is present and sound. A damaged one is deleted."""
+    def has(self, digest: str) -> bool: ...
+
+    async def unsound(self, digests: Collection[str]) -> list[str]:
+        """Those that are absent or do not match their hash. The damaged ones are deleted."""
 
     async def read(self, digest: str) -> bytes | None:
-        """The content, if `verify` would pass."""
+        """The content, unless it is `unsound`."""
 
     def path(self, digest: str) -> Path: ...
 

@@ -112,11 +112,11 @@ class Store:
     def stage(self, records: Collection[Record]) -> None:
         """Keeps records aside for `install`, so that a long catch-up needs little memory and can resume."""
         with self._transaction(self.sealed, self.installed):
-            rows = [(record.fingerprint(), msgpack.encode(record)) for record in records]
-            self._db.executemany("insert or ignore into staged values(?, ?)", rows)
+            rows = [(bucket_of(r.key), r.fingerprint(), msgpack.encode(r)) for r in records]
+            self._db.executemany("insert into staged values(?, ?, ?)", rows)
 
-    def staged(self, fingerprints: Collection[bytes]) -> list[Record]:
-        return [r for f in fingerprints for r in self._own.records("from staged where fingerprint = ?", f)]
+    def staged(self, buckets: Sequence[int]) -> list[Record]:
+        return [r for bucket in buckets for r in self._own.records("from staged where bucket = ?", bucket)]
 
     def install(self, nonce: str, drop: Sequence[str], add: Sequence[bytes]) -> None:
         """Replaces the records with the epoch's first ones, at one stroke."""
@@ -126,9 +126,13 @@ class Store:
         with self._transaction(self.sealed, self.sealed) as sums:
             for key in drop:
                 self._delete(key, sums)
-            for fingerprint in add:
-                (record,) = self.staged([fingerprint])
-                self._insert(record, sums)
+            lacking = set(add)
+            for fingerprint, body in self._db.execute("select fingerprint, body from staged"):
+                if fingerprint in lacking:
+                    lacking.remove(fingerprint)
+                    self._insert(self._own.decode(fingerprint, body), sums)
+            if lacking:
+                raise Unavailable("some staged records have gone")
             self._db.execute("delete from staged")
         self.base, self._base_sums = self._own.position(), self._sums
         self.installed, self.trusted = self.sealed, True
@@ -151,7 +155,8 @@ class Store:
         row = record.key, bucket, fingerprint, msgpack.encode(record)
         self._db.execute("insert into record(key, bucket, fingerprint, body) values(?, ?, ?, ?)", row)
         sums[bucket] ^= int.from_bytes(fingerprint)
-        self._repin(record.key)
+        if record.needs() or record.key.startswith(RELEASE):
+            self._repin(record.key)
 
     def _delete(self, key: str, sums: list[int]) -> None:
         record = self._own.record(key)
