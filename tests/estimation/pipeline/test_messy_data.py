@@ -1,0 +1,202 @@
+"""Data as hospitals really hold them. Most cases are faults reported against other tools."""
+
+import numpy as np
+import pytest
+
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.model import StudyError
+from tests.estimation.pipeline.wards import (
+    BINARY,
+    check,
+    covers,
+    entry,
+    rows_of,
+    run,
+    true_effect,
+    ward,
+    wards,
+)
+
+
+def test_a_site_may_lack_a_level_and_one_with_a_strange_level_is_named():
+    sites = wards(900, 900, 900, 900)
+    sites["site_1"]["payer"][sites["site_1"]["payer"] == "c"] = "a"
+    sites["site_2"]["payer"][sites["site_2"]["payer"] == "c"] = "d"
+    estimate = run(sites).estimate
+    assert {site.status for site in estimate.sites} == {"included"}
+    assert check(entry(estimate, "site_1"), "coding").verdict == "pass"
+    assert "'payer'" in check(entry(estimate, "site_2"), "coding").sentence
+    assert any("'payer' at site_2" in warning for warning in estimate.warnings)
+    assert covers(estimate.effect, true_effect(sites))
+
+
+def test_the_study_fixes_the_outcomes_coding_whichever_label_a_site_saw_first():
+    sites = wards(1500, 1500)
+    for sign, columns in zip((1, -1), sites.values(), strict=True):
+        columns |= rows_of(columns, np.argsort(sign * columns["died"]))
+        columns["died"] = np.where(columns["died"], "Yes", "no").astype(object)
+    estimate = run(sites, outcome="died = 'yes'", outcome_type="binary").estimate
+    assert all(site.own.high < 0 for site in estimate.sites)
+
+
+def test_sites_with_one_arm_no_patients_or_three_treated_are_listed_with_their_reasons():
+    sites = wards(800, 300, 300, 300)
+    sites["site_1"]["treated"][:] = 1
+    sites["site_2"]["age"][:] = 10
+    sites["site_3"]["treated"][:] = np.arange(300) < 3
+    estimate = run(sites, cohort="age >= 18").estimate
+    assert [site.status for site in estimate.sites] == ["included", *["not_estimable"] * 3]
+    assert "untreated" in entry(estimate, "site_1").reason
+    assert "eligible" in entry(estimate, "site_2").reason
+    assert "fewer than 11 treated" in entry(estimate, "site_3").reason
+    assert estimate.whole_network.low < estimate.effect.low
+
+
+def test_a_site_with_eleven_patients_in_each_arm_contributes_and_one_with_ten_does_not():
+    sites = wards(800, 22, 22)
+    sites["site_1"]["treated"][:] = np.arange(22) < 11
+    sites["site_2"]["treated"][:] = np.arange(22) < 10
+    estimate = run(sites, modifiers=["age"], subgroups={"old": "age >= 70"}).estimate
+    assert [site.status for site in estimate.sites] == ["included", "included", "not_estimable"]
+    assert estimate.subgroups["old"].omitted == ("site_1",)
+    assert estimate.sites[0].summary_bytes == estimate.sites[1].summary_bytes
+
+
+def test_no_events_in_an_arm_or_at_a_site_give_no_zero_width_interval():
+    sites = wards(1500, 200, 200)
+    sites["site_1"]["died"] *= 1 - sites["site_1"]["treated"]
+    sites["site_2"]["died"][:] = 0
+    estimate = run(sites, **BINARY).estimate
+    empty = entry(estimate, "site_2")
+    assert empty.own.high - empty.own.low > 2 * 3 / 200  # the rule of three, at the least
+    assert estimate.transfer.weights[0][2] < 0.3
+    assert estimate.encode()  # which refuses NaN
+
+
+@pytest.mark.parametrize("changes", [BINARY, {}])
+def test_an_outcome_that_never_varies_gives_no_effect_in_an_interval_with_width(changes):
+    sites = wards(400, 400)
+    for columns in sites.values():
+        columns["died"][:], columns["days"][:] = 0, 7
+    effect = run(sites, **changes).estimate.effect
+    assert effect.low < 0 < effect.high
+    assert effect.estimate == pytest.approx(0, abs=1e-3)
+
+
+def test_patients_whom_nobody_treats_are_counted_and_another_estimand_is_offered():
+    sites = wards(4000, 4000, 4000)
+    for columns in sites.values():
+        columns["treated"] *= columns["age"] <= 85
+    barred = sum(np.count_nonzero(columns["age"] > 85) for columns in sites.values())
+    estimate = run(sites).estimate
+    overlap = check(estimate, "overlap")
+    assert overlap.verdict == "fail"
+    assert overlap.value * estimate.rows == pytest.approx(barred, rel=0.2)
+    assert all(word in overlap.sentence for word in ("'age'", "clipped", "overlap population"))
+    assert overlap.sentence in estimate.warnings
+    assert estimate.estimands.overlap.low < estimate.estimands.overlap.high
+
+
+def test_a_lab_may_be_blank_in_some_rows_at_a_whole_site_and_in_a_profile():
+    sites = wards(2000, 2000, 2000)
+    for columns in sites.values():
+        columns["lab"][::10], columns["patient_id"] = np.nan, np.arange(2000)
+    sites["site_1"]["lab"][:] = np.nan
+    blank = run(sites, modifiers=["age", "lab"])
+    del sites["site_1"]["lab"]
+    assert run(sites, modifiers=["age", "lab"]).estimate.digest() == blank.estimate.digest()
+    assert {site.status for site in blank.estimate.sites} == {"included"}
+    (effect,) = blank.predict(MemoryTable.of({"age": [65.0], "lab": [np.nan]}))
+    assert effect.low < effect.estimate < effect.high
+    assert "lab is blank" in [each.covariate for each in blank.estimate.balance]
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e300])
+def test_an_outcome_that_is_no_number_is_counted_and_never_summed(value):
+    sites = wards(1000, 1000)
+    complete = run(sites).estimate
+    sites["site_0"]["days"][-20:] = value
+    sites["site_1"]["days"][-1] = value
+    estimate = run(sites).estimate
+    assert estimate.effect.estimate == pytest.approx(complete.effect.estimate, abs=complete.standard_error)
+    assert [site.attrition[-1].lost for site in estimate.sites] == [20, None]
+    assert estimate.attrition[-1].lost == 20
+
+
+def test_attrition_accounts_for_every_row():
+    sites = wards(1000)
+    sites["site_0"]["age"][:] = np.where(np.arange(1000) < 110, 10, 50)
+    sites["site_0"]["treated"][100:130] = np.nan
+    sites["site_0"]["days"][120:170] = np.nan
+    steps = run(sites, cohort="age >= 18").estimate.attrition
+    assert [(step.lost, step.remaining) for step in steps] == [(110, 890), (20, 870), (40, 830)]
+
+
+@pytest.mark.parametrize(
+    "recode", [lambda lab: lab * 88.4, lambda lab: lab / 1000, lambda lab: lab * 1.8 + 32]
+)
+def test_the_largest_site_in_other_units_is_flagged_and_spoils_nothing(recode):
+    sites = wards(3000, 1000, 1000, 1000)
+    sound = run(sites).estimate
+    sites["site_0"]["lab"] = recode(sites["site_0"]["lab"])
+    estimate = run(sites).estimate
+    assert check(sound, "coding").verdict == "pass"
+    assert "column 'lab' at site_0" in check(estimate, "coding").sentence
+    assert check(estimate, "coding").value == 1
+    assert estimate.effect.estimate == pytest.approx(sound.effect.estimate, abs=sound.standard_error)
+    assert estimate.standard_error == pytest.approx(sound.standard_error, rel=0.1)
+
+
+def test_a_flag_coded_one_and_two_and_an_outcome_in_other_units_are_flagged():
+    sites = wards(1000, 1000, 1000, 1000)
+    sites["site_1"]["diabetes"] += 1
+    sites["site_2"]["days"] *= 24
+    sentence = check(run(sites).estimate, "coding").sentence
+    assert "'diabetes' at site_1" in sentence
+    assert "'days' at site_2" in sentence
+
+
+def test_a_site_whose_columns_cannot_be_used_says_which():
+    sites = wards(500, 500, 300, 300, 300)
+    sites["site_2"]["lab"] = np.array([f"{value:.1f} mmol" for value in sites["site_2"]["lab"]], object)
+    del sites["site_3"]["days"]
+    sites["site_4"]["treated"] += 1
+    estimate = run(sites).estimate
+    for site, column in (("site_2", "'lab'"), ("site_3", "'days'"), ("site_4", "'treated'")):
+        assert entry(estimate, site).status == "not_estimable"
+        assert column in entry(estimate, site).reason
+
+
+def test_codes_that_are_text_at_most_sites_may_be_numbers_at_one():
+    sites = wards(1000, 1000, 1000)
+    for columns in sites.values():
+        columns["payer"] = np.array(
+            [{"a": "250", "b": "428", "c": "V70"}[p] for p in columns["payer"]], object
+        )
+    sites["site_2"] = rows_of(sites["site_2"], sites["site_2"]["payer"] != "V70")
+    sites["site_2"]["payer"] = sites["site_2"]["payer"].astype(float)
+    estimate = run(sites).estimate
+    assert check(estimate, "coding").verdict == "pass"
+    assert covers(estimate.effect, true_effect(sites))
+
+
+@pytest.mark.parametrize("late", [["site_0"], ["site_0", "site_1"]])
+def test_sites_that_missed_every_earlier_round_still_adjust_for_confounding(late):
+    sites = wards(3000, 3000)
+    covariates = ["age", "lab", "diabetes", "risk"]
+    estimate = run(sites, {"late": late}, covariates=covariates, modifiers=["age"]).estimate
+    assert {site.status for site in estimate.sites} == {"included"}
+    assert covers(estimate.effect, true_effect(sites))
+    assert estimate.standard_error < 0.08
+
+
+def test_a_study_with_no_covariates_is_a_difference_in_means():
+    columns = ward(2000, 0)
+    days, treated = columns["days"], columns["treated"] == 1
+    estimate = run({"only": columns}, covariates=[]).estimate
+    assert estimate.effect.estimate == pytest.approx(days[treated].mean() - days[~treated].mean(), abs=0.03)
+
+
+def test_proxies_are_refused_before_any_site_works():
+    with pytest.raises(StudyError, match="proxies"):
+        run({}, proxies={"treatment": ["z"], "outcome": ["w"]})
