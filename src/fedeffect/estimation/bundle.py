@@ -16,8 +16,9 @@ from pathlib import Path
 
 import msgspec
 
+from fedeffect.estimation.answers import check_summary
 from fedeffect.estimation.estimate import METHOD, Estimate, combine
-from fedeffect.estimation.protocol import Bystander
+from fedeffect.estimation.protocol import BadSummary, Bystander
 from fedeffect.exact.message import Message, canonical_json, sha256
 
 FORMAT = 1
@@ -105,8 +106,9 @@ def audit(path: Path) -> Bundle:
         if site.status != "included" and site.status != "discordant"
     ]
     try:
+        _check_summaries(bundle)
         recomputed = combine(bundle.request, bundle.summaries, bystanders)
-    except (ValueError, KeyError) as error:
+    except (ValueError, LookupError, ArithmeticError, msgspec.ValidationError) as error:
         raise AuditError(f"The estimate cannot be recomputed from this bundle: {error}") from error
     if recomputed.digest() != bundle.digest:
         fields = [f for f in stored.__struct_fields__ if getattr(stored, f) != getattr(recomputed, f)]
@@ -115,6 +117,15 @@ def audit(path: Path) -> Bundle:
             f"It differs in: {', '.join(fields) or 'its encoding'}."
         )
     return bundle
+
+
+def _check_summaries(bundle: Bundle) -> None:
+    """As a coordinator did when each arrived."""
+    for site, summary in bundle.summaries.items():
+        try:
+            check_summary(bundle.request, site, summary)
+        except BadSummary as error:
+            raise AuditError(f"The summary of {site} is not one that a site could send: {error}") from error
 
 
 def _unpack(archive: zipfile.ZipFile) -> Bundle:

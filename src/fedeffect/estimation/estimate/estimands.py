@@ -69,7 +69,9 @@ def survival(network: Network) -> Survival | None:
         return SurvivalPoint(float(time), *by_arm, network.state(pick))
 
     curve = tuple(point(index, time) for index, time in enumerate(network.request.times))
-    return Survival(network.state(lambda site: site.restricted_mean), curve)
+    return Survival(
+        network.state(lambda site: site.restricted_mean), network.state(lambda site: site.time_lost), curve
+    )
 
 
 def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:

@@ -86,10 +86,8 @@ def _pool(network: Network, sites: Sequence[SiteSums]) -> Pooled | None:
             shape = basis.gram if basis.variance is None or basis.variance[0, 0] <= 0 else basis.variance
             # The models give the variance's shape over patients, and the scores themselves its size.
             noise = (0.9 * shape / shape[0, 0] + 0.1 * basis.gram / basis.gram[0, 0]) * site.everyone.variance
-            parts.append(
-                (basis.gram, basis.scores, basis.modelled, noise * site.rows * site.rows, basis.bias)
-            )
+            parts.append((basis.gram, basis.scores, noise * site.rows * site.rows, basis.bias))
     if not parts:
         return None
-    gram, pull, modelled, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))
-    return Pooled(gram, pull, modelled, noise, bias, named)
+    gram, pull, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))
+    return Pooled(gram, pull, noise, bias, named)

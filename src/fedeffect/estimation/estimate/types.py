@@ -176,9 +176,10 @@ class SurvivalPoint(msgspec.Struct, frozen=True):
 
 
 class Survival(msgspec.Struct, frozen=True):
-    """`restricted_mean` is the difference in time free of the event, up to the horizon."""
+    """Differences, up to the horizon, in time free of any event and in time lost to the outcome."""
 
     restricted_mean: Interval | None
+    time_lost: Interval | None
     curve: tuple[SurvivalPoint, ...]
 
 

@@ -22,8 +22,8 @@ from fedeffect.exact.linalg import (
 from fedeffect.exact.maths import Floats, exp, log, total
 
 _GRID_POINTS = 9
-OMITTED_SHARE = 0.5
-"""The variance of what the basis omits, as a share of what its Fourier terms add to the named ones."""
+OMITTED_SHARES = (0.005, 0.4, 2.5)
+"""What the basis omits, as shares of what its named, early Fourier and late Fourier terms each add."""
 _SUPPORTED = 0.02  # the test skips a column with less of its variance left by the columns before it
 
 
@@ -33,8 +33,6 @@ class Pooled:
 
     gram: Floats
     pull: Floats
-    modelled: Floats
-    """Sum of psi times the outcome models' own effect."""
     noise: Floats
     """The covariance of `pull`, were the effect the same for everyone."""
     bias: Floats
@@ -90,12 +88,32 @@ def pooled_curve(sums: Pooled) -> Curve:
     bread = inverse(gram + prior)
     scatter = np.pad(slopes, ((0, 0), (1, 0))) - slope
     covariance = matmul(matmul(bread, noise + prior), bread) + matmul((chance * scatter).T, scatter)
-    beyond_named = gram[None] / rows
-    eliminate(beyond_named, range(named))
-    nonlinear = float(total((beyond_named[0] * (covariance + slope[:, None] * slope)).ravel()))
     bias = matmul(scaling.sums(sums.bias), bread) / scaling.unit
-    omitted = OMITTED_SHARE * max(nonlinear, 0.0)
+    omitted = _omitted(gram, pull, named)
     return Curve(scaling, np.zeros(columns), slope, covariance, float(pull[0] / rows), omitted, bias)
+
+
+def _omitted(gram: Floats, pull: Floats, named: int) -> float:
+    """A guess at the variance of the effect's part that is off the basis, from how fast its terms die away.
+
+    A smooth effect leaves nothing to the last Fourier terms, whereas jumps and interactions spread over
+    all terms, and so also over those that the basis lacks.
+    """
+    rows, columns = gram[0, 0], len(pull)
+    joint = _bordered(gram / rows, pull / np.sqrt(rows))
+    late = (named + columns) // 2
+    signal = []
+    for block in (range(1, named), range(named, late), range(late, columns)):
+        explained, rank = eliminate(joint, block, 1e-4)
+        # Chance alone explains `rank`, give or take sqrt(2 rank), and may hide some signal.
+        signal.append(max(float(explained[0, -1, -1] - rank[0]), 0.0) + 0.3 * np.sqrt(2 * rank[0]))
+    return float(dot(OMITTED_SHARES, signal) / rows)
+
+
+def _bordered(matrix: Floats, vector: Floats) -> Floats:
+    joint = np.pad(matrix, (0, 1))
+    joint[-1, 1:-1] = joint[1:-1, -1] = vector[1:]
+    return joint[None]
 
 
 def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
@@ -125,9 +143,9 @@ def variation(sums: Pooled) -> tuple[float, int]:
     """The score statistic for "the effect does not vary with the basis", and its degrees of freedom."""
     _, _, pull, noise = _standardise(sums)
     rows = sums.gram[0, 0]
-    joint = np.pad(noise / rows, (0, 1))
-    joint[-1, 1:-1] = joint[1:-1, -1] = pull[1:] / np.sqrt(rows)
-    explained, rank = eliminate(joint[None], range(1, len(pull)), _SUPPORTED)
+    explained, rank = eliminate(
+        _bordered(noise / rows, pull / np.sqrt(rows)), range(1, len(pull)), _SUPPORTED
+    )
     return float(explained[0, -1, -1]), int(rank[0])
 
 

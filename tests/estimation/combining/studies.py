@@ -1,0 +1,52 @@
+"""Small row-level studies, run through the whole estimator."""
+
+from functools import cache
+
+import numpy as np
+
+from fedeffect.local.inprocess import run_study
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.parse import parse_study
+
+STUDY = {
+    "treatment": "treated",
+    "outcome": "y",
+    "outcome_type": "continuous",
+    "covariates": ["age", "frail"],
+    "modifiers": ["age"],
+    "subgroups": {"old": "age >= 70", "frail": "frail = 1", "ancient": "age >= 200"},
+}
+
+
+def true_effect(age):
+    return 1 + 0.04 * (age - 65)
+
+
+def patients(seed, rows, shift=0.0):
+    """Hospitals differ in age, and so in their mean effect."""
+    rng = np.random.default_rng(seed)
+    age, frail = rng.normal(65 + 6 * rng.normal(), 10, rows).round(), rng.random(rows) < 0.3
+    treated = rng.random(rows) < 1 / (1 + np.exp(0.4 - 0.03 * (age - 65) - 0.5 * frail))
+    y = 0.05 * age + frail + treated * (true_effect(age) + shift) + rng.normal(size=rows)
+    event = rng.random(rows) < 0.25 + 0.2 * frail - 0.1 * treated
+    return {"age": age, "frail": 1.0 * frail, "treated": 1.0 * treated, "y": y, "event": 1.0 * event}
+
+
+def run(sites, *, absent=None, **changes):
+    tables = {f"site_{index:02}": MemoryTable.of(columns) for index, columns in enumerate(sites)}
+    return run_study(parse_study(STUDY | changes), tables, absent=absent)
+
+
+def hospitals(shifts=(0.0,) * 10):
+    sizes = np.geomspace(1500, 300, len(shifts)).astype(int)
+    return [patients(seed, rows, shift) for seed, (rows, shift) in enumerate(zip(sizes, shifts, strict=True))]
+
+
+@cache
+def sound():
+    return run(hospitals())
+
+
+@cache
+def binary():
+    return run(hospitals()[:4], outcome="event", outcome_type="binary")

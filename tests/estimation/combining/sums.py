@@ -1,0 +1,42 @@
+"""Networks of site sums with known effects, drawn from rows but with no models to fit."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.transfer.evidence import Sums
+
+NAMED = 3
+
+
+def basis(x):
+    waves = [np.cos(1.2 * x[:, j] + phase) for j in (0, 1) for phase in (0, np.pi / 2)]
+    return np.column_stack([np.ones(len(x)), x, *waves])
+
+
+def common_effect(x):
+    return 0.1 * x[:, 0] - 0.05 * x[:, 1] + 0.05 * np.cos(1.2 * x[:, 0])
+
+
+@dataclass
+class Draw:
+    sums: Sums
+    truth: np.ndarray
+
+    def error(self, estimates, sites=slice(None)):
+        return np.mean((estimates - self.truth)[sites] ** 2)
+
+
+def draw(seed, sites=24, shifts=0.0, bias=0.0, largest=8000):
+    """Site 0 is the largest. Mixes differ enough to move a site's effect by several standard errors."""
+    rng = np.random.default_rng(seed)
+    rows = np.geomspace(largest, 300, sites).round()
+    shifts, bias = np.broadcast_to(shifts, sites), np.broadcast_to(bias, sites)
+    parts = []
+    for n, shift, slip in zip(rows.astype(int), shifts, bias, strict=True):
+        x = rng.normal(size=2) * 0.8 + rng.normal(size=(n, 2))
+        psi, effect = basis(x), common_effect(x) + shift
+        score = effect + slip + rng.normal(size=n)
+        parts.append((score.mean(), score.var() / n, psi.sum(0), psi.T @ psi, psi.T @ score, effect.mean()))
+    *sums, truth = map(np.array, zip(*parts, strict=True))
+    return Draw(Sums(rows, *sums, NAMED), truth)

@@ -1,0 +1,84 @@
+import math
+
+import numpy as np
+import pytest
+
+from tests.estimation.combining.studies import binary, hospitals, run, sound, true_effect
+
+
+def width(interval):
+    return interval.high - interval.low
+
+
+def test_ratios_and_the_number_needed_restate_the_arms():
+    estimate = binary().estimate
+    treated, control = estimate.arms.treated.outcome.estimate, estimate.arms.control.outcome.estimate
+    others = estimate.estimands
+    assert others.risk_ratio.estimate == pytest.approx(treated / control)
+    assert others.odds_ratio.estimate == pytest.approx(treated * (1 - control) / (control * (1 - treated)))
+    needed = others.number_needed_to_treat
+    assert needed.events == "fewer"
+    assert (needed.low, needed.high) == pytest.approx((-1 / estimate.effect.low, -1 / estimate.effect.high))
+    crude = math.sqrt(
+        sum(1 / arm.events - 1 / arm.rows for arm in (estimate.arms.treated, estimate.arms.control))
+    )
+    assert math.log(others.risk_ratio.high / others.risk_ratio.low) == pytest.approx(3.92 * crude, rel=0.15)
+
+
+def test_a_continuous_outcome_has_no_ratios():
+    others = sound().estimate.estimands
+    assert others.risk_ratio is others.odds_ratio is others.number_needed_to_treat is None
+
+
+def test_each_population_has_its_own_effect():
+    estimate, sites = sound().estimate, hospitals()
+    age, treated = (np.concatenate([site[name] for site in sites]) for name in ("age", "treated"))
+    gain = true_effect(age[treated == 1]).mean() - true_effect(age).mean()
+    assert estimate.estimands.treated.estimate - estimate.effect.estimate == pytest.approx(gain, abs=0.03)
+    equal = estimate.estimands.equal_hospitals
+    assert equal.estimate == pytest.approx(np.mean([site.own.estimate for site in estimate.sites]))
+    assert width(equal) > width(estimate.effect)
+
+
+def test_contrasts_and_simultaneous_intervals():
+    estimate = sound().estimate
+    old, frail = estimate.subgroups["old"], estimate.subgroups["frail"]
+    contrasts = {(each.subgroup, each.against): each.difference for each in estimate.contrasts}
+    assert contrasts["frail", "old"].estimate == pytest.approx(frail.estimate - old.estimate)
+    assert width(contrasts["frail", "old"]) < math.hypot(width(old), width(frail)), "they share patients"
+    assert contrasts["old", None].low > 0.4
+    assert contrasts["frail", None].low < 0 < contrasts["frail", None].high
+    assert width(old.simultaneous) / width(old) == pytest.approx(2.388 / 1.96, rel=0.03)
+
+
+def test_the_robustness_value_is_where_the_bound_reaches_zero():
+    estimate = binary().estimate
+    found, ratio = estimate.sensitivity, estimate.estimands.risk_ratio
+    bound = found.bounds[1]
+    scale = width(bound.effect) / 2 * math.sqrt(1 - bound.strength) / bound.strength
+    for strength, end in ((found.robustness_value, "estimate"), (found.robustness_value_interval, "high")):
+        assert scale * strength / math.sqrt(1 - strength) == pytest.approx(
+            -getattr(estimate.effect, end), rel=0.02
+        )
+    for e_value, away in ((found.e_value, 1 / ratio.estimate), (found.e_value_interval, 1 / ratio.high)):
+        assert e_value * e_value / (2 * e_value - 1) == pytest.approx(away)
+    assert found.calibrated is None
+
+
+def confounded(seed, rows=6000):
+    """A hidden flag raises treatment and doubles every risk. The treatment itself does nothing."""
+    rng = np.random.default_rng(seed)
+    hidden = rng.random(rows) < 0.5
+    columns = {"age": rng.normal(65, 10, rows), "frail": rng.random(rows) < 0.3}
+    columns["treated"] = rng.random(rows) < 0.25 + 0.5 * hidden
+    for name, risk in {"y": 0.2, **{f"control_{j}": 0.05 + 0.04 * j for j in range(6)}}.items():
+        columns[name] = rng.random(rows) < risk * (1 + hidden)
+    return {name: values.astype(float) for name, values in columns.items()}
+
+
+def test_negative_controls_calibrate_away_a_bias_that_they_share():
+    controls = [f"control_{j}" for j in range(6)]
+    estimate = run([confounded(0), confounded(1)], outcome_type="binary", negative_controls=controls).estimate
+    calibrated = estimate.sensitivity.calibrated
+    assert estimate.effect.low > 0.07 and all(found.low > 0 for found in estimate.negative_controls.values())
+    assert calibrated.low < 0 < calibrated.high < 0.05

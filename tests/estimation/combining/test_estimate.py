@@ -1,0 +1,196 @@
+import itertools
+import json
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation.estimate import Estimate, PredictionError, combine
+from fedeffect.estimation.protocol import Bystander
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.combining.studies import binary, hospitals, patients, run, sound, true_effect
+
+
+def holds(interval, value):
+    return interval.low <= value <= interval.high
+
+
+def mean_effect(sites):
+    return true_effect(np.concatenate([site["age"] for site in sites])).mean()
+
+
+def intervals(value):
+    if isinstance(value, dict):
+        if value.keys() >= {"estimate", "low", "high"} and None not in (value["low"], value["high"]):
+            yield value
+        value = list(value.values())
+    if isinstance(value, list):
+        for inner in value:
+            yield from intervals(inner)
+
+
+def assert_well_formed(estimate):
+    found = list(intervals(json.loads(estimate.encode())))
+    assert len(found) > 5
+    for interval in found:
+        assert interval["low"] <= interval["estimate"] <= interval["high"]
+        assert interval["low"] < interval["high"]
+    assert [math.fsum(row) for row in estimate.transfer.weights] == pytest.approx(
+        [1] * len(estimate.transfer.sites), abs=1e-12
+    )
+    assert Estimate.decode(estimate.encode()) == estimate
+
+
+def test_a_sound_network_is_taken_at_face_value():
+    estimate = sound().estimate
+    assert_well_formed(estimate)
+    assert estimate.effect == estimate.face_value == estimate.consensus
+    assert holds(estimate.effect, mean_effect(hospitals()))
+    assert (estimate.whole_network.low, estimate.whole_network.high) == (
+        estimate.effect.low,
+        estimate.effect.high,
+    )
+    assert {(site.status, site.reason, site.family) for site in estimate.sites} == {("included", None, 1)}
+    arms = estimate.arms
+    assert arms.treated.outcome.estimate - arms.control.outcome.estimate == pytest.approx(
+        estimate.effect.estimate
+    )
+    assert estimate.heterogeneity.p_value < 1e-6
+
+
+def test_a_sites_borrowed_interval_lies_within_the_one_that_is_valid_for_it():
+    sites = sound().estimate.sites
+    for site in sites:
+        assert site.effect.estimate == site.borrowed.estimate
+        assert site.effect.low <= site.borrowed.low < site.borrowed.high <= site.effect.high
+    assert sites[-1].borrowed.high - sites[-1].borrowed.low < 0.75 * (sites[-1].own.high - sites[-1].own.low)
+
+
+def test_the_order_of_arrival_changes_no_byte():
+    study = binary()
+    bystanders = [Bystander(site=name, status="absent", reason="It is down.", rows=100) for name in "ab"]
+    digests = {
+        combine(study.request, dict(order), bystanders[::step]).digest()
+        for order, step in zip(itertools.permutations(study.summaries.items()), itertools.cycle([1, -1]))
+    }
+    assert len(digests) == 1
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_a_few_sites_suffice(count):
+    estimate = replace(sound(), summaries=dict(list(sound().summaries.items())[:count])).estimate
+    assert_well_formed(estimate)
+    assert holds(estimate.effect, mean_effect(hospitals()[:count]))
+    if count == 1:
+        assert estimate.transfer.weights == ((1.0,),)
+        assert estimate.sites[0].effect.estimate == pytest.approx(estimate.effect.estimate)
+
+
+def test_a_discordant_largest_site_is_replaced_and_both_readings_are_spanned():
+    sites = hospitals([3.0, *[0.0] * 9])
+    study = run(sites)
+    estimate, truth = study.estimate, mean_effect(sites)
+    assert_well_formed(estimate)
+    assert [site.status for site in estimate.sites] == ["discordant", *["included"] * 9]
+    assert estimate.sites[0].reason and holds(estimate.sites[0].effect, mean_effect(sites[:1]) + 3)
+    assert holds(estimate.consensus, truth) and not holds(estimate.face_value, truth)
+    assert estimate.effect.estimate == estimate.consensus.estimate
+    assert (estimate.effect.low, estimate.effect.high) == (estimate.consensus.low, estimate.face_value.high)
+    assert any("Discordant" in warning and "'site_00'" in warning for warning in estimate.warnings)
+
+    ages, old = np.concatenate([site["age"] for site in sites]), estimate.subgroups["old"]
+    assert old.estimate == pytest.approx(true_effect(ages[ages >= 70]).mean(), abs=0.12)
+    (profile,) = study.predict(MemoryTable.of({"age": np.array([65.0])}))
+    assert profile.estimate == pytest.approx(1, abs=0.12) and profile.high > 1.5
+
+
+def test_nobody_is_replaced_when_the_network_has_families():
+    estimate = run(hospitals([0.0] * 6 + [2.0] * 4)).estimate
+    assert [site.family for site in estimate.sites] == [1] * 6 + [2] * 4
+    assert {site.status for site in estimate.sites} == {"included"}
+    assert estimate.effect == estimate.face_value
+    assert any("2 families" in warning for warning in estimate.warnings)
+
+
+def test_a_site_with_most_of_the_patients_is_never_overruled():
+    estimate = run([patients(99, 8000, shift=3.0), *hospitals()[1:]]).estimate
+    assert {site.status for site in estimate.sites} == {"included"}
+    assert estimate.effect == estimate.face_value
+    assert any(
+        "Unlike the other sites" in warning and "'site_00'" in warning for warning in estimate.warnings
+    )
+
+
+def test_absent_sites_are_listed_and_widen_only_the_whole_network():
+    present = dict(list(sound().summaries.items())[2:])
+    gone = [
+        Bystander(site="site_00", status="absent", reason="It did not answer.", rows=1500),
+        Bystander(site="site_01", status="declined", reason="Its policy says no.", rows=1254),
+    ]
+    estimate = combine(sound().request, present, gone)
+    assert [(site.status, site.own, site.summary) for site in estimate.sites[:2]] == [
+        ("absent", None, None),
+        ("declined", None, None),
+    ]
+    assert estimate.effect == combine(sound().request, present, []).effect
+    assert (
+        estimate.whole_network.low < estimate.effect.low < estimate.effect.high < estimate.whole_network.high
+    )
+    assert holds(estimate.whole_network, mean_effect(hospitals()))
+    assert "assumes" in estimate.whole_network_assumes
+    assert "absent: 'site_00'; declined: 'site_01'" in estimate.warnings[0]
+    with pytest.raises(ValueError, match="listed once"):
+        combine(sound().request, sound().summaries, gone)
+
+
+def test_tiny_sites_contribute_and_their_withheld_subgroups_are_named():
+    study = run([*hospitals()[:3], patients(7, 40), patients(8, 36)])
+    estimate = study.estimate
+    assert_well_formed(estimate)
+    assert estimate.transfer.sites[-2:] == ("site_03", "site_04")
+    assert estimate.subgroups["frail"].omitted == ("site_03", "site_04")
+    assert estimate.subgroups["frail"].rows == sum(site["frail"].sum() for site in hospitals()[:3])
+    assert estimate.subgroups["ancient"].estimate is None
+    assert study.predict(MemoryTable.of({"age": np.array([65.0])}), "site_04")[0].low < 1.5
+
+
+def test_a_network_of_tiny_sites_still_has_an_effect():
+    study = run([patients(seed, 36) for seed in range(8)])
+    assert_well_formed(study.estimate)
+    assert study.estimate.effect.low > 0
+
+
+@pytest.mark.parametrize("value", [0.0, 1.0])
+@pytest.mark.parametrize("kind", ["binary", "continuous"])
+def test_an_outcome_that_never_varies_gives_no_zero_width_interval(value, kind):
+    sites = [site | {"y": np.full(len(site["y"]), value)} for site in hospitals()[-3:]]
+    estimate = run(sites, outcome_type=kind).estimate
+    assert_well_formed(estimate)
+    assert holds(estimate.effect, 0)
+    assert estimate.arms.treated.events is None
+
+
+def test_few_events_are_masked():
+    sites = hospitals()[-3:]
+    for site in sites:
+        site["event"] *= (site["treated"] == 0) | (np.cumsum(site["event"] * site["treated"]) <= 3)
+    arms = run(sites, outcome="event", outcome_type="binary").estimate.arms
+    assert arms.treated.events is None
+    assert arms.control.events == sum(site["event"] @ (1 - site["treated"]) for site in sites)
+
+
+def test_predictions_follow_the_modifier():
+    ages = MemoryTable.of({"age": np.array([50.0, 65.0, 80.0, np.nan])})
+    truths = true_effect(np.nan_to_num(ages.read("age", 0, 4), nan=65))
+    for site in (None, "site_09"):
+        assert all(map(holds, sound().predict(ages, site), truths))
+    for point in sound().estimate.modifiers["age"]:
+        assert point.effect.estimate == pytest.approx(true_effect(point.value), abs=0.15)
+
+
+def test_predict_names_a_wrong_site_or_a_missing_modifier():
+    with pytest.raises(PredictionError, match="Did you mean 'site_09'"):
+        sound().predict(MemoryTable.of({"age": np.array([60.0])}), "site 09")
+    with pytest.raises(PredictionError, match="'age'"):
+        sound().predict(MemoryTable.of({"weight": np.array([60.0])}))
