@@ -9,6 +9,7 @@ nodes/sites/NAME/
 
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fedeffect import coordinator, site
@@ -53,12 +54,17 @@ def lay_out(
             coordinator.found(folder)
         _enrol(authority, folder, Identity("coordinator", replica.name))
         nodes.append(_node(replica.name, "coordinator", folder, coordinator.serve))
-    for done, identity in enumerate(identities):
+
+    def add_site(identity: Identity) -> Node:
         folder = home / "nodes" / "sites" / identity.name
         _enrol(authority, folder, identity)
         _configure_site(folder, sources[identity.name], policy)
-        nodes.append(_node(identity.name, "site", folder, site.serve))
-        enrolled(done)
+        return _node(identity.name, "site", folder, site.serve)
+
+    with ThreadPoolExecutor(4) as pool:  # half of the time goes on waiting for the disk
+        for done, node in enumerate(pool.map(add_site, identities)):
+            nodes.append(node)
+            enrolled(done)
     return nodes
 
 

@@ -3,6 +3,8 @@
 import fcntl
 import importlib
 import json
+import math
+import os
 import resource
 import time
 from collections.abc import Iterator, Sequence
@@ -18,9 +20,11 @@ from fedeffect.console.wording import some_of
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import Death, Node, Processes
+from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.source import find_sources
 from fedeffect.wire.home import write_file
 
+SITES_PER_CORE = 8
 FORMING_S = 120.0
 """How long coordinators may stay silent at the start. Sites have no limit, as a table may be large."""
 
@@ -69,12 +73,9 @@ def local_network(
         _prepare_to_fork()
         processes = Processes()
         stack.callback(processes.stop)
-        listed = []
-        for done, node in enumerate(nodes):
-            steps.show("Starting nodes", done, len(nodes))
-            entry = {"name": node.name, "role": node.role, "pid": processes.start(node), "argv": node.argv}
-            listed.append(entry | {"data": str(node.data)})
-        write_file(home / "processes.json", json.dumps(listed, indent=1).encode())
+        write_file(
+            home / "processes.json", json.dumps(list(_start(nodes, processes, steps)), indent=1).encode()
+        )
         network = LocalNetwork(home, stack.enter_context(Client(home)), nodes, processes)
         _wait_until_ready(network, steps)
         yield network
@@ -104,23 +105,47 @@ def _prepare_to_fork() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
+def _cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterator[dict[str, object]]:
+    """Deployed coordinators have cores of their own. Here a crowd of sites would starve them, so it yields."""
+    crowding = len(nodes) / (SITES_PER_CORE * _cores())
+    niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25
+    for done, node in enumerate(nodes):
+        steps.show("Starting nodes", done, len(nodes))
+        is_site = node.role == "site"
+        pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
+        yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
+
+
 def _wait_until_ready(network: LocalNetwork, steps: Steps) -> None:
-    """Ready means that every coordinator has joined, and every site has registered its table."""
-    sites = {node.name for node in network.nodes if node.role == "site"}
-    missing = sorted(sites)
-    heard = time.monotonic()
+    """Ready means that every coordinator has joined, and every site has registered its table.
+
+    Sites begin a few at a time, each as another comes online. All at once, they would slow the
+    coordinators until calls timed out, and their retries would keep it so.
+    """
+    homes = {node.name: SiteHome(node.home) for node in network.nodes if node.role == "site"}
+    missing = {name for name, home in homes.items() if not home.withdrawn_file.exists()}
+    admitted, heard = 0, time.monotonic()
     with Client(network.home, patience_s=0) as impatient:
         while True:
-            note = f"waiting for {some_of(missing, 2) or 'the coordinators'}"
-            steps.show("Reading tables", len(sites) - len(missing), len(sites), note)
+            done = len(homes) - len(missing)
+            turns = min(len(homes), done + SITES_PER_CORE * _cores())
+            network.processes.admit(turns - admitted)
+            admitted = turns
+            note = f"waiting for {some_of(sorted(missing), 2) or 'the coordinators'}"
+            steps.show("Reading tables", done, len(homes), note)
             if deaths := network.processes.reap():
                 raise NodeDied(deaths)
             try:
-                missing = sorted(sites - {site.site for site in impatient.sites() if site.state != "offline"})
+                missing -= {site.site for site in impatient.sites() if site.state == "online"}
                 if not missing and len(impatient.health().reachable) == network.replicas:
+                    network.processes.admit(len(homes) - admitted)
                     return
                 heard = time.monotonic()
             except Unreachable:
                 if time.monotonic() > heard + FORMING_S:
                     raise
-            time.sleep(0.03 + len(sites) / 2000)
+            time.sleep(0.03 + len(homes) / 4000)

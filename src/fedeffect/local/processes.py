@@ -69,8 +69,9 @@ class Processes:
         self.running: dict[int, Node] = {}
         # Only we hold the writing end, so it closes even if we are killed, and the nodes then stop.
         self._lifeline, self._held_end = os.pipe()
+        self._turns, self._turns_end = os.pipe()
 
-    def start(self, node: Node) -> int:
+    def start(self, node: Node, *, waits_its_turn: bool = False, niceness: int = 0) -> int:
         node.log.parent.mkdir(parents=True, exist_ok=True)
         sys.stdout.flush()
         sys.stderr.flush()
@@ -78,9 +79,13 @@ class Processes:
         with _signals_held():
             pid = os.fork()
             if pid == 0:
-                self._become(node)
+                self._become(node, waits_its_turn, niceness)
             self.running[pid] = node
         return pid
+
+    def admit(self, nodes: int) -> None:
+        """Let this many more of the nodes that wait their turn begin."""
+        os.write(self._turns_end, bytes(nodes))
 
     def reap(self) -> list[Death]:
         """The nodes that have ended since the last call. Their process ids are free from here on."""
@@ -106,14 +111,14 @@ class Processes:
                     self._signal(signal.SIGKILL)
                 time.sleep(0.01)
                 self.reap()
-            os.close(self._held_end)
-            os.close(self._lifeline)
+            for end in (self._held_end, self._lifeline, self._turns_end, self._turns):
+                os.close(end)
 
     def _signal(self, number: signal.Signals) -> None:
         for pid in self.running:
             os.kill(pid, number)
 
-    def _become(self, node: Node) -> NoReturn:
+    def _become(self, node: Node, waits_its_turn: bool, niceness: int) -> NoReturn:
         code = 1
         try:
             os.close(self._held_end)
@@ -122,6 +127,9 @@ class Processes:
             for number in STOP_SIGNALS:
                 signal.signal(number, signal.SIG_DFL)
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+            if waits_its_turn:
+                os.read(self._turns, 1)
+            os.nice(niceness)  # on Linux this is the thread's, and those that it starts inherit it
             node.serve(node.home)
             code = 0
         except Exception as error:
