@@ -2,9 +2,10 @@
 
 A sum over a rule or level covers only the patients for whom it holds, and two sums can be subtracted. So a
 term that holds for too few is withheld, and one that differs from an earlier term in too few is replaced
-by that term. Counts come from a subsample, which can only understate them.
+by that term. Counts are of patients' first rows in a subsample, which can only understate them.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -13,9 +14,11 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.sample import Sample
-from fedeffect.estimation.nuisance.terms import Atom, Columns, Term
+from fedeffect.estimation.nuisance.terms import REACH, Columns, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import Shape
+
+Counts = NDArray[np.int64]
 
 WITHHELD = -1
 
@@ -26,7 +29,7 @@ _COUNTED_ROWS = 65536
 class View:
     stand_in: Index
     """For each term: itself, an earlier term whose sums are sent in its place, or WITHHELD."""
-    cells: NDArray[np.int64]
+    cells: Counts
     """The fewest patients behind each term that stands for itself, in any sum or difference checked."""
 
     @property
@@ -35,65 +38,71 @@ class View:
 
 
 def view(samples: Sequence[Sample], columns: Columns, terms: Sequence[Term], least: int) -> View:
-    """What may be sent for every sample, over the rows with all its labels. The constant must come first."""
-    rules = np.flatnonzero([all(_is_step(columns, atom) for atom in term) for term in terms])
-    counts = [_count(sample.first(_COUNTED_ROWS), columns, terms, rules) for sample in samples]
-    cells, apart = (np.min(part, axis=0) for part in zip(*counts, strict=True))
+    """What may be sent for every sample, over the rows with all its labels. The constant must come first.
+
+    A term times the arm, with the term itself, gives away each arm's sum. So its cells are counted by arm.
+    """
+    groups = _comparable(terms)
+    holds, together = zip(*(_count(s.first(_COUNTED_ROWS), columns, terms, groups) for s in samples), strict=True)
+    sizes, twin = np.array(holds), np.array([columns.arm in term for term in terms])
+    cells = np.where(twin, sizes.min(axis=1), sizes.sum(axis=1)).min(axis=0)
     stand_in = np.where(cells >= least, np.arange(len(terms)), WITHHELD)
     _hide_remainders(stand_in, columns, terms, cells)
-    kept = np.zeros(len(rules), bool)
-    for at, term in enumerate(rules):
-        if stand_in[term] == WITHHELD:
-            continue
-        if len(close := np.flatnonzero(kept & (apart[at] < least))):
-            stand_in[term] = rules[close[0]]
-        else:
-            cells[term], kept[at] = apart[at, kept].min(initial=cells[term]), True
+    for group, shared in zip(groups, zip(*together, strict=True), strict=True):
+        apart = sizes[:, :, group, None] + sizes[:, :, None, group] - 2 * np.array(shared)
+        alike = sizes[:, :, group[0], None, None] - apart  # what the two leave of the group's first term
+        fewest, outside = ((n if twin[group[0]] else n.sum(axis=1, keepdims=True)) for n in (apart, alike))
+        outside = np.where(outside > 0, outside, fewest) if group[0] < 2 else fewest
+        _merge(stand_in, cells, group, np.minimum(fewest, outside).min(axis=(0, 1)), apart.sum(axis=1).max(axis=0), least)
     return View(stand_in, cells[stand_in == np.arange(len(terms))])
 
 
-def _is_step(columns: Columns, atom: Atom) -> bool:
-    source, shape, _, width = atom
-    return shape == Shape.RAMP and (abs(width) == 1 or columns.is_indicator(source))
+def _merge(stand_in: Index, cells: Counts, group: Index, fewest: Counts, most: Counts, least: int) -> None:
+    """A term too close to an earlier one is replaced by it if they nearly agree, and otherwise withheld."""
+    kept = np.zeros(len(group), bool)
+    for at, term in enumerate(group):
+        if stand_in[term] == WITHHELD:
+            continue
+        if len(close := np.flatnonzero(kept & (fewest[at] < least))):
+            nearest = close[most[at, close].argmin()]
+            stand_in[term] = group[nearest] if most[at, nearest] < 3 * least else WITHHELD
+        else:
+            cells[term], kept[at] = fewest[at, kept].min(initial=cells[term]), True
 
 
-def _count(
-    sample: Sample, columns: Columns, terms: Sequence[Term], rules: Index
-) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """The smallest cell of each term, and for each pair of rules the rows in which they differ.
+def _comparable(terms: Sequence[Term]) -> list[Index]:
+    """Groups of terms that differ only in their steps and indicators, and in where their hinges start."""
+    groups = defaultdict(list)
+    for at, term in enumerate(terms):
+        smooth = (a for a in term if a.shape != Shape.RAMP or abs(a.width) >= REACH)
+        groups[tuple(a._replace(start=0) if a.shape == Shape.RAMP else a for a in smooth)].append(at)
+    return [np.array(group) for group in groups.values() if len(group) > 1]
 
-    With its twin that is multiplied by the arm, a term gives away each arm's sum. So the twin's cells are
-    those in each arm where it holds and, if it is a rule, where it does not.
-    """
-    plain = [tuple(atom for atom in term if atom != columns.arm) for term in terms]
-    fmap, holds = columns.compile(plain), np.zeros((2, len(terms)), np.int64)
-    both = np.zeros((len(rules), len(rules)), np.int64)
+
+def _count(sample: Sample, columns: Columns, terms: Sequence[Term], groups: Sequence[Index]) -> tuple[Counts, list[Counts]]:
+    """In each arm, the patients for whom each term is not zero; and likewise each pair within a group."""
+    fmap, holds = columns.compile(terms), np.zeros((2, len(terms)), np.int64)
+    together = [np.zeros((2, len(group), len(group)), np.int64) for group in groups]
     for block in sample:
-        support = (exact.features(fmap, block.codes) != 0).view(np.int8)
-        known = block.known.all(axis=0)
-        holds += exact.accumulate(
-            support, np.array([known & (block.codes[-1] == arm) for arm in (0, 1)], np.int16)
-        )
-        indicators = support[rules] * known
-        exact.curvature(indicators, indicators, both)
-    twin = np.array([columns.arm in term for term in terms])
-    split = np.array([len(term) > 0 and all(_is_step(columns, atom) for atom in term) for term in plain])
-    by_arm = np.where(split, np.minimum(holds, holds[:, :1] - holds), holds).min(axis=0)
-    sizes = np.diagonal(both)
-    return np.where(twin, by_arm, holds.sum(axis=0)), sizes[:, None] + sizes - 2 * both
+        counted = block.first & block.known.all(axis=0)
+        for arm in (0, 1):
+            if len(rows := np.flatnonzero(counted & (block.codes[-1] == arm))):
+                support = (exact.features(fmap, block.codes.take(rows, axis=1)) != 0).view(np.int8)
+                holds[arm] += exact.accumulate(support, np.ones((1, len(rows)), np.int16))[0]
+                for group, sums in zip(groups, together, strict=True):
+                    members = support[group]
+                    exact.curvature(members, members, sums[arm])
+    return holds, together
 
 
-def _hide_remainders(
-    stand_in: Index, columns: Columns, terms: Sequence[Term], cells: NDArray[np.int64]
-) -> None:
+def _hide_remainders(stand_in: Index, columns: Columns, terms: Sequence[Term], cells: Counts) -> None:
     """A category's other levels add up to reveal its withheld ones, so its next rarest level goes too."""
-    groups: dict[tuple[int, bool], list[int]] = {}
+    groups = defaultdict(list)
     for at, term in enumerate(terms):
         atoms = [atom for atom in term if atom != columns.arm]
         if len(atoms) == 1 and columns.is_indicator(atoms[0].source):
-            key = int(columns.covariate[atoms[0].source[0][0]]), len(term) > 1
-            groups.setdefault(key, []).append(at)
+            groups[columns.covariate[atoms[0].source[0][0]], len(term)].append(at)
     for members in map(np.array, groups.values()):
-        shown = members[stand_in[members] != WITHHELD]
-        if 0 < len(shown) < len(members):
+        shown, hidden = members[stand_in[members] != WITHHELD], members[stand_in[members] == WITHHELD]
+        if len(shown) > 1 and len(hidden):
             stand_in[shown[cells[shown].argmin()]] = WITHHELD

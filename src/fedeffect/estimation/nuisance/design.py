@@ -39,6 +39,7 @@ class Design:
     plan: Plan
     learned: list[Term] = field(default_factory=list)
     width: int = 0
+    worth: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(0, np.uint8))
     candidates: Floats = field(default_factory=lambda: np.zeros((0, 0, 0)))
 
     @classmethod
@@ -46,11 +47,18 @@ class Design:
         header = msgspec.convert(msgspec.to_builtins(request.meta["nuisance"]), _Header)
         table, weights = request.arrays["nuisance.terms"], request.arrays["nuisance.directions"]
         learned = unpack(table, weights, Columns(header.plan.problem.covariates).treatment)
-        return cls(header.task, header.plan, learned, header.width, request.arrays["nuisance.candidates"])
+        return cls(
+            header.task,
+            header.plan,
+            learned,
+            header.width,
+            request.arrays["nuisance.worth"],
+            request.arrays["nuisance.candidates"],
+        )
 
     def message(self) -> Message:
-        arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates}
-        arrays |= pack(self.learned, len(self.learned), len(directions_of(self.learned)))
+        arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
+        arrays |= pack(self.learned, len(self.learned), len(directions_of(self.learned)), self.columns)
         header = msgspec.to_builtins(_Header(self.task, self.plan, self.width))
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 

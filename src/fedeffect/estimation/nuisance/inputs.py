@@ -62,6 +62,7 @@ class Rows:
     labels: NDArray[np.float64]  # (models, n); any finite value where not known
     known: NDArray[np.bool_]  # (models, n)
     lots: NDArray[np.uint8]  # (n,) in range(LOTS), by a hash of the patient, unrelated to row order
+    first: NDArray[np.bool_]  # (n,) a patient's first row, by which release limits count
 
 
 class Cohort(Protocol):

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from fedeffect.estimation.nuisance.inputs import Problem
-from fedeffect.estimation.nuisance.terms import MOST_ATOMS, MOST_MIXED, Columns
+from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Columns
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.random import hash64
 
@@ -20,6 +20,7 @@ _USUAL = Limits()
 _LEAST_SEARCH_ROWS = 600
 _NETWORK_SEARCH_ROWS = 2_400_000
 _MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12
+_ROWS_PER_DIRECTION = 1000
 _MOST_LEARNED = 1000
 _LEAST_FEATURES = 16
 _LEAST_WIDTH = 96
@@ -45,16 +46,21 @@ def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
     ladders = min(rungs * columns.numbers, 300, problem.features or 300)
     learned = min(_MOST_LEARNED, rows // 100, (problem.features or math.inf) - ladders)
     searchers = searching_sites(problem, sizes) if columns.treatment else ()
-    entries = int(
-        min((min(sizes[site], SEARCH_ROWS) for site in searchers), default=0) / _USUAL.rows_per_entry
+    proposed, directions = search_room(columns, max(sizes.values()) if searchers else 0, _USUAL)
+    return Plan(
+        problem, 5 if rows < 5_000 else 2, ladders, int(learned), int(min(proposed, learned)), directions
     )
-    proposed = int(min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS), learned))
-    directions = min(_MOST_DIRECTIONS, entries // (16 * MOST_MIXED))
-    return Plan(problem, 5 if rows < 5_000 else 2, ladders, int(learned), proposed, directions)
+
+
+def search_room(columns: Columns, rows: int, limits: Limits) -> tuple[int, int]:
+    """How many terms and directions a site with so many rows may propose."""
+    entries = min(rows, SEARCH_ROWS) / max(limits.rows_per_entry, 1.0)
+    directions = min(_MOST_DIRECTIONS, entries // (2 * columns.mixable), rows // _ROWS_PER_DIRECTION)
+    return int(min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS))), int(directions)
 
 
 def searching_sites(problem: Problem, sizes: Mapping[str, int]) -> tuple[str, ...]:
-    """Several large sites, so that no one shapes the map; the smaller they are, the more of them."""
+    """Several large sites, so that no one shapes the map. Where they are small, more are asked."""
     ranked = _ranked(problem, sizes, SEARCH_ROWS, "search")
     best = min(max(sizes.values(), default=0), SEARCH_ROWS)
     able = [site for site in ranked if sizes[site] >= _LEAST_SEARCH_ROWS]
@@ -78,7 +84,7 @@ def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]
 
 
 def curvature_sites(plan: Plan, sizes: Mapping[str, int], width: int, entries: int) -> tuple[str, ...]:
-    """As many as may send `entries` numbers of curvature each, but at least five, to outvote a bad one."""
+    """As many as may send `entries` numbers each, but at least five, to outvote a bad one."""
     return tuple(fitting_sites(plan, sizes, width)[: min(max(_CURVATURE_BYTES // (2 * entries), 5), 48)])
 
 

@@ -16,6 +16,7 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 
 _USUAL_DEPARTURE = 0.05  # a mean squared difference in logits that is never held against a site
+_LENIENCE = 10.0
 _TRUSTED, _IGNORED = 3.0, 9.0  # a site's distance from the pool, over what is expected of it
 
 
@@ -63,7 +64,12 @@ def _modes(curvature: Floats, at: Floats, scores: Floats, prior: Prior) -> Float
     quadratics = (
         Quadratic(point, 0.0, score, curvature, None) for point, score in zip(at, scores, strict=True)
     )
-    return np.array([quadratic.posterior(prior, prior.variance, 1.0, 2).mode for quadratic in quadratics])
+    return np.array(
+        [
+            q.posterior(prior, _LENIENCE * q.posterior(prior, prior.variance, 1.0, 2).variance, 1.0, 0).mode
+            for q in quadratics
+        ]
+    )
 
 
 def _trust(factor: Floats, pooled_weight: float, scores: Floats, weights: Floats) -> Floats:

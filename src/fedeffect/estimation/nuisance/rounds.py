@@ -9,7 +9,6 @@ A round that no site can answer is skipped, and a site always fits what it was n
 
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
-from itertools import zip_longest
 from typing import Any, Literal
 
 import numpy as np
@@ -22,7 +21,7 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.pooling import Expansion
-from fedeffect.estimation.nuisance.terms import unpack
+from fedeffect.estimation.nuisance.terms import Term, unpack
 from fedeffect.exact.message import Message
 
 _LEAST_WEIGHT = 1e-3
@@ -67,11 +66,16 @@ def _with_proposals(design: Design, summaries: list[Mapping[str, NDArray[Any]]])
     proposals = [
         unpack(arrays["terms"], arrays["directions"], design.columns.treatment) for arrays in summaries
     ]
-    given = set(design.terms)
-    terms = dict.fromkeys(
-        term for turn in zip_longest(*proposals) for term in turn if term and term not in given
-    )
-    return replace(design, learned=list(terms)[: design.plan.learned])
+    offers = [
+        (not worth, place, site, term, worth)
+        for site, (terms, arrays) in enumerate(zip(proposals, summaries, strict=True))
+        for place, (term, worth) in enumerate(zip(terms, arrays["worth"].tolist(), strict=True))
+    ]
+    given, kept = set(design.terms), dict[Term, int]()
+    for *_, term, worth in sorted(offers):
+        if term not in given and len(kept) < design.plan.learned:
+            kept[term] = max(worth, kept.get(term, 0))
+    return replace(design, learned=list(kept), worth=np.array(list(kept.values()), np.uint8))
 
 
 def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shared:

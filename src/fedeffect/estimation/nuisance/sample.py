@@ -17,6 +17,7 @@ class Block:
     codes: NDArray[np.int16]  # (covariates + 1, n): the treatment is the last row
     labels: NDArray[np.float64]  # (models, n)
     known: NDArray[np.bool_]  # (models, n)
+    first: NDArray[np.bool_]  # (n,)
 
 
 @dataclass(frozen=True)
@@ -44,9 +45,9 @@ class Sample:
             codes = np.concatenate([rows.codes, rows.treated[None].astype(np.int16)])
             labels, known = rows.labels[list(self.models)], rows.known[list(self.models)]
             if self.folds == 1:
-                yield Block(codes, labels, known)
+                yield Block(codes, labels, known, rows.first)
             elif len(kept := np.flatnonzero(rows.lots % self.folds != self.held_out)):
-                yield Block(codes.take(kept, axis=1), labels.take(kept, axis=1), known.take(kept, axis=1))
+                yield Block(codes.take(kept, axis=1), labels.take(kept, axis=1), known.take(kept, axis=1), rows.first[kept])
 
     @cached_property
     def known(self) -> NDArray[np.int64]:

@@ -25,7 +25,7 @@ def select(
     basis = np.vstack([solved[:, :size], np.zeros((min(count, size), size))])
     score = score[:, given:] - linalg.matmul(solved[:, size:].T, basis[:given])
     left = linalg.diagonal(curvature)[given:] - total(basis[:given] * basis[:given], axis=0)
-    price, chosen = toll.copy(), []
+    price, chosen = toll.astype(np.float64), []
     for row in range(given, len(basis)):
         information = np.maximum(left, 0) + penalty[given:]
         profit = total(score * score, axis=0) / information - price

@@ -14,10 +14,10 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import curvature_rows, factorise, fit
-from fedeffect.estimation.nuisance.plan import FIT_ROWS, SEARCH_ROWS
+from fedeffect.estimation.nuisance.plan import FIT_ROWS, SEARCH_ROWS, search_room
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.grow import grow
-from fedeffect.estimation.nuisance.terms import MOST_ATOMS, MOST_MIXED, pack, unpack
+from fedeffect.estimation.nuisance.terms import MOST_ATOMS, pack, unpack
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
@@ -38,7 +38,8 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
     if design.task == "search":
         return {
             "terms": ("int16", (plan.proposed, MOST_ATOMS, 4)),
-            "directions": ("int16", (plan.directions, MOST_MIXED, 2)),
+            "worth": ("uint8", (plan.proposed,)),
+            "directions": ("int16", (plan.directions, design.columns.mixable, 2)),
         }
     found = {"weight": ("float64", (len(design.models),)), "score": ("float64", (plan.folds, size))}
     if design.task == "curvature":
@@ -96,14 +97,23 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
     plan, columns = design.plan, design.columns
     guides = tuple(m for m, model in enumerate(design.models) if model.guides)
     sample, rows = Sample(cohort, guides, SEARCH_ROWS), min(cohort.rows, SEARCH_ROWS)
-    parts = tuple(Part(name, array.size, rows) for name, array in blank.items())
-    if sample.known.min() < 100 or any(part.entries * limits.rows_per_entry > rows for part in parts):
+    count, directions = map(min, search_room(columns, rows, limits), (plan.proposed, plan.directions))
+    parts = (
+        Part("terms", blank["terms"][:count].size, rows),
+        Part("directions", blank["directions"][:directions].size, rows),
+    )
+    if sample.known.min() < 100 or not count:
         return Draft(Message(arrays=blank))
     models, stream = [design.models[m] for m in guides], Stream(plan.problem.seed, "search", site)
-    terms = grow(sample, models, columns, design.ladders, plan.proposed, plan.directions, stream)
-    allowed = view([sample], columns, [(), *terms], limits.min_cell)
-    terms = [term for term, own in zip(terms, allowed.own[1:], strict=True) if own]
-    return Draft(Message(arrays=pack(terms, plan.proposed, plan.directions)), {"terms": allowed.cells}, parts)
+    found = grow(sample, models, columns, design.ladders, count, directions, stream)
+    allowed = view([sample], columns, [(), *found], limits.min_cell)
+    terms = [term for term, own in zip(found, allowed.own[1:], strict=True) if own]
+    blank["worth"][: len(terms)] = [int(found[term]).bit_length() for term in terms]
+    return Draft(
+        Message(arrays=blank | pack(terms, plan.proposed, plan.directions, columns)),
+        {"terms": allowed.cells},
+        parts,
+    )
 
 
 def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, list[Part]]:

@@ -23,8 +23,7 @@ from fedeffect.exact.features import (
 )
 
 MOST_ATOMS = 3
-MOST_MIXED = 64
-"""The most columns in one direction."""
+_MOST_MIXED = 64
 
 REACH = 4 * CODE_UNIT
 """The width of a line or a hinge: four standard deviations."""
@@ -58,6 +57,8 @@ class Columns:
             pairs += [(j, BLANK)] * (covariate.blanks and not covariate.levels)
             pairs += [(j, level) for level in range(covariate.levels <= 2, covariate.levels)]
         self.treatment = len(pairs)
+        self.mixable = min(max(len(pairs), 1), _MOST_MIXED)
+        """The most columns in one direction."""
         self.covariate, self.level = np.array([*pairs, (len(covariates), 1)], np.int32).T
         self.arm = Atom(column(self.treatment), Shape.LINE, INDICATOR // 2, INDICATOR // 2)
         """-1 for a control and +1 for a treated patient."""
@@ -131,7 +132,9 @@ def gain(term: Term) -> int:
     return 1 << max(wide_atoms(term) - 1, 0)
 
 
-def pack(terms: Sequence[Term], count: int, directions: int) -> dict[str, NDArray[np.int16]]:
+def pack(
+    terms: Sequence[Term], count: int, directions: int, columns: Columns
+) -> dict[str, NDArray[np.int16]]:
     """Arrays with room for so many terms and directions, padded with zeros.
 
     A row of `terms` holds, for each atom, its source (column + 1, or -direction - 1), shape, start and
@@ -142,7 +145,7 @@ def pack(terms: Sequence[Term], count: int, directions: int) -> dict[str, NDArra
     for row, term in enumerate(terms):
         for place, (source, *rest) in enumerate(term):
             table[row, place] = -found[source] - 1 if source in found else source[0][0] + 1, *rest
-    weights = np.zeros((directions, MOST_MIXED, 2), np.int16)
+    weights = np.zeros((directions, columns.mixable, 2), np.int16)
     for source, row in found.items():
         weights[row, : len(source)] = source
     return {"terms": table, "directions": weights}

@@ -30,7 +30,7 @@ def sharpen(state: State, numbers: Sequence[int]) -> tuple[State, list[Term]]:
 
     Jumps are sought in each of the columns `numbers` alone, and wherever a term has a numeric atom.
     """
-    wanted = [((), index) for index in numbers]
+    wanted: list[Profile] = [((), index) for index in numbers]
     wanted += [
         (term[:at] + term[at + 1 :], atom.source[0][0])
         for term in state.learned

@@ -22,6 +22,7 @@ from fedeffect.exact.random import Stream
 
 _UNITS = 32
 _STEPS = 900
+_LEAST = 200
 _RATE = 0.035
 _ALIKE = 0.9  # the correlation beyond which two directions count as one
 FAINT = 0.02  # weights well under this are drawn to zero
@@ -97,7 +98,7 @@ def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
     fmap, step, steps = (
         state.columns.compile([*space.terms, ()]),
         0,
-        min(_STEPS, int(state.sample.known.max()) // 128),
+        min(_STEPS, _LEAST + int(state.sample.known.max()) // 512),
     )
     mean, unit = np.append(space.mean, 0.0), np.append(space.unit, 1 / FULL_SCALE)
     whiten = np.block([[whiten, np.zeros((size, 1))], [np.zeros(size), 1.0]])

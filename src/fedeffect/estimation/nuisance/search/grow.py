@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import zip_longest
 
 import numpy as np
 
@@ -16,16 +17,17 @@ from fedeffect.estimation.nuisance.search.refine import refine
 from fedeffect.estimation.nuisance.search.screen import candidates, variants
 from fedeffect.estimation.nuisance.search.state import State
 from fedeffect.estimation.nuisance.selection import eliminate, project, select
-from fedeffect.estimation.nuisance.terms import MOST_MIXED, Columns, Source, Term, column, directions_of
+from fedeffect.estimation.nuisance.terms import Columns, Source, Term, column, directions_of
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
-_STAGES = 5
+_STAGES = 6
 _NEW_DIRECTIONS = (6, 0, 4, 0, 0, 0, 0, 0)
 _MOST_SCREENED = 96
 _TOLL_TO_ENTER, _TOLL_PER_ATOM, _TOLL_TO_STAY = 8.0, 3.0, 12.0
 _STEPS = 3
 _ADD = 100
+_FILL, _FILL_TOLL = 100, (2.0, 2.0)
 _REFINES = 1
 _MIXING = 3
 _TOLL_PER_DIRECTION = 100.0
@@ -41,8 +43,8 @@ def grow(
     count: int,
     directions: int,
     stream: Stream,
-) -> list[Term]:
-    """Up to `count` terms, best first, in up to so many directions."""
+) -> dict[Term, float]:
+    """Up to `count` terms in up to so many directions, best first, each with its worth."""
     given = arrange(columns, ladders, [], 0)
     state = State(
         columns, sample, models, given, [], np.zeros((len(models), len(given))), np.ones(len(models))
@@ -51,10 +53,11 @@ def grow(
     additive = state.fit(steps=4, refreshes=2)
     state = replace(state, coefficients=additive.coefficients, dispersion=additive.dispersion)
     relevant = _relevant(state)
-    space = Space.of(state, sorted(relevant[:MOST_MIXED]))
+    space = Space.of(state, sorted(relevant[: columns.mixable]))
     numbers = {column(index): 0 for index in sorted(relevant) if index < columns.numbers}
     flags = [index for index in sorted(relevant) if index >= columns.numbers]
     leads: list[Term] = []
+    worth: list[float] = []
     for stage in range(_STAGES):
         jumps: list[Term] = []
         if stage:
@@ -69,11 +72,15 @@ def grow(
         if stage < _MIXING:
             offered = [term for term in offered if len(term) == 1 or not directions_of([term])]
         leads = [term for term in offered if len(term) % 2 == 0 and not directions_of([term])][:60]
-        larger = _add(state, jumps + offered + variants(state.learned)[:_POOL], min(count, _ADD))
+        offered = jumps + offered + variants(state.learned)[:_POOL]
+        if stage == _STAGES - 1:
+            break
+        larger = _add(state, offered, min(count, _ADD), _TOLL_TO_ENTER, _TOLL_PER_ATOM)
         if larger.learned == state.learned:
-            return state.learned
-        state = _prune(larger, count)
-    return sharpen(refine(state, space), [])[0].learned
+            break
+        state, worth = _prune(larger, count)
+    terms = _add(state, offered, min(count - len(state.learned), _FILL), *_FILL_TOLL).learned
+    return dict.fromkeys(terms, 0.0) | dict(zip(state.learned, worth, strict=True))
 
 
 def _relevant(state: State) -> list[int]:
@@ -89,14 +96,14 @@ def _relevant(state: State) -> list[int]:
     return np.argsort(-worth[:-1], kind="stable")[:_MOST_SCREENED].tolist()
 
 
-def _add(state: State, offered: Sequence[Term], count: int) -> State:
+def _add(state: State, offered: Sequence[Term], count: int, entry: float, per_atom: float) -> State:
     """With the best of the offered terms, whose coefficients start at zero."""
     present = set(state.terms)
     offered = [term for term in dict.fromkeys(offered) if term not in present]
     terms, size = state.terms + offered, len(state.terms)
     curvature, score, weight = _quadratic(state, offered)
     penalty = 1 / (prior_of(state.columns, terms).variance * float(weight.max()))
-    toll = np.array([_TOLL_TO_ENTER + _TOLL_PER_ATOM * len(term) for term in offered])
+    toll = np.array([entry + per_atom * len(term) for term in offered])
     added = [terms[at] for at in select(curvature, score, penalty, size, count, toll)]
     return replace(
         state,
@@ -105,7 +112,7 @@ def _add(state: State, offered: Sequence[Term], count: int) -> State:
     )
 
 
-def _prune(state: State, count: int) -> State:
+def _prune(state: State, count: int) -> tuple[State, list[float]]:
     """Refit, then keep up to `count` learned terms that still earn their place, best first."""
     result, given = state.fit(steps=_STEPS, refreshes=1), len(state.given)
     penalty = 1 / prior_of(state.columns, state.terms).variance
@@ -120,6 +127,7 @@ def _prune(state: State, count: int) -> State:
         [row[index] for row, index in zip(result.coefficients, state.used, strict=True)],
         [index >= given for index in state.used],
     )
+    costs = dict(zip(order, np.maximum.accumulate(worth[::-1])[::-1].tolist(), strict=True))
     earned: Counter[Source] = Counter()
     for at, cost in zip(order, worth.tolist(), strict=True):
         earned.update(dict.fromkeys(directions_of([state.learned[at]]), int(cost * (cost > _TOLL_TO_STAY))))
@@ -131,7 +139,9 @@ def _prune(state: State, count: int) -> State:
     for row, curvature, index in zip(coefficients, curvatures, state.used, strict=True):
         row[index] = project(curvature, row[index], np.isin(index, kept), penalty[index])
     learned = [state.learned[at] for at in order]
-    return replace(state, learned=learned, coefficients=coefficients[:, kept], dispersion=result.dispersion)
+    return replace(
+        state, learned=learned, coefficients=coefficients[:, kept], dispersion=result.dispersion
+    ), [costs[at] for at in order]
 
 
 def _quadratic(state: State, offered: Sequence[Term]) -> tuple[Floats, Floats, Floats]:

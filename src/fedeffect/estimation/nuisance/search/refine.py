@@ -119,7 +119,7 @@ def _freedom(atom: Atom) -> int:
 def _linearised(
     state: State, space: Space, sources: Sequence[Source], knobs: Sequence[_Knob]
 ) -> tuple[float, Floats, list[Floats]]:
-    """The loss, and each model's score and curvature in its coefficients, the knobs and directions' weights."""
+    """The loss, and each model's score and curvature in coefficients, knobs and directions' weights."""
     nudged, slopes = _slopes(state, sources)
     turned = [knob.turn(state.learned[knob.term], amount) for amount in (1, -1) for knob in knobs]
     size, models, more = len(state.terms), len(state.models), [*turned, *space.terms, *nudged]
