@@ -75,7 +75,7 @@ class Block:
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
         known[len(known) - len(self.controls) :] = self.controls_known
-        return Rows(self.codes, self.treated, labels, known, self.lots)
+        return Rows(self.codes, self.treated, labels, known, self.lots, self.first)
 
 
 class _Note(msgspec.Struct, frozen=True):

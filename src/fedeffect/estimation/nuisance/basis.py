@@ -1,6 +1,6 @@
 """The terms that need no learning, the order of a map's terms, and the prior on their coefficients."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 
@@ -22,9 +22,17 @@ from fedeffect.exact.features import Shape
 from fedeffect.exact.random import Stream
 
 _MOST_ARM_SLOPES = 96
-_LINEAR, _CURVED, _LEARNED, _ARM_LINEAR, _ARM_OTHER, _GROUPS = range(1, 7)
-_SPREAD = {FREE: 3.0, _LINEAR: 0.2, _CURVED: 0.1, _LEARNED: 0.2, _ARM_LINEAR: 0.04, _ARM_OTHER: 0.02}
-_CORRECTION = 0.3  # a site's departure from a pooled coefficient, against the coefficient itself
+_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, _GROUPS = range(1, 8)
+_SPREAD = {
+    FREE: 3.0,
+    _LINEAR: 0.2,
+    _CURVED: 0.1,
+    _LEARNED: 0.2,
+    _WEAK: 0.07,
+    _ARM_LINEAR: 0.04,
+    _ARM_OTHER: 0.02,
+}
+_OWN_EFFECT = 0.15  # a site's departure from the pooled coefficient of the arm
 
 
 def linear_terms(columns: Columns) -> list[Term]:
@@ -80,13 +88,18 @@ def used_by(model: Model, columns: Columns, terms: Sequence[Term]) -> Index:
     return np.flatnonzero([model.by_arm or columns.arm not in term for term in terms])
 
 
-def prior_of(columns: Columns, terms: Sequence[Term], pooled: int = 0) -> Prior:
-    """The first `pooled` terms have shared coefficients, so theirs is a prior on a site's correction."""
-    group = np.array([_group(columns, term) for term in terms], np.intp)
+def prior_of(columns: Columns, terms: Sequence[Term], weak: Container[Term] = ()) -> Prior:
+    group = np.array([_WEAK if term in weak else _group(columns, term) for term in terms], np.intp)
     spread = np.array([_SPREAD[at] * _scale(term) for at, term in zip(group.tolist(), terms, strict=True)])
-    corrected = (np.arange(len(terms)) < pooled) & (group != FREE)
-    spread[corrected] *= _CORRECTION
-    return Prior(group + _GROUPS * corrected, spread * spread)
+    return Prior(group, spread * spread)
+
+
+def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
+    """For a site's departure from the first `pooled` coefficients, with `departure` times their variance."""
+    corrected = (np.arange(len(prior.group)) < pooled) & (prior.group != FREE)
+    variance = prior.variance * np.where(corrected, departure, 1.0)
+    variance[1] = _OWN_EFFECT * _OWN_EFFECT
+    return Prior(prior.group + _GROUPS * corrected, variance)
 
 
 def _group(columns: Columns, term: Term) -> int:

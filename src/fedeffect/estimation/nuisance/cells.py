@@ -7,11 +7,12 @@ by that term. Counts are of patients' first rows in a subsample, which can only 
 
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.nuisance.inputs import Cohort, Covariate, Rows
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.terms import REACH, Columns, Term
@@ -37,23 +38,71 @@ class View:
         return self.stand_in == np.arange(len(self.stand_in))
 
 
+@dataclass(frozen=True)
+class _Recoded:
+    cohort: Cohort
+    levels: dict[int, NDArray[np.int16]]
+
+    @property
+    def rows(self) -> int:
+        return self.cohort.rows
+
+    def read(self, start: int, stop: int) -> Rows:
+        rows = self.cohort.read(start, stop)
+        codes = rows.codes.copy()
+        for covariate, table in self.levels.items():
+            codes[covariate] = table[codes[covariate]]
+        return replace(rows, codes=codes)
+
+
+def without_rare_levels(
+    samples: Sequence[Sample], covariates: Sequence[Covariate], least: int
+) -> list[Sample]:
+    """A category's rare levels join its commonest. Merely withheld, they would be its remainder."""
+    sizes = {j: covariate.levels for j, covariate in enumerate(covariates) if covariate.levels > 2}
+    counts = {j: np.zeros((len(samples), size), np.int64) for j, size in sizes.items()}
+    for at, sample in enumerate(samples):
+        for block in sample.first(_COUNTED_ROWS):
+            counted = np.flatnonzero(block.first & block.known.all(axis=0))
+            for j, size in sizes.items():
+                counts[j][at] += np.bincount(block.codes[j, counted], minlength=size)
+    fewest = {j: count.min(axis=0) for j, count in counts.items()}
+    levels = {
+        j: np.where(count < least, count.argmax(), np.arange(len(count))).astype(np.int16)
+        for j, count in fewest.items()
+        if count.min() < least
+    }
+    return [
+        replace(sample, cohort=_Recoded(sample.cohort, levels)) if levels else sample for sample in samples
+    ]
+
+
 def view(samples: Sequence[Sample], columns: Columns, terms: Sequence[Term], least: int) -> View:
     """What may be sent for every sample, over the rows with all its labels. The constant must come first.
 
     A term times the arm, with the term itself, gives away each arm's sum. So its cells are counted by arm.
     """
     groups = _comparable(terms)
-    holds, together = zip(*(_count(s.first(_COUNTED_ROWS), columns, terms, groups) for s in samples), strict=True)
+    holds, together = zip(
+        *(_count(s.first(_COUNTED_ROWS), columns, terms, groups) for s in samples), strict=True
+    )
     sizes, twin = np.array(holds), np.array([columns.arm in term for term in terms])
     cells = np.where(twin, sizes.min(axis=1), sizes.sum(axis=1)).min(axis=0)
     stand_in = np.where(cells >= least, np.arange(len(terms)), WITHHELD)
-    _hide_remainders(stand_in, columns, terms, cells)
+    _hide_remainders(stand_in, columns, terms, sizes.sum(axis=(0, 1)))
     for group, shared in zip(groups, zip(*together, strict=True), strict=True):
         apart = sizes[:, :, group, None] + sizes[:, :, None, group] - 2 * np.array(shared)
         alike = sizes[:, :, group[0], None, None] - apart  # what the two leave of the group's first term
         fewest, outside = ((n if twin[group[0]] else n.sum(axis=1, keepdims=True)) for n in (apart, alike))
         outside = np.where(outside > 0, outside, fewest) if group[0] < 2 else fewest
-        _merge(stand_in, cells, group, np.minimum(fewest, outside).min(axis=(0, 1)), apart.sum(axis=1).max(axis=0), least)
+        _merge(
+            stand_in,
+            cells,
+            group,
+            np.minimum(fewest, outside).min(axis=(0, 1)),
+            apart.sum(axis=1).max(axis=0),
+            least,
+        )
     return View(stand_in, cells[stand_in == np.arange(len(terms))])
 
 
@@ -79,7 +128,9 @@ def _comparable(terms: Sequence[Term]) -> list[Index]:
     return [np.array(group) for group in groups.values() if len(group) > 1]
 
 
-def _count(sample: Sample, columns: Columns, terms: Sequence[Term], groups: Sequence[Index]) -> tuple[Counts, list[Counts]]:
+def _count(
+    sample: Sample, columns: Columns, terms: Sequence[Term], groups: Sequence[Index]
+) -> tuple[Counts, list[Counts]]:
     """In each arm, the patients for whom each term is not zero; and likewise each pair within a group."""
     fmap, holds = columns.compile(terms), np.zeros((2, len(terms)), np.int64)
     together = [np.zeros((2, len(group), len(group)), np.int64) for group in groups]
@@ -95,14 +146,13 @@ def _count(sample: Sample, columns: Columns, terms: Sequence[Term], groups: Sequ
     return holds, together
 
 
-def _hide_remainders(stand_in: Index, columns: Columns, terms: Sequence[Term], cells: Counts) -> None:
-    """A category's other levels add up to reveal its withheld ones, so its next rarest level goes too."""
+def _hide_remainders(stand_in: Index, columns: Columns, terms: Sequence[Term], sizes: Counts) -> None:
+    """A category's other levels add up to reveal one that is withheld, so its next rarest goes too."""
     groups = defaultdict(list)
     for at, term in enumerate(terms):
         atoms = [atom for atom in term if atom != columns.arm]
-        if len(atoms) == 1 and columns.is_indicator(atoms[0].source):
+        if sizes[at] and len(atoms) == 1 and columns.is_indicator(atoms[0].source):
             groups[columns.covariate[atoms[0].source[0][0]], len(term)].append(at)
     for members in map(np.array, groups.values()):
-        shown, hidden = members[stand_in[members] != WITHHELD], members[stand_in[members] == WITHHELD]
-        if len(shown) > 1 and len(hidden):
-            stand_in[shown[cells[shown].argmin()]] = WITHHELD
+        if 0 < len(shown := members[stand_in[members] != WITHHELD]) < len(members):
+            stand_in[shown[sizes[shown].argmin()]] = WITHHELD

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.nuisance import tail
-from fedeffect.estimation.nuisance.basis import is_additive, prior_of, seeded_terms
+from fedeffect.estimation.nuisance.basis import is_additive, prior_of_correction, seeded_terms
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort, Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
@@ -20,6 +20,8 @@ from fedeffect.exact.maths import Floats, expit
 from fedeffect.exact.message import Message
 
 _CALIBRATION_ROWS = 32768
+# A small site cannot spare half its rows. Each of its folds lies within one of the network's two or five.
+_MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
 
 
 @dataclass(frozen=True)
@@ -66,9 +68,10 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
     guides = [m for m, model in enumerate(models) if model.guides]
     control = np.array([-1 if columns.arm in term else 1 for term in terms])
     folds = []
-    for fold in range(plan.folds):
-        sample = Sample(cohort, tuple(range(len(models))), FIT_ROWS, plan.folds, fold)
-        result = _fit_fold(design, Likelihood(sample, models, head), fold)
+    count = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
+    for fold in range(count):
+        sample = Sample(cohort, tuple(range(len(models))), FIT_ROWS, count, fold)
+        result = _fit_fold(design, Likelihood(sample, models, head), fold % plan.folds)
         coefficients = np.zeros((len(models) + len(guides), len(terms)))
         coefficients[:, : len(head)] = [*result.coefficients, *(_additive(design, result, m) for m in guides)]
         if len(whole) > len(head) and guides:
@@ -92,11 +95,10 @@ def _fit_fold(design: Design, likelihood: Likelihood, fold: int) -> Fit:
     ]
     start = likelihood.calibrate(starts, _CALIBRATION_ROWS)
     borrows = [bool(row[1:].any()) for row in start]
-    alone, beside = (
-        prior_of(design.columns, design.terms),
-        prior_of(design.columns, design.terms, design.width),
-    )
-    priors = [beside if borrowing else alone for borrowing in borrows]
+    priors = [
+        prior_of_correction(design.prior, design.width, design.departures[m]) if borrowing else design.prior
+        for m, borrowing in enumerate(borrows)
+    ]
     steps, refreshes = (4, 2) if all(borrows) else (6, 3)
     return fit(likelihood, design.used, priors, start, borrowed=True, steps=steps, refreshes=refreshes)
 

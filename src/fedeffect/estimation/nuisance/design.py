@@ -8,9 +8,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.nuisance.basis import arrange, ladder_terms, used_by
+from fedeffect.estimation.nuisance.basis import arrange, ladder_terms, prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Index
+from fedeffect.estimation.nuisance.newton import Prior
 from fedeffect.estimation.nuisance.plan import Plan
 from fedeffect.estimation.nuisance.terms import Columns, Term, directions_of, pack, unpack
 from fedeffect.exact.maths import Floats
@@ -26,6 +27,7 @@ class _Header(msgspec.Struct, frozen=True):
     task: Task
     plan: Plan
     width: int
+    departures: tuple[float, ...]
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,8 @@ class Design:
     """`candidates` is (versions, folds, pooled coefficients): each model's in turn, without its intercept.
 
     Fold k's coefficients never saw fold k's rows. Only the first `width` terms have pooled coefficients.
+    A learned term's `worth` is the bit length of its Wald statistic where it was found, or 0 if it only fills
+    out the map. `departures` says for each model how far sites stray from the pooled fit.
     """
 
     task: Task
@@ -41,6 +45,7 @@ class Design:
     width: int = 0
     worth: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(0, np.uint8))
     candidates: Floats = field(default_factory=lambda: np.zeros((0, 0, 0)))
+    departures: tuple[float, ...] = ()
 
     @classmethod
     def of(cls, request: Message) -> "Design":
@@ -54,12 +59,13 @@ class Design:
             header.width,
             request.arrays["nuisance.worth"],
             request.arrays["nuisance.candidates"],
+            header.departures,
         )
 
     def message(self) -> Message:
         arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
         arrays |= pack(self.learned, len(self.learned), len(directions_of(self.learned)), self.columns)
-        header = msgspec.to_builtins(_Header(self.task, self.plan, self.width))
+        header = msgspec.to_builtins(_Header(self.task, self.plan, self.width, self.departures))
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 
     @property
@@ -77,6 +83,11 @@ class Design:
     @cached_property
     def terms(self) -> list[Term]:
         return arrange(self.columns, self.ladders, self.learned, min(self.plan.learned // 4, 96))
+
+    @cached_property
+    def prior(self) -> Prior:
+        weak = {term for term, worth in zip(self.learned, self.worth, strict=True) if not worth}
+        return prior_of(self.columns, self.terms, weak)
 
     @cached_property
     def used(self) -> list[Index]:

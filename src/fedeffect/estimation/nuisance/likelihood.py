@@ -23,6 +23,7 @@ _STEPS = 256  # of the link's tables, to a logit
 _LOGITS = np.arange(-16 * _STEPS, 16 * _STEPS + 1) / _STEPS
 _RISK, _SOFT_PART = expit(_LOGITS), log(1 + exp(-np.abs(_LOGITS)))
 _WORST_ERROR = 30.0
+_CLEARLY_BETTER = 4.0
 LOSS_UNIT = 2**14
 _DITHER = Stream("dither").integers(256, 2**13).astype(np.int16)
 
@@ -116,7 +117,10 @@ class Likelihood:
         ]
 
     def calibrate(self, starts: Sequence[Floats], rows: int) -> Floats:
-        """For each model, the start that best fits a subsample once its intercept is refitted there."""
+        """For each model, the start that best fits a subsample once its intercept is refitted there.
+
+        A later start must beat an earlier one by more than chance.
+        """
         linear, best = Linear(np.concatenate(starts)), starts[-1].copy()
         blocks = [
             (linear(exact.features(self.fmap, b.codes)), b.labels, b.known) for b in self.sample.first(rows)
@@ -127,7 +131,7 @@ class Likelihood:
         least = np.full(len(best), np.inf)
         for start, predictor in zip(starts, np.split(predictors, len(starts)), strict=True):
             shift, loss = self._intercepts(predictor, labels, known)
-            better = loss < least
+            better = loss < least - _CLEARLY_BETTER
             best[better], least[better] = start[better], loss[better]
             best[better, 0] += shift[better]
         return best

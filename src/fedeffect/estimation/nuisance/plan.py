@@ -78,7 +78,7 @@ def pooled_width(plan: Plan, sizes: Mapping[str, int]) -> int:
 
 
 def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]:
-    """Those large enough to send a vector so wide, largest first; or all, since their limits may be looser."""
+    """Those that can send a vector so wide, largest first; or else all, as their limits may be looser."""
     ranked = _ranked(plan.problem, sizes, FIT_ROWS, "fit")
     return [site for site in ranked if _vector_room(plan, sizes[site]) >= width] or ranked
 

@@ -16,7 +16,7 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 
 _USUAL_DEPARTURE = 0.05  # a mean squared difference in logits that is never held against a site
-_LENIENCE = 10.0
+_WEIGHT_PER_TERM, _MOST_LENIENCE = 4.0, 10.0
 _TRUSTED, _IGNORED = 3.0, 9.0  # a site's distance from the pool, over what is expected of it
 
 
@@ -44,7 +44,7 @@ def combine(sites: Sequence[Expansion], prior: Prior) -> Expansion:
 
 def minimise(pool: Expansion, prior: Prior) -> Floats:
     """(folds, terms)."""
-    return _modes(pool.curvature, np.zeros_like(pool.target), pool.target, prior)
+    return _modes(pool, np.zeros_like(pool.target), prior)
 
 
 def step(pool: Expansion, prior: Prior, at: Floats, scores: Floats, weights: Floats) -> Floats:
@@ -56,20 +56,40 @@ def step(pool: Expansion, prior: Prior, at: Floats, scores: Floats, weights: Flo
     trust = _trust(factor, pool.weight, total(scores, axis=1) / scores.shape[1], weights)
     enlargement = max(float(dot(trust, weights)) / pool.weight, 1.0)
     curvature = enlargement * pool.curvature + 0.25 * (enlargement - 1) * np.eye(len(factor))
-    return _modes(curvature, at, total(scores * trust[:, None, None], axis=0), prior)
+    score = total(scores * trust[:, None, None], axis=0)
+    return _modes(Expansion(curvature, score, enlargement * pool.weight), at, prior)
 
 
-def _modes(curvature: Floats, at: Floats, scores: Floats, prior: Prior) -> Floats:
-    """Each fold tunes its own penalties, so that they do not depend on the rows that it will score."""
-    quadratics = (
-        Quadratic(point, 0.0, score, curvature, None) for point, score in zip(at, scores, strict=True)
-    )
-    return np.array(
-        [
-            q.posterior(prior, _LENIENCE * q.posterior(prior, prior.variance, 1.0, 2).variance, 1.0, 0).mode
-            for q in quadratics
-        ]
-    )
+def departure(pool: Expansion, prior: Prior, scores: Floats, weights: Floats) -> float:
+    """The median site's mean squared difference from the pooled predictor, over what `prior` expects of it.
+
+    Products of different folds' scores are free of noise on average. A fold's own score is the part that
+    its training rows lack.
+    """
+    folds, factor = scores.shape[1], factorise(pool.curvature, 1 / prior.variance)
+    own = total(scores, axis=1)[:, None] / (folds - 1) - scores
+    whitened = linalg.solve_lower(factor, own.reshape(-1, len(factor)).T).T.reshape(own.shape)
+    whole = total(whitened, axis=1)
+    signal = (dot(whole, whole) - total(dot(whitened, whitened))) * (1 - 1 / folds)
+    others = np.maximum(1 - weights / total(weights), 0.1)  # a large site draws the pool towards itself
+    each = signal * pool.weight / (weights * weights * others * others)
+    order = np.argsort(each, kind="stable")
+    middle = order[np.searchsorted(np.add.accumulate(np.sqrt(weights[order])), total(np.sqrt(weights)) / 2)]
+    return float(each[middle] * pool.weight / dot(linalg.diagonal(pool.curvature), prior.variance))
+
+
+def _modes(pool: Expansion, at: Floats, prior: Prior) -> Floats:
+    """Each fold tunes its own penalties, so that they do not depend on the rows that it will score.
+
+    Penalties that predict best shrink both models alike, and that is a bias. So they are lightened as far
+    as the rows can bear it.
+    """
+    modes, lenience = [], min(max(pool.weight / (_WEIGHT_PER_TERM * at.shape[1]), 1.0), _MOST_LENIENCE)
+    for point, score in zip(at, pool.target, strict=True):
+        quadratic = Quadratic(point, 0.0, score, pool.curvature, None)
+        variance = quadratic.posterior(prior, prior.variance, 1.0, 2).variance
+        modes.append(quadratic.posterior(prior, lenience * variance, 1.0, 0).mode)
+    return np.array(modes)
 
 
 def _trust(factor: Floats, pooled_weight: float, scores: Floats, weights: Floats) -> Floats:

@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance import plan as planning
 from fedeffect.estimation.nuisance import pooling, triangle
-from fedeffect.estimation.nuisance.basis import prior_of
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.newton import factorise
@@ -25,6 +24,7 @@ from fedeffect.estimation.nuisance.terms import Term, unpack
 from fedeffect.exact.message import Message
 
 _LEAST_WEIGHT = 1e-3
+_LEAST_DEPARTURE, _USUAL_DEPARTURE = 0.003, 0.03
 
 
 @dataclass(frozen=True)
@@ -91,7 +91,7 @@ def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shar
 def _ask_for_scores(
     design: Design, sizes: Mapping[str, int], summaries: list[Mapping[str, NDArray[Any]]]
 ) -> Round | Shared:
-    prior, end = prior_of(design.columns, design.terms), 0
+    prior, end = design.prior, 0
     kept: dict[str, NDArray[Any]] = {}
     coefficients = np.zeros((design.plan.folds, design.parts[-1].stop))
     for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
@@ -115,15 +115,20 @@ def _ask_for_scores(
         kept[f"{m}.scale"] = np.array([pool.weight, dispersion])
     if not kept:
         return _shared(replace(design, width=0))
-    design = replace(design, task="gradient", candidates=coefficients[None])
+    design = replace(
+        design,
+        task="gradient",
+        candidates=coefficients[None],
+        departures=(_USUAL_DEPARTURE,) * len(design.models),
+    )
     asked = tuple(planning.fitting_sites(design.plan, sizes, design.width))
     return Round("fit", design.message(), Message({"sizes": sizes}, kept), asked)
 
 
 def _stepped(design: Design, memo: Message, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
     """Both the step and its starting point go to the sites, which keep whichever fits them better."""
-    prior, (before,) = prior_of(design.columns, design.terms), design.candidates
-    after = before.copy()
+    prior, (before,) = design.prior, design.candidates
+    after, departures = before.copy(), list(design.departures)
     for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
         senders = [arrays for arrays in summaries if arrays["weight"][m] > _LEAST_WEIGHT]
         if senders and f"{m}.scale" in memo.arrays:
@@ -133,7 +138,10 @@ def _stepped(design: Design, memo: Message, summaries: list[Mapping[str, NDArray
             weights = np.array([arrays["weight"][m] for arrays in senders]) / dispersion
             pool = Expansion(curvature, before[:, part], weight)
             after[:, part] = pooling.step(pool, prior.of(index), before[:, part], scores, weights)
-    return replace(design, candidates=np.array([after, before]))
+            if len(senders) > 2:
+                found = pooling.departure(pool, prior.of(index), scores, weights)
+                departures[m] = min(max(found, _LEAST_DEPARTURE), 1.0)
+    return replace(design, candidates=np.array([after, before]), departures=tuple(departures))
 
 
 def _shared(design: Design) -> Shared:

@@ -47,7 +47,12 @@ class Sample:
             if self.folds == 1:
                 yield Block(codes, labels, known, rows.first)
             elif len(kept := np.flatnonzero(rows.lots % self.folds != self.held_out)):
-                yield Block(codes.take(kept, axis=1), labels.take(kept, axis=1), known.take(kept, axis=1), rows.first[kept])
+                yield Block(
+                    codes.take(kept, axis=1),
+                    labels.take(kept, axis=1),
+                    known.take(kept, axis=1),
+                    rows.first[kept],
+                )
 
     @cached_property
     def known(self) -> NDArray[np.int64]:

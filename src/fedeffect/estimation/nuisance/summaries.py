@@ -8,8 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance import triangle
-from fedeffect.estimation.nuisance.basis import prior_of
-from fedeffect.estimation.nuisance.cells import WITHHELD, View, view
+from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_rare_levels
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
@@ -81,6 +80,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
     samples = [Sample(cohort, tuple(parts), FIT_ROWS, folds, fold) for fold in range(folds)]
+    samples = without_rare_levels(samples, design.plan.problem.covariates, limits.min_cell)
     allowed = view(samples, design.columns, terms, limits.min_cell)
     if not allowed.own[:2].all():  # too few patients, or too few in an arm
         return Draft(Message(arrays=arrays))
@@ -139,7 +139,7 @@ def _expand(
     """
     sent, terms = likelihoods[0].sample.models, design.terms[: design.width]
     used = [np.append(0, design.pooled[m][allowed.own[design.pooled[m]]]) for m in sent]
-    priors, fits = [prior_of(design.columns, terms)] * len(sent), []
+    priors, fits = [design.prior] * len(sent), []
     for likelihood in likelihoods:
         start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
         fits.append(fit(likelihood, used, priors, start, borrowed=False, steps=5, refreshes=3))

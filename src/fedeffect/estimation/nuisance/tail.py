@@ -26,7 +26,7 @@ def extend(likelihood: Likelihood, fitted: Floats, dispersion: Floats) -> Floats
     subsample = likelihood.first(_MOMENT_ROWS)
     enlargement = (likelihood.sample.known / np.maximum(subsample.sample.known, 1))[:, None]
     mean, variance = _moments(subsample, coefficients)
-    information = enlargement * (variance + 1)
+    information = enlargement * variance + np.maximum(enlargement, 1)
     halves = likelihood.unscaled(sums)
     halves -= halves[:, :, :1] * mean
 

@@ -1,0 +1,110 @@
+"""Small coded networks whose true models are known, and the rounds run over them."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from scipy.special import expit
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT, LOTS, Covariate, Model, Problem, Rows
+from fedeffect.estimation.protocol import Limits
+from fedeffect.exact.message import Message
+
+COVARIATES = (*[Covariate()] * 6, Covariate(2), Covariate(2), Covariate(4))
+
+
+@dataclass(frozen=True)
+class Site:
+    all_rows: Rows
+    propensity: np.ndarray
+    means: np.ndarray
+
+    @property
+    def rows(self):
+        return len(self.propensity)
+
+    def read(self, start, stop):
+        return Rows(*(part[..., start:stop] for part in vars(self.all_rows).values()))
+
+    def changed(self, **parts):
+        return replace(self, all_rows=replace(self.all_rows, **parts))
+
+
+def linear(x):
+    return 0.5 * x[0] - 0.4 * x[1] + 0.5 * x[6] + 0.2 * x[8]
+
+
+def rule(x):
+    return linear(x) + 1.2 * (x[2] > 0.3) * (x[3] < 0.6) * x[7]
+
+
+def index(x):
+    return linear(x) + np.abs(0.5 * (x[0] + x[2] - x[3] + x[4] + x[5])) - 1
+
+
+def make_site(rows, seed, severity=linear, link="logistic"):
+    rng = np.random.default_rng(seed)
+    numbers = np.rint(rng.normal(rng.normal(0, 0.2), 1, (6, rows)).clip(-3.9, 3.9) * CODE_UNIT)
+    levels = [rng.random(rows) < 0.3, rng.random(rows) < 0.5, rng.integers(0, 4, rows)]
+    sick = severity(np.vstack([numbers / CODE_UNIT, levels]))
+    propensity = expit(0.8 * sick + rng.normal(-0.5, 0.3))
+    treated, means = rng.random(rows) < propensity, np.array([sick - 1, sick - 1.3])
+    means = expit(means) if link == "logistic" else means / 1.3
+    mean = np.where(treated, means[1], means[0])
+    outcome = rng.random(rows) < mean if link == "logistic" else rng.normal(mean, 0.7)
+    codes, labels = np.vstack([numbers, levels]).astype(np.int16), np.array([treated, outcome], float)
+    lots = rng.integers(0, LOTS, rows).astype(np.uint8)
+    return Site(
+        Rows(codes, treated, labels, np.ones((2, rows), bool), lots, np.ones(rows, bool)), propensity, means
+    )
+
+
+def make_sites(sizes, severity=linear, link="logistic"):
+    return {f"site {at}": make_site(rows, at, severity, link) for at, rows in enumerate(sizes)}
+
+
+def problem(link="logistic", features=None):
+    models = Model("treatment", "logistic", guides=True), Model("outcome", link, by_arm=True, guides=True)
+    return Problem(COVARIATES, models, features, 0)
+
+
+def checked_answer(request, name, site, limits=None):
+    limits = limits or Limits()
+    draft = nuisance.answer(request, name, site, limits)
+    summary = Message.decode(draft.summary.encode())
+    assert {k: (a.dtype.name, a.shape) for k, a in summary.arrays.items()} == nuisance.shapes(request, name)
+    nuisance.check(request, name, summary)
+    assert all(np.all(np.asarray(cells) >= limits.min_cell) for cells in draft.cells.values())
+    assert all(part.entries * limits.rows_per_entry <= part.behind for part in draft.parts)
+    return summary
+
+
+def rounds(study, sites, silent=lambda number, name: False):
+    """Each round in turn, and then the shared models."""
+    step = nuisance.begin(study, {name: site.rows for name, site in sites.items()})
+    for number in range(8):
+        yield step
+        if isinstance(step, nuisance.Shared):
+            return
+        request, memo = Message.decode(step.request.encode()), Message.decode(step.memo.encode())
+        asked = [name for name in step.asked if not silent(number, name)]
+        step = nuisance.advance(request, memo, {n: checked_answer(request, n, sites[n]) for n in asked})
+    raise AssertionError("the rounds did not end")
+
+
+def share(study, sites, **options):
+    return list(rounds(study, sites, **options))[-1]
+
+
+def predictions(shared, site):
+    return nuisance.correct(shared.message, site).predict(site.all_rows)
+
+
+def outcome_error(shared, site):
+    return np.sqrt(np.mean((predictions(shared, site).means["outcome"] - site.means) ** 2))
+
+
+def remainder(means, site):
+    """The bias of the doubly robust score, given the fitted models."""
+    propensity, (control, treated) = means["treatment"], site.means - means["outcome"]
+    return np.mean((site.propensity - propensity) * (treated / propensity + control / (1 - propensity)))

@@ -1,0 +1,104 @@
+import numpy as np
+import pytest
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.estimation.nuisance.terms import directions_of
+from tests.estimation.nuisance import network
+from tests.estimation.nuisance.network import (
+    make_site,
+    make_sites,
+    outcome_error,
+    predictions,
+    problem,
+    share,
+)
+
+
+def test_a_rule_of_three_conditions_is_found_with_its_cuts():
+    sites = make_sites([30_000, 500], network.rule)
+    shared = share(problem(), sites)
+    rules = [t for t in Design.of(shared.message).learned if [a.source[0][0] for a in t] == [2, 3, 7]]
+    assert [atom.start / CODE_UNIT for atom in rules[0][:2]] == pytest.approx([0.3, 0.6], abs=0.05)
+    fitted = predictions(shared, sites["site 0"])
+    assert abs(network.remainder(fitted.means, sites["site 0"])) < 0.2 * network.remainder(
+        fitted.simple, sites["site 0"]
+    )
+
+
+def test_a_severity_index_is_found_as_a_direction():
+    sites = make_sites([20_000, 500], network.index, "identity")
+    shared = share(problem("identity"), sites)
+    weights = dict(directions_of(Design.of(shared.message).learned)[0])
+    found = np.array([weights.get(column, 0) for column in range(6)])
+    assert abs(found @ [1, 0, 1, -1, 1, 1]) / np.sqrt(5 * found @ found) > 0.99
+    fitted, truth = predictions(shared, sites["site 1"]), sites["site 1"].means
+    assert np.std(fitted.means["outcome"] - truth) < 0.5 * np.std(fitted.simple["outcome"] - truth)
+
+
+def test_a_small_site_gains_by_borrowing():
+    sites = make_sites([3000, 3000, 3000, 80])
+    alone = share(problem(), {"site 3": sites["site 3"]})
+    assert outcome_error(share(problem(), sites), sites["site 3"]) < 0.7 * outcome_error(
+        alone, sites["site 3"]
+    )
+
+
+def inverted(site):
+    return site.changed(labels=np.array([site.all_rows.labels[0], 1 - site.all_rows.labels[1]]))
+
+
+def test_the_largest_site_with_its_outcome_inverted_does_not_spoil_the_others():
+    sites = make_sites([16_000, 2500, 2500, 2500, 2500, 400])
+    spoilt = share(problem(), sites | {"site 0": inverted(sites["site 0"])})
+    without = share(problem(), {name: site for name, site in sites.items() if name != "site 0"})
+    assert outcome_error(spoilt, sites["site 5"]) < 1.25 * outcome_error(without, sites["site 5"])
+
+
+def test_a_site_does_not_keep_a_borrowed_model_that_is_worse_than_its_own():
+    wrong = share(problem(), {name: inverted(site) for name, site in make_sites([3000, 3000]).items()})
+    site = make_site(2000, 9)
+    assert outcome_error(wrong, site) < 1.2 * outcome_error(share(problem(), {"own": site}), site)
+
+
+def test_no_row_is_predicted_from_its_own_fold():
+    sites = make_sites([500, 500, 500], link="identity")
+    site = sites["site 0"]
+    inside = site.all_rows.lots % 5 == 0
+    before = predictions(shared := share(problem("identity"), sites), site).means["outcome"]
+    after = predictions(shared, site.changed(labels=site.all_rows.labels + np.outer([0, 3], inside))).means[
+        "outcome"
+    ]
+    assert (before[:, inside] == after[:, inside]).all()
+    assert (before[:, ~inside] != after[:, ~inside]).all()
+
+
+@pytest.mark.parametrize("features", [1, 40, 4000])
+def test_the_number_of_features_asked_for_is_used(features):
+    site = make_site(1500, 0, network.rule)
+    shared = share(problem(features=features), {"only": site})
+    predictor = nuisance.correct(shared.message, site)
+    assert shared.features == features
+    assert features < len(predictor.fmap) < features + 40  # with the linear terms and those by arm
+    assert outcome_error(shared, site) < 0.13
+
+
+@pytest.mark.parametrize("answered", [(), (0,), (1,), (0, 2), (0, 1)])
+def test_any_round_may_go_unanswered(answered):
+    sites = make_sites([1200, 1200, 1200])
+    shared = share(problem(), sites, silent=lambda number, name: number not in answered)
+    assert outcome_error(shared, sites["site 0"]) < 0.1
+
+
+@pytest.mark.parametrize("link", ["logistic", "identity"])
+@pytest.mark.parametrize("rows", [2, 22, 800])
+def test_degenerate_rows_give_finite_predictions(link, rows):
+    site = make_site(rows, 0, link=link)
+    flat = site.changed(labels=site.all_rows.labels * [[1], [0]], codes=np.zeros_like(site.all_rows.codes))
+    unlabelled = site.changed(known=site.all_rows.known & [[True], [False]])
+    wild = site.changed(labels=site.all_rows.labels * [[1], [1 if link == "logistic" else 1e15]])
+    for odd in (flat, unlabelled, wild):
+        fitted = predictions(share(problem(link), {"a": odd, "b": odd}), odd)
+        assert all(np.isfinite(values).all() for values in fitted.means.values())
+        assert np.isfinite(nuisance.bias_terms(fitted, "treatment", "outcome")).all()

@@ -1,0 +1,126 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.nuisance.cells import WITHHELD, view
+from fedeffect.estimation.nuisance.sample import Sample
+from fedeffect.estimation.nuisance.terms import REACH, Atom, Columns, column, opposite, product
+from fedeffect.estimation.protocol import BadSummary, Limits
+from fedeffect.exact.features import Shape
+from tests.estimation.nuisance.network import (
+    COVARIATES,
+    checked_answer,
+    make_site,
+    make_sites,
+    problem,
+    rounds,
+)
+
+COLUMNS = Columns(COVARIATES)
+
+
+@pytest.fixture(scope="module")
+def requests():
+    return [step.request for step in list(rounds(problem(), make_sites([3000, 3000])))[:-1]]
+
+
+def stand_ins(site, *terms):
+    allowed = view([Sample(site, (0, 1), site.rows)], COLUMNS, [(), (COLUMNS.arm,), *terms], 11)
+    return allowed.stand_in[2:].tolist()
+
+
+def above(site, patients, width=1):
+    """A step or hinge in the first covariate that so many patients pass."""
+    return Atom(column(0), Shape.RAMP, int(np.sort(site.all_rows.codes[0])[-patients - 1]), width)
+
+
+def test_rules_that_hold_or_fail_for_few_patients_are_not_sent():
+    site = make_site(400, 0)
+    assert stand_ins(site, (above(site, 5),), (above(site, 395),), (above(site, 200),)) == [WITHHELD, 0, 4]
+
+
+@pytest.mark.parametrize("width", [1, REACH])
+def test_terms_whose_difference_covers_few_patients_are_sent_as_one(width):
+    site = make_site(400, 0)
+    assert stand_ins(site, *((above(site, count, width),) for count in (200, 205, 250))) == [2, 2, 4]
+
+
+def test_a_rule_and_nearly_its_opposite_are_not_both_sent():
+    site = make_site(400, 0)
+    assert stand_ins(site, (above(site, 200),), (opposite(above(site, 205)),)) == [2, WITHHELD]
+
+
+def test_terms_by_arm_need_enough_patients_in_each_arm():
+    site = make_site(400, 0)
+    rules = [(above(site, count),) for count in (15, 200, 215)]
+    assert stand_ins(site, *rules, *(product(*rule, COLUMNS.arm) for rule in rules)) == [
+        2,
+        3,
+        4,
+        WITHHELD,
+        6,
+        6,
+    ]
+
+
+def test_cells_count_patients_and_not_rows():
+    site = make_site(400, 0)
+    assert stand_ins(site.changed(first=np.arange(400) % 10 == 0), (above(site, 40),)) == [WITHHELD]
+
+
+def test_a_rare_level_leaves_no_trace_in_a_summary(requests):
+    site = make_site(3000, 0)
+    codes = site.all_rows.codes.copy()
+    codes[8] = np.arange(3000) % 10 // 8 + 1
+    rare = codes.copy()
+    rare[8, :3] = 3
+    for request in requests[1:]:
+        summaries = [checked_answer(request, "a", site.changed(codes=version)) for version in (codes, rare)]
+        assert summaries[0].encode() == summaries[1].encode()
+        assert summaries[0].arrays["weight"].all()
+
+
+def test_a_site_too_small_or_too_strict_sends_padding_of_the_same_size(requests):
+    for request in requests:
+        full = checked_answer(request, "a", make_site(3000, 0))
+        for site, limits in ((make_site(40, 0), Limits()), (make_site(3000, 0), Limits(rows_per_entry=500))):
+            padded = checked_answer(request, "a", site, limits)
+            assert len(padded.encode()) == len(full.encode())
+            assert not any(array.any() for name, array in padded.arrays.items() if name != "dispersion")
+
+
+@pytest.mark.parametrize(
+    ("number", "name", "value"),
+    [
+        (0, "terms", 999),
+        (0, "terms", -1),
+        (1, "steps", 1e9),
+        (1, "dispersion", 0),
+        (2, "weight", -1),
+        (2, "score", 1e99),
+    ],
+)
+def test_values_out_of_range_are_refused(requests, number, name, value):
+    summary = checked_answer(requests[number], "a", make_site(40, 0))
+    bad = replace(summary, arrays={**summary.arrays, name: np.full_like(summary.arrays[name], value)})
+    with pytest.raises(BadSummary):
+        nuisance.check(requests[number], "a", bad)
+
+
+def test_wild_values_within_range_cannot_stop_the_rounds():
+    sites, rng = make_sites([1500, 1500, 1500]), np.random.default_rng(0)
+    for step in list(rounds(problem(), sites))[1:-1]:
+        summaries = {name: checked_answer(step.request, name, site) for name, site in sites.items()}
+        arrays = dict(summaries["site 0"].arrays)
+        arrays["score"] = rng.choice([-1e12, 1e12], arrays["score"].shape)
+        if "factor" in arrays:
+            arrays["factor"] = rng.integers(-32768, 32768, arrays["factor"].shape).astype(np.int16)
+            arrays["steps"] = np.ones_like(arrays["steps"])
+        wild = replace(summaries["site 0"], arrays=arrays)
+        nuisance.check(step.request, "site 0", wild)
+        for answers in ({"site 0": wild}, summaries | {"site 0": wild}):
+            after = nuisance.advance(step.request, step.memo, answers)
+            request = after.request if isinstance(after, nuisance.Round) else after.message
+            assert np.isfinite(request.arrays["nuisance.candidates"]).all()
