@@ -43,13 +43,17 @@ class Link:
 
     async def send(self, parcel: Parcel) -> Any:
         task = parcel.task
-        parts: dict[str, Any] = {"study": task.study, "round": task.round} if task else {"site": self._site}
+        parts: dict[str, Any] = _round(task) if task else {"site": self._site}
         reply = await self._dialler.call(parcel.route, parcel.body, parcel.query, **parts)
         self._events.sent_bytes.labels(parcel.kind).inc(len(parcel.body))
         return reply
 
     async def request(self, task: api.Task) -> bytes:
-        body = await self._dialler.fetch(api.REQUEST, study=task.study, round=task.round)
+        body = await self._dialler.fetch(api.REQUEST, **_round(task))
         if sha256(body) != task.request:
             raise Unreachable("the request does not have the hash that its task names")
         return body
+
+
+def _round(task: api.Task) -> dict[str, Any]:
+    return {"study": task.study, "round": task.round, "request": task.request}

@@ -24,7 +24,7 @@ from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Rejected
 from fedeffect.wire.logs import log_as_json
 
-TIDY_EVERY_S = 2.0
+TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
 

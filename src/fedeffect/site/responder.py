@@ -59,6 +59,7 @@ class Responder:
         self._home = home
         self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
         self._offers: dict[tuple[str, int], tuple[api.Column, ...]] = {}
+        self._kept_versions: set[str] = set()
         self._pins = Pins(database, self._snapshots, home.pin_secret())
         self.approvals = Approvals(database)
         self._history, self._outbox = History(database), Outbox(database)
@@ -113,6 +114,7 @@ class Responder:
 
     def forget(self, studies: Iterable[str]) -> None:
         for study in studies:
+            self._kept_versions = set()
             self._workspaces.drop(study)
             self.approvals.forget_undecided(study)
             self._pins.drop(study)
@@ -125,8 +127,10 @@ class Responder:
     def drop_old_tables(self) -> None:
         """Delete each version of the table that no study is pinned to, and all that was derived from it."""
         versions = {*self._pins.versions(), self._snapshots.current().version}
-        self._workspaces.keep_versions(versions)
-        self._snapshots.prune(versions)
+        if versions != self._kept_versions:
+            self._workspaces.keep_versions(versions)
+            self._snapshots.prune(versions)
+            self._kept_versions = versions
 
     def drop_all_tables(self) -> None:
         self._workspaces.keep_versions(())
