@@ -69,9 +69,8 @@ def survival(network: Network) -> Survival | None:
         return SurvivalPoint(float(time), *by_arm, network.state(pick))
 
     curve = tuple(point(index, time) for index, time in enumerate(network.request.times))
-    return Survival(
-        network.state(lambda site: site.restricted_mean), network.state(lambda site: site.time_lost), curve
-    )
+    times = network.state(lambda site: site.restricted_mean), network.state(lambda site: site.time_lost)
+    return Survival(restricted_mean=times[0], curve=curve, time_lost=times[1])
 
 
 def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:

@@ -179,8 +179,8 @@ class Survival(msgspec.Struct, frozen=True):
     """Differences, up to the horizon, in time free of any event and in time lost to the outcome."""
 
     restricted_mean: Interval | None
-    time_lost: Interval | None
     curve: tuple[SurvivalPoint, ...]
+    time_lost: Interval | None = None
 
 
 class Estimate(msgspec.Struct, frozen=True, kw_only=True):

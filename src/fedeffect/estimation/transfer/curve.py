@@ -101,7 +101,7 @@ def _omitted(gram: Floats, pull: Floats, named: int) -> float:
     """
     rows, columns = gram[0, 0], len(pull)
     joint = _bordered(gram / rows, pull / np.sqrt(rows))
-    late = (named + columns) // 2
+    late = max(min((named + columns) // 2, columns - 8), named)
     signal = []
     for block in (range(1, named), range(named, late), range(late, columns)):
         explained, rank = eliminate(joint, block, 1e-4)
