@@ -47,6 +47,6 @@ class Measure:
     def figure(self, case: str, world: str, draws: Sequence[Draw]) -> Figure:
         """Whole draws are resampled, since the estimates within one share their errors."""
         picks = np.random.default_rng(0).integers(len(draws), size=(RESAMPLES, len(draws)))
-        noise = float(np.std([self.statistic([draws[i] for i in pick]) for pick in picks]))
+        noise = round(float(np.std([self.statistic([draws[i] for i in pick]) for pick in picks])), 9)
         measured = self.statistic(draws)
         return Figure(case, world, self.name, measured, self.at_least, self.at_most, noise, len(draws))
