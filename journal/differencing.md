@@ -57,7 +57,7 @@ doi:10.7488/ds/104), one site a country, with seven analyses run in turn, these 
 Two rare events at a small site always differ in few patients, so that rule selects sites by their outcomes. And
 it buys nothing: each small event set was already derivable alone. What subtraction adds is the removal of a crowd
 that hid someone. So the chosen rule asks whether one outcome is a *variant* of another, over the very same group:
-few differences, and shared events (one if they read a common column, 11 if not). In a first study there is
+few differences, and shared events (as many as the differences if they read a common column, 11 if not). In a first study there is
 nothing to compare with, so outcomes cannot decide who takes part, unless the study's own negative control is a
 variant of its outcome.
 
@@ -87,3 +87,5 @@ cohort. A cohort near the *complement* of an earlier one is still declined, sinc
   the same words mean other rows after a refresh. The sketch decides both.
 - That the rows with a recorded outcome should be one more group. A study with three missing outcomes would then
   block every later study of a complete outcome in that cohort. A blank is a third value of the outcome instead.
+- That blanks could then count as shared events. Patients lost to follow-up are blank for every outcome, so any two
+  rare outcomes looked like variants. The trial has no such blanks, and did not show it; a test now does.

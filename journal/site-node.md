@@ -39,3 +39,15 @@ cancelling and the memory limit act between blocks of rows, and are not hard lim
 Taking analysts in turn by *task* is unfair when one's rounds take ten times as long, so the scheduler is start-time
 fair queueing on seconds used. Within an analyst the oldest study goes first, which finishes studies one by one
 and keeps few working folders alive.
+
+## What a site costs
+
+On a busy shared machine, each of 40 idle sites forked from one parent held 27 MB and used about 6 ms of CPU a
+second, of which 4 ms is polls and pings. A 1M-row site with six studies queued peaked at 324 MB over the three that
+were watched to the end; the second of them repeated the first, and its rounds took about 0.1 s each against 217 s.
+
+## What the wire test found
+
+The same requests at ten times the rows first gave traffic that differed by one byte. A column of names had passed
+the reader's limit on distinct values, and its registered kind changed from `text` to `blank`. Levels that become
+common enough to name would have done the same. A registration is now padded to a size that its column names fix.

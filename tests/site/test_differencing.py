@@ -224,6 +224,25 @@ def test_different_rare_outcomes_go_through_at_a_small_site(release):
         assert release(columns, outcome=outcome) == set()
 
 
+def test_outcomes_that_are_blank_for_the_same_patients_are_not_variants(release):
+    columns = patients(200)
+    lost = np.where(columns["n"] >= 140, np.nan, 0)
+    columns |= {
+        "cause": np.where(columns["n"] < 6, columns["n"] // 2 + 1, lost),
+        "bleed": lost + (columns["n"] == 9),
+    }
+    assert release(columns, outcome="cause = 1", negative_controls=("cause = 2", "bleed")) == set()
+    assert release(columns, outcome="cause = 3") == set()
+
+
+def test_an_outcome_made_unknown_for_one_patient_is_declined(release):
+    columns = patients()
+    columns["died"][7], columns["days"][7] = 0, np.nan
+    release(columns)
+    with pytest.raises(TooClose, match="outcome"):
+        release(columns, outcome="died = 1 OR days < 0")
+
+
 def test_a_rare_outcome_goes_through_in_a_clearly_different_cohort(release):
     release(outcome="died = 1 AND days > 100")
     assert release(outcome="died = 1 AND days > 100", cohort="n >= 100") == set()

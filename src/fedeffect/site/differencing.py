@@ -90,20 +90,25 @@ class _Screen:
     def outcome_is_variant(self, outcome: Outcome, cohort: Arms) -> bool:
         """Whether, in an arm or in both, the outcome is an earlier one with a few patients changed.
 
-        Two outcomes that read a column in common are variants if they share one event. Two that do not
-        are variants if they share a crowd of events: one column is then close to a copy of the other.
+        Two outcomes that read a column in common are variants if they share as many events as they differ
+        in. Two that do not must share a crowd of events: one column is then close to a copy of the other.
+        Blanks count towards the difference, but are not shared events, since one patient who is lost to
+        follow-up is blank for every outcome.
         """
         for index, group in enumerate(cohort.parts):
-            readings = [Released(arms.parts[index], group.name, outcome.columns) for arms in outcome.readings]
+            events = sorted((arms.parts[index] for arms in outcome.readings), key=lambda each: each.rows)
+            blanks = outcome.blanks.parts[index]
+            readings = [Released(each.with_blanks(blanks), group.name, outcome.columns) for each in events]
             if any(map(self._is_known, readings)):
                 continue
-            for reading in readings:
+            for reading, own in zip(readings, events, strict=True):
                 for marks, columns in self._near(reading):
-                    shared = np.count_nonzero((marks == reading.sketch.marks) & (marks != 0))
+                    differs = marks != reading.sketch.marks
                     related = not set(json.loads(columns)).isdisjoint(outcome.columns)
-                    if shared >= (1 if related else self._patients):
+                    enough = max(int(differs.sum()), 1) if related else self._patients
+                    if np.count_nonzero(own.weights[~differs]) >= enough:
                         return True
-            self.sets.append(min(readings, key=lambda reading: reading.sketch.rows))
+            self.sets.append(readings[0])
         return False
 
     def _is_close_to_combination(self, arm: Sketch) -> bool:

@@ -17,11 +17,12 @@ from fedeffect.study.table import Table, fold, read_columns, spans
 
 @dataclass(frozen=True)
 class Outcome:
-    """The patients whose value is not 0, with their values; for a flag, also read the other way round."""
+    """The patients whose value is known and not 0, with their values. A flag is read both ways round."""
 
     role: Role
     columns: tuple[str, ...]
     readings: tuple[Arms, ...]
+    blanks: Arms
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,7 @@ def definition(question: Question) -> str:
 
 def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = lambda: None) -> RowSets:
     table, flags, measured = WithBlanks(table, question), _flags(question), list(measures(question))
-    totals = [Arms()] * (2 + len(question.subgroups) + 2 * len(flags) + len(measured))
+    totals = [Arms()] * (2 + len(question.subgroups) + 2 * len(flags) + 2 * len(measured))
     for start, stop in spans(table):
         checkpoint()
         block = _sketch_block(question, table, start, stop)
@@ -51,9 +52,9 @@ def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = 
     outcomes = []
     for role, condition in flags:
         events, blanks = next(each), next(each)
-        readings = (events + blanks.as_blanks(), cohort - events - blanks + blanks.as_blanks())
-        outcomes.append(Outcome(role, tuple(map(fold, condition.columns())), readings))
-    outcomes += [Outcome(role, (fold(column),), (next(each),)) for role, column in measured]
+        columns = tuple(map(fold, condition.columns()))
+        outcomes.append(Outcome(role, columns, (events, cohort - events - blanks), blanks))
+    outcomes += [Outcome(role, (fold(column),), (next(each),), next(each)) for role, column in measured]
     return RowSets(everyone, cohort, subgroups, tuple(outcomes))
 
 
@@ -62,7 +63,7 @@ def _flags(question: Question) -> list[tuple[Role, Condition]]:
 
 
 def _sketch_block(question: Question, table: Table, start: int, stop: int) -> list[Arms]:
-    """All rows; the cohort; each subgroup; each flag's events, then its blanks; each measure."""
+    """All rows; the cohort; each subgroup; then for each flag and each measure, its events and its blanks."""
     selection = select(question, table, start, stop)
     members = [truth(text, table, start, stop).holds for text in question.subgroups.values()]
     for role, condition in _flags(question):
@@ -73,7 +74,8 @@ def _sketch_block(question: Question, table: Table, start: int, stop: int) -> li
             )
         members += (holds, ~known)
     block, kept = Block(table.keys(start, stop), selection.treated), selection.kept
-    return [
-        *block.sketches([np.ones_like(kept), kept, *(member & kept for member in members)]),
-        *(block.sketch_values(kept, numbers(table, name, start, stop)) for _, name in measures(question)),
-    ]
+    found = block.sketches([np.ones_like(kept), kept, *(member & kept for member in members)])
+    for _, column in measures(question):
+        values = numbers(table, column, start, stop)
+        found += (block.sketch_values(kept, values), *block.sketches([kept & np.isnan(values)]))
+    return found

@@ -20,8 +20,6 @@ from fedeffect.study.conditions import Mask
 BUCKETS = 512
 """Sets exactly 11 patients apart look closer one time in ten; sets 13 apart, almost never."""
 
-BLANK_FACTOR = 3
-
 _SALT = hash64("sketch")
 _SETS_A_PASS = 5
 
@@ -41,6 +39,10 @@ class Sketch:
 
     def __sub__(self, other: "Sketch") -> "Sketch":
         return Sketch(self.weights - other.weights, self.size - other.size, self.rows - other.rows)
+
+    def with_blanks(self, blanks: "Sketch") -> "Sketch":
+        """Blank is a third value of an outcome, so its rows get a weight of their own."""
+        return self + Sketch(3 * blanks.weights, blanks.size, blanks.rows)
 
     @property
     def patients(self) -> int:
@@ -73,10 +75,6 @@ class Arms:
 
     def __sub__(self, other: "Arms") -> "Arms":
         return Arms(self.control - other.control, self.treated - other.treated)
-
-    def as_blanks(self) -> "Arms":
-        """The same rows, weighted as `Block.sketch_values` weights a blank."""
-        return Arms(*(Sketch(s.weights * BLANK_FACTOR, s.size, s.rows) for s in (self.control, self.treated)))
 
     @property
     def both(self) -> Sketch:
@@ -117,14 +115,12 @@ class Block:
     def sketch_values(self, member: Mask, values: NDArray[np.float64]) -> Arms:
         """A row's weight depends on its value too, so a changed value is a changed patient.
 
-        The factor is 0 for 0, 1 for 1 and `BLANK_FACTOR` for a blank, so that flags and numbers compare.
+        Blanks and zeros are left out, and a 1 keeps its plain weight, so that flags and numbers compare.
         """
-        member = member & (values != 0)
+        member = member & (values != 0) & ~np.isnan(values)
         factor = np.where(values == 1, 1, (mix(values.view(np.uint64), _SALT).view(np.int64) >> 44) | 1)
         totals = np.zeros(2 * BUCKETS, np.int64)
-        np.add.at(
-            totals, self._slot, self._weight * np.where(np.isnan(values), BLANK_FACTOR, factor) * member
-        )
+        np.add.at(totals, self._slot, self._weight * factor * member)
         return self._arms(totals, member)
 
     def _arms(self, totals: NDArray[np.int64], member: Mask) -> Arms:
