@@ -74,6 +74,10 @@ the sites, and built neither.
 The remedy is to say what is meant: map the unknown codes to blank. The rows then stay in every covariate sum and
 are weighted for. Run that way, all seven studies keep all 32 sites.
 
+On a week of synthetic studies (Meridian's 200, over eight cohorts with ten subgroups each), the three smallest
+sites, of 20,000 to 30,000 rows, declined nothing and withheld nothing. At a tenth of those sizes they still
+declined nothing, but withheld 3%, 10% and 19% of subgroups as too near an earlier group.
+
 ## Counts leak too
 
 The table's registered size minus a cohort's size counts those left out, so `NOT (age = 93 AND hiv = 1)` would be a
