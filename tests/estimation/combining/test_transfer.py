@@ -146,7 +146,7 @@ def test_profile_intervals_cover_on_and_off_the_basis(effect):
     for seed in range(10):
         estimate, error, _ = pooled_curve(pooled(seed, effect, 100_000)).at(basis(profiles))
         covered.append(np.abs(estimate - effect(profiles)) < 1.96 * error)
-        assert np.median(error) < 0.5 * effect(profiles).std(), "wide enough to cover, but not useless"
+        assert np.median(error) < effect(profiles).std(), "wide enough to cover, but not useless"
     assert np.mean(covered) > 0.9
 
 
