@@ -10,14 +10,11 @@ from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Columns
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.random import hash64
 
-SEARCH_ROWS = 600_000
-"""The most rows on which a site searches for terms."""
-
 FIT_ROWS = 800_000
 """The most rows, over all folds, on which a site fits coefficients. Every row is scored."""
 
 _USUAL = Limits()
-_LEAST_SEARCH_ROWS = 600
+_LEAST_SEARCH_ROWS, SEARCH_ROWS, _SEARCH_CODES = 600, 600_000, 100_000_000
 _NETWORK_SEARCH_ROWS = 2_400_000
 _MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12
 _ROWS_PER_DIRECTION = 1000
@@ -50,6 +47,11 @@ def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
     return Plan(
         problem, 5 if rows < 5_000 else 2, ladders, int(learned), int(min(proposed, learned)), directions
     )
+
+
+def search_rows(problem: Problem) -> int:
+    """The most rows on which a site searches for terms. It reads them dozens of times."""
+    return min(SEARCH_ROWS, _SEARCH_CODES // max(len(problem.covariates), 1))
 
 
 def search_room(columns: Columns, rows: int, limits: Limits) -> tuple[int, int]:
@@ -98,5 +100,9 @@ def _ranked(problem: Problem, sizes: Mapping[str, int], enough: int, task: str) 
     and spares those with the most rows to score."""
     return sorted(
         sizes,
-        key=lambda site: (-min(sizes[site], enough), sizes[site] > 5 * enough, hash64(task, problem, site)),
+        key=lambda site: (
+            -min(sizes[site], enough),
+            sizes[site] > 5 * enough,
+            hash64(task, problem.seed, site),
+        ),
     )

@@ -13,7 +13,7 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import curvature_rows, factorise, fit
-from fedeffect.estimation.nuisance.plan import FIT_ROWS, SEARCH_ROWS, search_room
+from fedeffect.estimation.nuisance.plan import FIT_ROWS, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import MOST_ATOMS, pack, unpack
@@ -96,7 +96,10 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
 def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Arrays) -> Draft:
     plan, columns = design.plan, design.columns
     guides = tuple(m for m, model in enumerate(design.models) if model.guides)
-    sample, rows = Sample(cohort, guides, SEARCH_ROWS), min(cohort.rows, SEARCH_ROWS)
+    sample, rows = (
+        Sample(cohort, guides, search_rows(plan.problem)),
+        min(cohort.rows, search_rows(plan.problem)),
+    )
     count, directions = map(min, search_room(columns, rows, limits), (plan.proposed, plan.directions))
     parts = (
         Part("terms", blank["terms"][:count].size, rows),
@@ -105,7 +108,7 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
     if sample.known.min() < 100 or not count:
         return Draft(Message(arrays=blank))
     models, stream = [design.models[m] for m in guides], Stream(plan.problem.seed, "search", site)
-    found = grow(sample, models, columns, design.ladders, count, directions, stream)
+    found = grow(sample, models, columns, design.ladders, (count, directions), stream)
     allowed = view([sample], columns, [(), *found], limits.min_cell)
     terms = [term for term, own in zip(found, allowed.own[1:], strict=True) if own]
     blank["worth"][: len(terms)] = [int(found[term]).bit_length() for term in terms]

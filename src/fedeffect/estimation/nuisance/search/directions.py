@@ -21,8 +21,8 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 _UNITS = 32
-_STEPS = 900
-_LEAST = 200
+_MOST_STEPS = 900
+_LEAST_STEPS = 200
 _RATE = 0.035
 _ALIKE = 0.9  # the correlation beyond which two directions count as one
 FAINT = 0.02  # weights well under this are drawn to zero
@@ -98,7 +98,7 @@ def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
     fmap, step, steps = (
         state.columns.compile([*space.terms, ()]),
         0,
-        min(_STEPS, _LEAST + int(state.sample.known.max()) // 512),
+        min(_MOST_STEPS, _LEAST_STEPS + int(state.sample.known.max()) // 512),
     )
     mean, unit = np.append(space.mean, 0.0), np.append(space.unit, 1 / FULL_SCALE)
     whiten = np.block([[whiten, np.zeros((size, 1))], [np.zeros(size), 1.0]])
