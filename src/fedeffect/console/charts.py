@@ -56,8 +56,9 @@ def site_axis(estimate: Estimate) -> Axis:
     if estimate.effect:
         values += [estimate.effect.low, estimate.effect.high]
     if own := [site.own for site in estimate.sites if site.own]:
-        values.append(float(np.quantile([interval.low for interval in own], 0.15)))
-        values.append(float(np.quantile([interval.high for interval in own], 0.85)))
+        cut = 0.15 if len(own) > 12 else 0.0
+        values.append(float(np.quantile([interval.low for interval in own], cut)))
+        values.append(float(np.quantile([interval.high for interval in own], 1 - cut)))
     values += [site.own.estimate for site in estimate.sites if site.own and site.status == "discordant"]
     return Axis.over(values)
 

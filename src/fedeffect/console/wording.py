@@ -139,9 +139,9 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     """What stands beside the headline. Other readings of it appear only where they differ from it."""
     places = decimals(estimate.effect)
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
-    yield "Patients", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
     yield "With treatment", interval(estimate.arms.treated.outcome, places)
     yield "Without treatment", interval(estimate.arms.control.outcome, places)
+    yield "Patients", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
     if estimate.estimands.risk_ratio:
         yield "Risk ratio", interval(estimate.estimands.risk_ratio)
     if estimate.survival:
@@ -172,8 +172,9 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     for name, arm in (("Treated", estimate.arms.treated), ("Control", estimate.arms.control)):
         events = "" if arm.events is None else f", with {plural(arm.events, 'event')}"
         yield f"{name} patients", count(arm.rows) + events
-    yield "Standard error from sampling", number(estimate.standard_error)
-    yield "Allowance for the models' bias", number(estimate.bias_allowance)
+    places = decimals(estimate.face_value) + 1
+    yield "Standard error from sampling", number(estimate.standard_error, places)
+    yield "Allowance for the models' bias", number(estimate.bias_allowance, places)
 
 
 def standing(status: "Status") -> str:

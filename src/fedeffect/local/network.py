@@ -110,7 +110,7 @@ def _cores() -> int:
 
 
 def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterator[dict[str, object]]:
-    """Deployed coordinators have cores of their own. Here a crowd of sites would starve them, so it yields."""
+    """Deployed coordinators have their own cores. Here a crowd of sites would starve them, so it yields."""
     crowding = len(nodes) / (SITES_PER_CORE * _cores())
     niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25
     for done, node in enumerate(nodes):
