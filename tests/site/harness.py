@@ -75,6 +75,7 @@ class Script:
     registered: bool = False
     forgetful: bool = False
     """Answers are accepted and then lost, as when a coordinator dies before its round closes."""
+    refuses_summaries: bool = False
     silent: set = field(default_factory=set)
     last_polled: int | None = None
 
@@ -163,6 +164,8 @@ class Script:
         return web.Response(body=self.requests[request.match_info["study"], int(request.match_info["round"])])
 
     async def _answer(self, request):
+        if self.refuses_summaries and request.match_info.route.name == "summary":
+            raise web.HTTPBadRequest
         if not self.forgetful:
             answered = (request.match_info["study"], int(request.match_info["round"]))
             self.tasks = [task for task in self.tasks if (task.study, task.round) != answered]

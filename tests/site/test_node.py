@@ -104,6 +104,30 @@ async def test_a_full_disk_sends_nothing_and_recovers(site):
     assert (await site.script.answer("s")).route == "summary"
 
 
+async def test_a_summary_that_the_coordinators_refuse_is_followed_by_a_refusal(site):
+    site.script.refuses_summaries = True
+    site.start()
+    await site.script.ask("s", PROFILE)
+    assert (await site.script.answer("s", after=1)).refusal.status == "declined"
+
+
+async def test_a_table_caught_half_copied_is_waited_for(site):
+    site.start()
+    await until(lambda: site.script.registered)
+    (site.home.path / "table.parquet").write_bytes(b"PAR1")
+    site.script.post("s", PROFILE)
+    await until(lambda: "retrying" in site.events)
+    site.replace_table(patients())
+    assert (await site.script.answer("s")).route == "summary"
+
+
+async def test_the_estimator_cannot_read_a_column_that_the_question_does_not_name(site):
+    site.start(
+        "import fedeffect.estimation as e; e.answer = lambda _, __, table, *___: table.read('n', 0, 9)"
+    )
+    assert "does not name" in (await site.script.ask("s", PROFILE)).refusal.reason
+
+
 async def test_a_study_keeps_its_table_when_that_is_replaced(site):
     site.start()
     first = await site.script.ask("s", PROFILE)
