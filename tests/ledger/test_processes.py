@@ -1,10 +1,13 @@
 """Real processes, sockets and disks: kill -9, pauses, and old, empty, full and damaged disks."""
 
 import asyncio
+import hashlib
 import os
 import resource
 import signal
 import ssl
+from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 import aiohttp
@@ -15,11 +18,12 @@ from fedeffect.ledger.network import tls_context
 from tests.ledger.cluster import all_serving, eventually, issue_credentials, running
 
 needs_etcd = pytest.mark.skipif(not find_etcd(), reason="etcd is not installed")
+each_arbiter = pytest.mark.parametrize("arbiter", [pytest.param("etcd", marks=needs_etcd), "paxos"])
 
 
-@pytest.fixture(params=[pytest.param("etcd", marks=needs_etcd), "paxos"])
-def arbiter(request):
-    return request.param
+@pytest.fixture
+def arbiter():
+    return "etcd" if find_etcd() else "paxos"
 
 
 @pytest.fixture
@@ -30,12 +34,7 @@ async def nodes(tmp_path, arbiter):
         assert "Traceback" not in log.read_text()
 
 
-@pytest.fixture
-async def etcd_nodes(tmp_path):
-    async with running(tmp_path, 3, "etcd") as started:
-        yield started
-
-
+@each_arbiter
 async def test_racing_writers_agree_and_every_replica_reads_the_winner(nodes):
     for key in map(str, range(20)):
         winners = await asyncio.gather(*(n.retry("create", key, n.config.name.encode()) for n in nodes))
@@ -75,6 +74,45 @@ async def test_a_write_survives_one_of_its_two_holders_losing_it(nodes, disk):
     assert await b.retry("create", "acknowledged", b"another") == digest.encode()
 
 
+@each_arbiter
+async def test_kills_in_mid_write_never_change_what_a_client_was_told(nodes):
+    """Writers race on every replica, so each kill lands before some acknowledgements and after others."""
+    told = defaultdict(set)
+
+    async def write(node):
+        while True:
+            key, value = str(len(told)), os.urandom(100)
+            with suppress(Unavailable):
+                winner = await node.call("create", key, value, [await node.call("put_file", value)])
+                told[key].add(winner)
+            await asyncio.sleep(0.01)
+
+    async def more_writes():
+        target = len(told) + 5
+
+        async def reached():
+            return len(told) >= target
+
+        await eventually(reached)
+
+    writers = [asyncio.create_task(write(node)) for node in nodes]
+    for victims in (nodes[:1], nodes[1:2], nodes):
+        await more_writes()
+        victims[0].replace_disk()
+        for node in victims:
+            node.kill()
+        for node in victims:
+            node.start()
+        await all_serving(nodes)
+    await more_writes()
+    assert all(writer.cancel() for writer in writers)
+    for node in nodes:
+        stored = dict(await node.retry("scan", ""))
+        assert {key: {stored.get(key)} for key in told} == told
+        for key in told:
+            assert await node.retry("read_file", hashlib.sha256(stored[key]).hexdigest()) == stored[key]
+
+
 async def test_each_replica_in_turn_is_replaced_by_a_blank_machine(nodes):
     digests = {}
     for i, node in enumerate(nodes):
@@ -96,6 +134,7 @@ async def test_a_large_file_is_streamed_to_the_others(nodes):
     assert await nodes[2].retry("read_file", digest) == content
 
 
+@each_arbiter
 async def test_a_paused_replica_wakes_to_no_stale_answer(nodes):
     for i, sleeper in enumerate(nodes):
         assert await sleeper.retry("get", str(i)) is None
@@ -205,18 +244,18 @@ def is_running(pid):
 
 
 @needs_etcd
-async def test_etcd_dies_with_its_replica_and_is_replaced_if_it_dies_alone(etcd_nodes):
+async def test_etcd_dies_with_its_replica_and_is_replaced_if_it_dies_alone(nodes):
     async def each_has_etcd():
-        return all(node.children() for node in etcd_nodes)
+        return all(node.children() for node in nodes)
 
     await eventually(each_has_etcd)
-    for node in etcd_nodes[:2]:
+    for node in nodes[:2]:
         os.kill(*node.children(), signal.SIGKILL)
-    await etcd_nodes[0].publish("after two etcd members died")
+    await nodes[0].publish("after two etcd members died")
 
     await eventually(each_has_etcd)
-    (pid,) = etcd_nodes[0].children()
-    etcd_nodes[0].kill()
+    (pid,) = nodes[0].children()
+    nodes[0].kill()
 
     async def gone():
         return not is_running(pid)
@@ -225,16 +264,16 @@ async def test_etcd_dies_with_its_replica_and_is_replaced_if_it_dies_alone(etcd_
 
 
 @needs_etcd
-async def test_both_ports_refuse_a_certificate_from_another_authority(etcd_nodes, tmp_path):
-    await etcd_nodes[0].publish("up")
-    config = etcd_nodes[0].config
+async def test_both_ports_refuse_a_certificate_from_another_authority(nodes, tmp_path):
+    await nodes[0].publish("up")
+    config = nodes[0].config
     stranger = issue_credentials(tmp_path / "other", ["r1"])["r1"]
     for port in (config.peers[0].port, config.peers[0].arbiter_port):
 
         async def knock(credentials, port=port):
             context = tls_context(credentials, ssl.Purpose.SERVER_AUTH)
             context.load_verify_locations(config.credentials.authority)
-            async with etcd_nodes[0].session.get(f"https://127.0.0.1:{port}/version", ssl=context) as reply:
+            async with nodes[0].session.get(f"https://127.0.0.1:{port}/version", ssl=context) as reply:
                 return reply.status
 
         assert await knock(config.credentials) in (200, 404)

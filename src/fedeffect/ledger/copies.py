@@ -87,10 +87,13 @@ class Copies:
             self._replenish.start()
 
     async def download(self, digest: str, likely: Sequence[str] = ()) -> None:
-        """Raises `Absent`, which names the replicas that said they have no copy."""
+        """Raises `Absent`, which names the replicas that said, after this call began, they have no copy."""
+        if earlier := self._downloads.get(digest):
+            with suppress(Absent):
+                return await asyncio.shield(earlier)
         if digest not in self._downloads:
             self._downloads[digest] = self._mesh.tasks.spawn(self._download(digest, likely))
-        await asyncio.shield(self._downloads[digest])
+        return await asyncio.shield(self._downloads[digest])
 
     async def _download(self, digest: str, likely: Sequence[str]) -> None:
         denied_by = [self._mesh.name]

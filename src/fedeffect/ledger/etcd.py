@@ -33,7 +33,7 @@ HEARTBEAT_MS, ELECTION_MS = 50, 400
 QUOTA_BYTES = 256 << 20
 """A cluster that fills this is replaced, like one that fails."""
 HEDGE_S, ATTEMPTS = 0.2, 8
-TURN_S = 0.15
+TURN_S, START_S = 0.15, 0.7
 MAX_REST_S = 30.0
 _PR_SET_PDEATHSIG = 1
 
@@ -45,11 +45,18 @@ class Decide(Request[Record], frozen=True):
     record: Record
 
 
+class Started(Request[bool], frozen=True):
+    """Does your etcd member of this epoch answer its peers yet?"""
+
+    nonce: str
+
+
 @dataclass(frozen=True)
 class _Member:
     term: Term
     process: subprocess.Popen[bytes]
     url: str
+    peer_url: str
     session: aiohttp.ClientSession
 
 
@@ -69,11 +76,14 @@ class EtcdArbiter:
         self._member: _Member | None = None
         self._ports = asyncio.Lock()
         self._rest_s = 0.0
+        self._nonce: str | None = None
+        self._peer_urls = {peer.name: address(peer.host, peer.arbiter_port) for peer in config.peers}
         mesh.serve(Decide, self._transact)
+        mesh.serve(Started, self._has_started)
 
     async def run(self, term: Term) -> None:
         clock = asyncio.get_running_loop().time
-        began = clock()
+        began, self._nonce = clock(), term.nonce
         await self._await_turn(term)
         async with self._ports, self._started(term) as member:
             while member.process.poll() is None:
@@ -88,32 +98,52 @@ class EtcdArbiter:
 
         Two that start together each wait a second for the other's answer. So the first goes first.
         """
-        urls = {p.name: address(p.host, p.arbiter_port) for p in self._config.peers}
-        earlier = sorted(urls[name] for name in term.epoch.members if urls[name] < urls[self._mesh.name])
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(TURN_S * len(earlier)):
-                    for url in cycle(earlier):
-                        with suppress(aiohttp.ClientError):
-                            async with session.get(f"{url}/version"):
-                                return
-                        await asyncio.sleep(0.01)
+        urls, clock = self._peer_urls, asyncio.get_running_loop().time
+        earlier = [name for name in term.epoch.members if urls[name] < urls[self._mesh.name]]
+        began, patience_s = clock(), TURN_S * len(earlier)
+        for name in cycle(earlier):
+            with suppress(Unavailable):
+                if await self._mesh.ask(name, Started(term.nonce), TURN_S):
+                    return
+                patience_s = max(patience_s, START_S)
+            if clock() - began > patience_s:
+                return
+            await asyncio.sleep(0.01)
+
+    async def _has_started(self, request: Started) -> bool:
+        if request.nonce != self._nonce:
+            raise Unavailable("not in this epoch yet")
+        if (member := self._member) and member.term.nonce == request.nonce:
+            with suppress(aiohttp.ClientError, OSError):
+                async with asyncio.timeout(TURN_S / 2), member.session.get(f"{member.peer_url}/version"):
+                    return True
+        return False
 
     @asynccontextmanager
     async def _started(self, term: Term) -> AsyncIterator[_Member]:
-        await asyncio.to_thread(shutil.rmtree, self._folder, ignore_errors=True)
+        listen_url = await asyncio.to_thread(self._prepare)
         with socket.create_server(("127.0.0.1", 0)) as probe:
             url = address(*probe.getsockname())
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
-            process = self._spawn(self._arguments(term, url))
+            process = self._spawn(self._arguments(term, listen_url, url))
             try:
-                self._member = _Member(term, process, url, session)
+                self._member = _Member(term, process, url, self._peer_urls[self._mesh.name], session)
                 yield self._member
             finally:
                 self._member = None
                 process.kill()
                 while process.poll() is None:
                     await asyncio.sleep(0.002)
+
+    def _prepare(self) -> str:
+        """Throws the last cluster away, and resolves our host, since etcd binds only to addresses."""
+        shutil.rmtree(self._folder, ignore_errors=True)
+        own = next(peer for peer in self._config.peers if peer.name == self._mesh.name)
+        try:
+            found = socket.getaddrinfo(self._config.listen_host or own.host, None)
+        except OSError as error:
+            raise Unavailable(f"{own.host} does not resolve: {error}") from error
+        return address(str(min(found)[4][0]), own.arbiter_port)
 
     def _spawn(self, arguments: list[str]) -> subprocess.Popen[bytes]:
         prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
@@ -136,11 +166,9 @@ class EtcdArbiter:
         except OSError as error:
             raise Unavailable(f"etcd cannot start: {error}") from error
 
-    def _arguments(self, term: Term, client_url: str) -> list[str]:
-        peers = [peer for peer in self._config.peers if peer.name in term.epoch.members]
-        urls = {f"member{i}": address(peer.host, peer.arbiter_port) for i, peer in enumerate(peers)}
-        index, own = next((i, peer) for i, peer in enumerate(peers) if peer.name == self._mesh.name)
-        bound = socket.getaddrinfo(self._config.listen_host or own.host, None)[0][4][0]
+    def _arguments(self, term: Term, listen_url: str, client_url: str) -> list[str]:
+        urls = {f"member{i}": self._peer_urls[name] for i, name in enumerate(term.epoch.members)}
+        index = list(term.epoch.members).index(self._mesh.name)
         files = {
             "cert-file": self._credentials.certificate,
             "key-file": self._credentials.key,
@@ -153,7 +181,7 @@ class EtcdArbiter:
             "initial-cluster": ",".join(f"{name}={url}" for name, url in urls.items()),
             "initial-cluster-token": term.nonce,
             "initial-advertise-peer-urls": urls[f"member{index}"],
-            "listen-peer-urls": address(str(bound), own.arbiter_port),
+            "listen-peer-urls": listen_url,
             "listen-client-urls": client_url,
             "advertise-client-urls": client_url,
             **files,

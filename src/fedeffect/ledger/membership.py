@@ -137,20 +137,32 @@ class Membership:
         epoch = Epoch(number, mesh.token(), {name: cards[name].standing.ticket for name in sorted(cards)})
         self._proposing = True
         try:
-            witnesses = await mesh.gather(
-                epoch.members,
-                lambda name: mesh.ask(name, Seal(epoch)),
-                lambda replies: rules.enough(replies.values(), len(mesh.names)),
-            )
-            await self._confirm(epoch, witnesses)
+            witnesses = await self._find_witnesses(epoch)
             agreed = Begin(replace(epoch, sources=rules.sources_among(witnesses)))
             await mesh.gather(epoch.members, lambda n: mesh.ask(n, agreed), lambda r: len(r) >= mesh.majority)
         finally:
             self._proposing = False
 
-    async def _confirm(self, epoch: Epoch, witnesses: dict[str, Standing]) -> None:
-        """Shows that all were sealed at one moment: none lost its seal, with its disk, before the last."""
-        await self._mesh.ask_all(witnesses, Seal(epoch), SILENCE_S)
+    def _enough(self, witnesses: dict[str, Standing]) -> bool:
+        return rules.enough(witnesses.values(), len(self._mesh.names))
+
+    async def _find_witnesses(self, epoch: Epoch) -> dict[str, Standing]:
+        """Each new seal starts another second round, so a witness that hangs after sealing is passed over."""
+        sealed: dict[str, Standing] = {}
+
+        async def seal(name: str) -> dict[str, Standing]:
+            sealed[name] = await self._mesh.ask(name, Seal(epoch))
+            if not self._enough(sealed):
+                raise Unavailable("too few have sealed")
+            return await self._confirm(epoch, dict(sealed))
+
+        (witnesses,) = (await self._mesh.gather(epoch.members, seal, until=bool)).values()
+        return witnesses
+
+    async def _confirm(self, epoch: Epoch, sealed: dict[str, Standing]) -> dict[str, Standing]:
+        """Those that answer again were all sealed at one moment: none had lost its seal with its disk."""
+        mesh = self._mesh
+        return await mesh.gather(sealed, lambda name: mesh.ask(name, Seal(epoch), SILENCE_S), self._enough)
 
     # Taking part
 

@@ -72,9 +72,7 @@ class Mesh:
             self.tasks.spawn(call(name)).add_done_callback(partial(note, name))
         return outcome
 
-    async def ask_all(
-        self, names: Collection[str], request: Request[T], timeout_s: float = CALL_S
-    ) -> dict[str, T]:
+    async def ask_all(self, names: Collection[str], request: Request[T]) -> dict[str, T]:
         """Every reply, or the first failure."""
-        calls = [self.tasks.spawn(self.ask(name, request, timeout_s)) for name in names]
+        calls = [self.tasks.spawn(self.ask(name, request)) for name in names]
         return dict(zip(names, await asyncio.gather(*calls), strict=True))

@@ -1,0 +1,61 @@
+"""What the random schedules once found, scripted so that a change of timing cannot hide it again."""
+
+import asyncio
+
+import pytest
+
+from fedeffect.ledger.copies import Absent
+from fedeffect.ledger.epoch import next_number
+from fedeffect.ledger.membership import Membership
+from tests.simulation.ledger_scenarios import Clients, eventually
+from tests.simulation.loop import now
+from tests.simulation.world import simulate
+
+
+def test_an_earlier_denial_does_not_answer_a_later_search_for_a_file():
+    async def scenario(world):
+        world.boot_all()
+        await world.all_serving(5)
+        a, b, c = world.machines.values()
+        digest = await c.run.files.put(b"summary")
+        content = c.files.pop(digest)
+        b.paused_until = now() + 0.5
+        earlier = asyncio.create_task(a.run.ledger.copies.download(digest, ["c", "b"]))
+        await asyncio.sleep(0.1)
+        c.files[digest] = content
+        assert await a.run.ledger.read_file(digest) == b"summary"
+        with pytest.raises(Absent):
+            await earlier
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_witness_that_hangs_between_the_two_rounds_delays_nobody(monkeypatch, seed):
+    async def scenario(world):
+        clients, confirm, hung_at = Clients(world), Membership._confirm, []
+        world.boot_all()
+        await world.all_serving(5)
+
+        def hang_one_first(membership, epoch, witnesses):
+            if not hung_at:
+                hung_at.append(now())
+                victim = next(name for name in witnesses if name not in (membership._mesh.name, "e"))
+                world.machines[victim].paused_until = now() + 10
+            return confirm(membership, epoch, witnesses)
+
+        monkeypatch.setattr(Membership, "_confirm", hang_one_first)
+        world.machines["e"].crash()
+        world.machines["e"].boot()
+        while not hung_at:
+            await asyncio.sleep(0.01)
+        await eventually(world, world.machines["e"], clients.read, 5)
+        assert now() - hung_at[0] < 0.5
+
+    simulate(scenario, seed, sizes=(5,))
+
+
+def test_rival_proposers_never_share_a_number():
+    numbers = {rank: {next_number(sealed, rank, 5) for sealed in range(50)} for rank in range(5)}
+    assert sum(map(len, numbers.values())) == len(set().union(*numbers.values()))
+    assert all(next_number(sealed, 0, 5) > sealed for sealed in range(50))
