@@ -7,7 +7,7 @@ import urllib.request
 import pandas as pd
 import pytest
 
-from fedeffect.client import Client, NotPublished, Rejected, StudyFailed
+from fedeffect.client import Client, NotPublished, Rejected, StudyFailed, as_frame
 from tests.console.browser import browser
 from tests.end_to_end import hospitals
 from tests.end_to_end.hospitals import STUDY
@@ -20,7 +20,7 @@ async def test_the_client_works_inside_a_running_event_loop_as_in_a_notebook(net
         result = client.run(STUDY, key="first")
         assert result.frame.sites()["rows"].to_dict() == hospitals.ROWS
         assert client.definition(result).covariates == ("age", "payer")
-        assert next(client.studies(state="published")).study == result.id
+        assert as_frame(client.studies(state="published"))["study"][0] == result.id
 
         profiles = pd.DataFrame({"age": [85, 45, 65]}, index=["c", "a", "b"])
         predicted = client.predict(result, profiles)

@@ -7,8 +7,8 @@ Interval(estimate=-0.009, low=-0.014, high=-0.004)
 """
 
 from fedeffect.client.client import Client, StudyFailed
-from fedeffect.client.result import Result
+from fedeffect.client.result import Result, as_frame
 from fedeffect.wire.dial import Rejected, Unreachable
 from fedeffect.wire.shown import NotPublished
 
-__all__ = ["Client", "NotPublished", "Rejected", "Result", "StudyFailed", "Unreachable"]
+__all__ = ["Client", "NotPublished", "Rejected", "Result", "StudyFailed", "Unreachable", "as_frame"]

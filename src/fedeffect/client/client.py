@@ -66,7 +66,7 @@ class Client:
         return _published(self.wait(self.submit(study, key=key), progress=progress))
 
     def dry_run(self, study: StudyLike, *, progress: bool = True) -> Result:
-        """Check a study and count each site's cohort, without fitting anything. See `Result.counts`."""
+        """Check a study and count each site's cohort, without fitting anything. See `result.frame.counts`."""
         return _published(self.wait(self.submit(study, dry_run=True), progress=progress))
 
     def submit(self, study: StudyLike, *, key: str | None = None, dry_run: bool = False) -> Result:

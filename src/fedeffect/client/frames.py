@@ -77,6 +77,10 @@ class Frames:
         return _frame(counts, ["site", "status", "rows", "reason"]).set_index("site")
 
 
+def of_records(records: Iterable[msgspec.Struct]) -> pd.DataFrame:
+    return pd.DataFrame([msgspec.structs.asdict(record) for record in records])
+
+
 def with_effects(bundle: Bundle, profiles: pd.DataFrame, site: str | None) -> pd.DataFrame:
     table = pa.Table.from_pandas(profiles, preserve_index=False)
     found = _intervals(effects(bundle, table, site))

@@ -1,5 +1,6 @@
 """Progress on standard error: bars in a terminal or a notebook, and one line a step in a log."""
 
+from importlib.util import find_spec
 from types import TracebackType
 from typing import Self
 
@@ -13,9 +14,11 @@ from fedeffect.wire.api import Status
 class Steps:
     """One bar for each step so far. It draws only when told to, so it starts no thread before a fork."""
 
-    def __init__(self, *, quiet: bool = False) -> None:
-        self._console = Console(stderr=True, quiet=quiet, markup=False, highlight=False, emoji=False)
-        self._draws = not quiet and (self._console.is_interactive or self._console.is_jupyter)
+    def __init__(self) -> None:
+        self._console = Console(stderr=True, markup=False, highlight=False, emoji=False)
+        self._draws = (
+            bool(find_spec("ipywidgets")) if self._console.is_jupyter else self._console.is_interactive
+        )
         self._bars = Progress(
             SpinnerColumn(finished_text="[green]✓"),
             TextColumn("{task.description:<28}", markup=False),

@@ -2,12 +2,17 @@
 
 import html
 import importlib
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
+
+from msgspec import Struct
 
 from fedeffect.wire.shown import Shown
 
 if TYPE_CHECKING:
+    from pandas import DataFrame
+
     from fedeffect.client.frames import Frames
     from fedeffect.client.plots import Plots
 
@@ -42,6 +47,11 @@ class Result(Shown):
         page = html.escape(notebook_page(self))
         style = f"width:100%;height:{height}px;border:0"
         return f'<div><iframe sandbox srcdoc="{page}" style="{style}"></iframe></div>'
+
+
+def as_frame(records: Iterable[Struct]) -> "DataFrame":
+    """A row for each record, such as those of `Client.columns`, `sites` and `studies`."""
+    return _notebook_module("frames").of_records(records)
 
 
 def _notebook_module(name: str) -> Any:

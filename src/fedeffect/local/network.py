@@ -106,7 +106,7 @@ def _prepare_to_fork() -> None:
 
 
 def _cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return len(os.sched_getaffinity(0))
 
 
 def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterator[dict[str, object]]:

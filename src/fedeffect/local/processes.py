@@ -90,12 +90,10 @@ class Processes:
     def reap(self) -> list[Death]:
         """The nodes that have ended since the last call. Their process ids are free from here on."""
         deaths = []
-        while self.running:
-            with _signals_held():
-                pid, status = os.waitpid(-1, os.WNOHANG)
-                node = self.running.pop(pid, None)
-            if pid == 0:
-                break
+        # Look, forget, and only then free the id: after Ctrl-C in between, we must not signal a stranger.
+        while self.running and (ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
+            node = self.running.pop(ended.si_pid, None)
+            _, status = os.waitpid(ended.si_pid, 0)
             if node is not None:
                 deaths.append(Death(node, os.waitstatus_to_exitcode(status)))
         return deaths
@@ -157,7 +155,7 @@ def _stop_with_parent(lifeline: int) -> None:
 
 @contextmanager
 def _signals_held() -> Iterator[None]:
-    """Put off Ctrl-C, so that it cannot fall between a fork or a wait and our record of it."""
+    """Put off Ctrl-C: a new child must not run its parent's handler, and stopping must not be cut short."""
     before = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     try:
         yield
