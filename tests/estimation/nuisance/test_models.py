@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -21,10 +23,7 @@ def test_a_rule_of_three_conditions_is_found_with_its_cuts():
     shared = share(problem(), sites)
     rules = [t for t in Design.of(shared.message).learned if [a.source[0][0] for a in t] == [2, 3, 7]]
     assert [atom.start / CODE_UNIT for atom in rules[0][:2]] == pytest.approx([0.3, 0.6], abs=0.05)
-    fitted = predictions(shared, sites["site 0"])
-    assert abs(network.remainder(fitted.means, sites["site 0"])) < 0.2 * network.remainder(
-        fitted.simple, sites["site 0"]
-    )
+    assert abs(network.remainder(predictions(shared, sites["site 0"]).means, sites["site 0"])) < 0.002
 
 
 def test_a_severity_index_is_found_as_a_direction():
@@ -33,8 +32,25 @@ def test_a_severity_index_is_found_as_a_direction():
     weights = dict(directions_of(Design.of(shared.message).learned)[0])
     found = np.array([weights.get(column, 0) for column in range(6)])
     assert abs(found @ [1, 0, 1, -1, 1, 1]) / np.sqrt(5 * found @ found) > 0.99
-    fitted, truth = predictions(shared, sites["site 1"]), sites["site 1"].means
-    assert np.std(fitted.means["outcome"] - truth) < 0.5 * np.std(fitted.simple["outcome"] - truth)
+    additive = share(problem("identity", features=12), sites)
+    assert outcome_error(shared, sites["site 1"]) < 0.6 * outcome_error(additive, sites["site 1"])
+
+
+def test_the_part_that_was_learned_measures_the_bias_that_it_removed():
+    sites = make_sites([20_000], network.rule)
+    site = sites["site 0"]
+    fitted, additive = (predictions(share(problem(features=count), sites), site) for count in (None, 18))
+    removed = network.remainder(additive.means, site) - network.remainder(fitted.means, site)
+    only_learned = {name: part * [[0], [0], [1]] for name, part in fitted.parts.items()}
+    floor = nuisance.bias_terms(replace(fitted, parts=only_learned), "treatment", "outcome")[1].mean()
+    assert removed > 0.01
+    assert floor == pytest.approx(0.003 * removed, rel=0.3)
+
+
+def test_the_allowance_is_slight_where_confounding_is_linear():
+    sites = make_sites([6000, 6000])
+    terms = nuisance.bias_terms(predictions(share(problem(), sites), sites["site 0"]), "treatment", "outcome")
+    assert np.abs(terms.mean(axis=1)).sum() < 0.3 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
 
 
 def test_a_small_site_gains_by_borrowing():

@@ -42,7 +42,8 @@ def problem(question: Question, encoding: Encoding) -> Problem:
         models += [Model("observed", "logistic", by_arm=True)]
     models += [Model(f"control {index}", "logistic") for index in range(len(question.negative_controls))]
     covariates = tuple(column.covariate() for column in encoding.columns)
-    return Problem(covariates, tuple(models), question.features, question.seed)
+    seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
+    return Problem(covariates, tuple(models), question.features, seed)
 
 
 @dataclass(frozen=True)

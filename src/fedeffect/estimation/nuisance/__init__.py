@@ -1,7 +1,7 @@
 """The nuisance models: a learned shared map, a pooled fit, a local correction."""
 
-from fedeffect.estimation.nuisance.bias import BIAS_TERMS, bias_terms
-from fedeffect.estimation.nuisance.correction import Predictions, Predictor, correct
+from fedeffect.estimation.nuisance.bias import BIAS_TERMS, Predictions, bias_terms
+from fedeffect.estimation.nuisance.correction import Predictor, correct
 from fedeffect.estimation.nuisance.rounds import Round, Shared, advance, begin
 from fedeffect.estimation.nuisance.summaries import answer, check, shapes
 

@@ -79,11 +79,6 @@ def seeded_terms(columns: Columns, count: int, seed: int) -> list[Term]:
     return [product(*(stock[at] for at in draw[:order])) for draw, order in zip(draws, orders, strict=True)]
 
 
-def is_additive(columns: Columns, term: Term) -> bool:
-    """Whether it is a line, an indicator or a ladder's cosine in one covariate, perhaps times the arm."""
-    return _group(columns, tuple(atom for atom in term if atom != columns.arm)) != _LEARNED
-
-
 def used_by(model: Model, columns: Columns, terms: Sequence[Term]) -> Index:
     return np.flatnonzero([model.by_arm or columns.arm not in term for term in terms])
 

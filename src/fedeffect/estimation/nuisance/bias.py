@@ -1,16 +1,63 @@
-"""Row by row, estimates of the bias that the fitted models leave in the doubly robust score."""
+"""Row by row, estimates of the bias that the fitted models leave in the doubly robust score.
+
+That bias is the product of the propensity's error and the outcome model's. Neither can be seen, but the
+same product can be taken for any part of the models that was fitted: it is the bias which that part removed.
+What a search misses lies just beyond the faintest terms that it found, so their part predicts it. A small
+share of all that is not additive stands for errors that no term can mend, such as those of the encoding.
+The shares are calibrated on simulated networks. They give an allowance, not a bound.
+"""
+
+from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.nuisance.correction import Predictions
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.likelihood import Index
+from fedeffect.estimation.nuisance.selection import project
 from fedeffect.exact.maths import Floats
 
 BIAS_TERMS = 2
 
+# The parts are the learned terms whose Wald statistic was under 64, those under 256, and all of them.
+_WORTH_BELOW = (7, 9, 256)
+_FAINTEST, _FAINT, _LEARNED = 1.5, 0.5, 0.003
+PARTS = len(_WORTH_BELOW)
+
+
+@dataclass(frozen=True)
+class Predictions:
+    """By model: its mean for each row, or (2, rows) for control and treated if it is by arm.
+
+    For a model that guides the map, `slopes` is the derivative of those means in the linear predictor, and
+    `parts` is (PARTS, rows): what the predictor would lose if each part were dropped and the rest refitted.
+    """
+
+    means: dict[str, Floats]
+    slopes: dict[str, Floats]
+    parts: dict[str, Floats]
+
+
+def parts_of(design: Design, used: Index, coefficients: Floats, curvature: Floats) -> Floats:
+    """(PARTS, terms): coefficients for one model's `Predictions.parts`, averaged over the arms."""
+    worth = dict(zip(design.learned, design.worth.tolist(), strict=True)) or dict.fromkeys(design.ladders, 0)
+    plain = [tuple(atom for atom in design.terms[at] if atom != design.columns.arm) for at in used]
+    levels, parts = (
+        np.array([worth.get(term, _WORTH_BELOW[-1]) for term in plain]),
+        np.zeros((PARTS, len(design.terms))),
+    )
+    for part, below in zip(parts, _WORTH_BELOW, strict=True):
+        part[used] = coefficients[used] - project(
+            curvature, coefficients[used], levels >= below, np.ones(len(used))
+        )
+    return parts * [design.columns.arm not in term for term in design.terms]
+
 
 def bias_terms(predictions: Predictions, treatment: str, outcome: str) -> Floats:
-    """(BIAS_TERMS, rows). An average score's allowance is the sum of these terms' absolute averages."""
-    propensity, rough = (part[treatment].clip(0.02, 0.98) for part in (predictions.means, predictions.simple))
-    control, treated = predictions.means[outcome] - predictions.simple[outcome]
-    gap = (propensity - rough) * (treated / rough + control / (1 - rough))
-    return np.array([0.03 * gap, 0 * gap])
+    """(BIAS_TERMS, rows). An average score's allowance is the sum of these terms' absolute averages.
+
+    To first order, errors a and b in the two linear predictors bias the score by a b ((1 - e) m1' + e m0').
+    """
+    propensity, (control, treated) = predictions.means[treatment], predictions.slopes[outcome]
+    weight = (1 - propensity) * treated + propensity * control
+    faintest, faint, learned = predictions.parts[treatment] * predictions.parts[outcome] * weight
+    return np.array([_FAINTEST * faintest + _FAINT * faint, _LEARNED * learned])

@@ -45,7 +45,10 @@ class Model(msgspec.Struct, frozen=True):
 
 
 class Problem(msgspec.Struct, frozen=True):
-    """Everything that the Map and Fit rounds need to know of a study. `features` None lets them choose."""
+    """Everything that the Map and Fit rounds need to know of a study. `features` None lets them choose.
+
+    The seed also picks the sites that do the heavier work, so it should differ between questions.
+    """
 
     covariates: tuple[Covariate, ...]
     models: tuple[Model, ...]

@@ -34,7 +34,7 @@ def add(state: State, offered: Sequence[Term], count: int, toll: float) -> State
 
 
 def prune(state: State, count: int) -> tuple[State, list[float]]:
-    """Refit, and keep up to `count` learned terms that earn their place, best first. Also gives their worth."""
+    """Refit, and keep up to `count` learned terms that earn their place, best first, with their worth."""
     result, given = state.fit(steps=3, refreshes=1), len(state.given)
     penalty = 1 / prior_of(state.columns, state.terms).variance
     curvatures = [part / unit for part, unit in zip(result.curvature, result.dispersion, strict=True)]
@@ -54,7 +54,7 @@ def prune(state: State, count: int) -> tuple[State, list[float]]:
 
 
 def _earning(terms: Sequence[Term], costs: Floats) -> Floats:
-    """The greatest cost paid by the time that each term was eliminated, or zero if it does not pay its tolls."""
+    """The greatest cost paid by the time that each term went, or zero if it does not pay its tolls."""
     worth, earned = np.maximum.accumulate(costs[::-1])[::-1], Counter[Source]()
     for term, cost in zip(terms, costs * (costs > _TOLL_TO_STAY), strict=True):
         earned.update(dict.fromkeys(directions_of([term]), int(cost)))
