@@ -3,8 +3,11 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from fedeffect.coordinator.board import Entry, RoundKey
 from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.records import Answer
 from fedeffect.exact.message import sha256
 from fedeffect.wire import api
 from fedeffect.wire.pki import Identity
@@ -115,6 +118,21 @@ def test_a_summary_for_a_closed_round_changes_nothing(simulated):
         assert (await site.send(task, summary)).outcome == "closed"
         await asyncio.sleep(10)
         assert await net.analyst.result(task.study) == before
+
+
+def test_an_answer_to_another_request_is_not_counted(simulated):
+    """A ledger that was restored from a backup can give a round's number to a new request."""
+
+    @simulated
+    async def _(net):
+        site, task, summary = await open_round(net)
+        assert (await site.send(replace(task, request="0" * 64), summary)).outcome == "closed"
+        remembered = Entry(RoundKey(task.study, task.round, "0" * 64), "s1", Answer(sha256(summary)))
+        for machine in net.world.machines.values():
+            machine.crash()
+            net.notebooks[machine.name].add(remembered)
+        net.world.boot_all()
+        assert (await site.send(task, summary_of("s1", task.request, 5))).outcome == "accepted"
 
 
 def test_a_site_outside_the_study_is_not_counted(simulated):

@@ -7,6 +7,7 @@ import asyncio
 import json
 from contextlib import suppress
 
+from fedeffect.coordinator.board import RoundKey
 from fedeffect.coordinator.compute import ComputeError, Plan
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.replica import Coordinator
@@ -75,8 +76,8 @@ class ListNotebook:
     def add(self, entry):
         self.entries.append(entry)
 
-    def drop(self, study, round):
-        self.entries = [e for e in self.entries if (e.study, e.round) != (study, round)]
+    def drop(self, round):
+        self.entries = [e for e in self.entries if e.round != round]
 
 
 class SimulatedPeers:
@@ -147,6 +148,10 @@ class Caller:
             await asyncio.sleep(0.05)
 
 
+def key_of(task):
+    return RoundKey(task.study, task.round, task.request)
+
+
 async def chunks(content):
     yield content
 
@@ -173,9 +178,7 @@ class ToySite(Caller):
         self.tasks, self._computing = (), None
 
     async def send(self, task, content, pin="pin"):
-        return await self.call(
-            lambda c: c.sites.summarise(self.name, task.study, task.round, chunks(content), pin)
-        )
+        return await self.call(lambda c: c.sites.summarise(self.name, key_of(task), chunks(content), pin))
 
     async def work(self, poll=None):
         return await self.call(lambda c: c.sites.poll(self.name, poll or api.Poll()), 2.3)
@@ -212,9 +215,7 @@ class ToySite(Caller):
     async def _answer(self, task):
         with suppress(Denied):
             if self.refusal:
-                await self.call(
-                    lambda c: c.sites.refuse(self.name, task.study, task.round, self.refusal, "pin")
-                )
+                await self.call(lambda c: c.sites.refuse(self.name, key_of(task), self.refusal, "pin"))
             else:
                 await self.send(task, summary_of(self.name, task.request, self.rows))
             self.answered.append((task.study, task.step))

@@ -54,7 +54,7 @@ def test_each_route_is_closed_to_every_other_role(network):
     }
     for route in api.ROUTES:
         for role in homes.keys() - set(route.roles):
-            path = route.url(study="s", round=1, site="north")
+            path = route.url(study="s", round=1, request="r", site="north")
             assert network.ask(ONLY, path, method=route.method, home=homes[role])[0] == 403, (
                 route.name,
                 role,
@@ -107,7 +107,8 @@ def test_bad_and_half_sent_summaries_change_nothing_and_a_retry_succeeds(network
     try:
         study, north = network.client.submit(STUDY).id, network.home_of("north")
         eventually(lambda: network.client.show(study).status.waiting_for == ("north",))
-        path = api.SUMMARY.url(study=study, round=1)
+        (task,) = json.loads(network.ask(ONLY, api.POLL.path, method="POST", body={}, home=north)[1])["tasks"]
+        path = api.SUMMARY.url(**task)
         for body, status in (
             (b"", 400),
             (b"FEM1\xff\xff", 400),

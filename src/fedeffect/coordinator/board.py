@@ -7,7 +7,7 @@ its site is asked again. What counts in the end is the roll, which is written on
 
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -17,11 +17,18 @@ CLAIM_S = 10.0
 """A claim that nobody settles lapses, so that a site whose upload died half-way is not locked out."""
 
 
+class RoundKey(NamedTuple):
+    """The request is part of it because a ledger restored from a backup may plan a round afresh."""
+
+    study: str
+    number: int
+    request: str
+
+
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A later `revision` replaces an earlier one. No answer means that its summary's file was lost."""
 
-    study: str
-    round: int
+    round: RoundKey
     site: str
     answer: Answer | None
     revision: int = 0
@@ -39,29 +46,29 @@ class Notebook(Protocol):
 
     def add(self, entry: Entry) -> None: ...
 
-    def drop(self, study: str, round: int) -> None: ...
+    def drop(self, round: RoundKey) -> None: ...
 
 
 class Board:
     def __init__(self, notebook: Notebook, on_change: Callable[[Entry], None]) -> None:
         self._notebook, self._on_change = notebook, on_change
-        self._rounds: dict[tuple[str, int], dict[str, Entry]] = {}
-        self._claims: dict[tuple[str, int, str], tuple[Answer, float]] = {}
+        self._rounds: dict[RoundKey, dict[str, Entry]] = {}
+        self._claims: dict[tuple[RoundKey, str], tuple[Answer, float]] = {}
         self._log: list[tuple[int, Entry]] = []
         self.position = 0
         for entry in notebook.read():
             self._keep(entry)
 
-    def entries(self, study: str, round: int) -> Mapping[str, Entry]:
-        return self._rounds.get((study, round), {})
+    def entries(self, round: RoundKey) -> Mapping[str, Entry]:
+        return self._rounds.get(round, {})
 
     def claim(self, entry: Entry, now: float) -> bool:
         """Whether this coordinator lets the answer have its key."""
         assert entry.answer is not None
-        held = self.entries(entry.study, entry.round).get(entry.site)
+        held = self.entries(entry.round).get(entry.site)
         if held is not None and held.answer is not None:
             return held.answer.says_the_same(entry.answer)
-        key = entry.study, entry.round, entry.site
+        key = entry.round, entry.site
         rival, at = self._claims.get(key, (entry.answer, now))
         if not rival.says_the_same(entry.answer) and now - at < CLAIM_S:
             return False
@@ -70,16 +77,16 @@ class Board:
 
     def settle(self, entry: Entry) -> None:
         if self._keep(entry):
-            self._claims.pop((entry.study, entry.round, entry.site), None)
+            self._claims.pop((entry.round, entry.site), None)
             self._notebook.add(entry)
             self._on_change(entry)
 
-    def lose(self, study: str, round: int, digests: Iterable[str]) -> None:
+    def lose(self, round: RoundKey, digests: Iterable[str]) -> None:
         """Ask again for the summaries that no coordinator can find."""
         lost = set(digests)
-        for entry in list(self.entries(study, round).values()):
+        for entry in list(self.entries(round).values()):
             if entry.answer is not None and entry.answer.summary in lost:
-                self.settle(Entry(study, round, entry.site, None, entry.revision + 1))
+                self.settle(Entry(round, entry.site, None, entry.revision + 1))
 
     def since(self, position: int) -> list[Entry]:
         return [entry for _, entry in self._log[bisect_right(self._log, position, key=lambda e: e[0]) :]]
@@ -90,16 +97,16 @@ class Board:
             if answer is not None and answer.summary is not None:
                 yield answer.summary
 
-    def prune(self, is_over: Callable[[str, int], bool], now: float) -> None:
+    def prune(self, is_over: Callable[[RoundKey], bool], now: float) -> None:
         self._claims = {key: claim for key, claim in self._claims.items() if now - claim[1] < CLAIM_S}
-        if over := [key for key in self._rounds if is_over(*key)]:
+        if over := [key for key in self._rounds if is_over(key)]:
             for key in over:
                 del self._rounds[key]
-                self._notebook.drop(*key)
-            self._log = [(at, entry) for at, entry in self._log if (entry.study, entry.round) in self._rounds]
+                self._notebook.drop(key)
+            self._log = [(at, entry) for at, entry in self._log if entry.round in self._rounds]
 
     def _keep(self, entry: Entry) -> bool:
-        entries = self._rounds.setdefault((entry.study, entry.round), {})
+        entries = self._rounds.setdefault(entry.round, {})
         held = entries.get(entry.site)
         if held is not None and (held == entry or not entry.outranks(held)):
             return False

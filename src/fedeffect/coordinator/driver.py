@@ -17,12 +17,10 @@ from fedeffect.coordinator.gossip import Gossip
 from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.mirror import Mirror
 from fedeffect.coordinator.presence import Presence
-from fedeffect.coordinator.records import Answer
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.stages import Stages
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import DiskFull, Ledger, MissingFile, Unavailable
-from fedeffect.wire.api import Refusal
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +33,6 @@ LATE_GATHER_S = 5.0
 CLOCK_DOUBT_S = 3600.0
 """A study is watched for this long before the calendar may close it, in case the calendar is wrong."""
 
-WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
 Action = Callable[[], Awaitable[None]]
 
 
@@ -92,40 +89,53 @@ class Driver:
         due: list[tuple[Live, Action]] = []
         queued, running = [], []
         for live in parts.mirror.live.values():
+            action, holds_place = None, not live.published
             if not parts.mirror.is_current(live):
-                running += [] if live.published else [live.submitted.owner]
+                pass
             elif live.stage.round is None:
                 queued.append(live)
-            else:
-                expecting = live.pace.expects_any(live.silent, parts.presence, time)
-                if (action := self._next_action(live, expecting, time)) is not None:
-                    due.append((live, action))
-                if not live.published and (expecting or action is not None):
-                    running.append(live.submitted.owner)
+                continue
+            elif live.published:
+                action = self._after_publishing(live, time)
+            elif not self._expects_more(live, time):
+                action = self._at_end_of_round(live, time)
+                holds_place = action is not None
+            if action is not None:
+                due.append((live, action))
+            if holds_place:
+                running.append(live.submitted.owner)
         queued.sort(key=lambda live: (not live.submitted.dry_run, live.submitted.place))
         line = ((live.id, live.submitted.owner) for live in queued)
         for study in admission.admit(line, running, parts.settings.running_studies):
             live = parts.mirror.live[study]
-            due.append((live, partial(parts.stages.advance, live, {})))
+            due.append((live, self._advance(live)))
         self._take_turns(due, time)
         parts.board.prune(parts.mirror.is_over, time)
 
-    def _next_action(self, live: Live, expecting: bool, time: float) -> Action | None:
-        stages, round = self._parts.stages, live.stage.round
-        assert round is not None
-        if live.published and not live.has_news:
-            return partial(stages.end, live) if self._has_expired(live, time) else None
-        withdrawn = live.silent & self._parts.mirror.roster.withdrawn
-        if expecting and len(withdrawn) < len(live.silent):
-            gathered = live.published and time - live.first_late_answer >= LATE_GATHER_S
-            if not gathered:
-                return None
-        answers = live.answers | dict.fromkeys(withdrawn, WITHDRAWN)
-        if not live.published and not live.submitted.dry_run:
-            verdict = rounds.decide(live.rule, round, live.seats, answers, time - live.born)
-            if verdict.action != "close":
-                return partial(stages.end, live, verdict.reason) if verdict.action == "fail" else None
-        return partial(stages.advance, live, answers)
+    def _expects_more(self, live: Live, time: float) -> bool:
+        return live.pace.expects_any(live.silent - self._withdrawn(live), self._parts.presence, time)
+
+    def _withdrawn(self, live: Live) -> frozenset[str]:
+        return frozenset(live.silent & self._parts.mirror.roster.withdrawn)
+
+    def _at_end_of_round(self, live: Live, time: float) -> Action | None:
+        verdict = rounds.CLOSE if live.submitted.dry_run else live.verdict(self._withdrawn(live), time)
+        if verdict.action == "fail":
+            return partial(self._parts.stages.end, live, verdict.reason)
+        return self._advance(live) if verdict.action == "close" else None
+
+    def _after_publishing(self, live: Live, time: float) -> Action | None:
+        if not live.has_news:
+            return partial(self._parts.stages.end, live) if self._has_expired(live, time) else None
+        if live.silent and time - live.seen < rounds.version_gap_s(len(live.seats), live.stage.version):
+            return None
+        if time - live.first_late_answer < LATE_GATHER_S and self._expects_more(live, time):
+            return None
+        return self._advance(live)
+
+    def _advance(self, live: Live) -> Action:
+        """The answers are fixed here, so they are exactly those that the rule was checked against."""
+        return partial(self._parts.stages.advance, live, live.answers_with(self._withdrawn(live)))
 
     def _has_expired(self, live: Live, time: float) -> bool:
         age_s = time - live.born
@@ -153,8 +163,8 @@ class Driver:
             rest_s = 0.0
         except MissingFile as error:
             log.warning("files are missing", extra={"study": live.id, "files": len(error.digests)})
-            if live.stage.round is not None:
-                self._parts.board.lose(live.id, live.stage.round.number, error.digests)
+            if live.key is not None:
+                self._parts.board.lose(live.key, error.digests)
             rest_s = TURN_S
         except Unavailable as error:
             log.info("cannot write a stage yet", extra={"study": live.id, "cause": str(error)})

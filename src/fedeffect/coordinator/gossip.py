@@ -11,7 +11,7 @@ from typing import Protocol
 
 import msgspec
 
-from fedeffect.coordinator.board import Board, Entry
+from fedeffect.coordinator.board import Board, Entry, RoundKey
 from fedeffect.coordinator.presence import Presence, Sightings
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, MissingFile, Unavailable
@@ -80,7 +80,7 @@ class Gossip:
         sightings = self._presence.sightings(now()) if ask.sightings else {}
         return News(self._run, self._board.position, self.ready, tuple(self.busy), entries, sightings)
 
-    async def listen(self, peer: str, is_over: Callable[[str, int], bool]) -> None:
+    async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
         run, position, sighted_at = "", 0, now() - BEAT_S
         while True:
             asked_at = now()
@@ -100,7 +100,7 @@ class Gossip:
                 sighted_at = asked_at
                 self._presence.merge(news.sightings, asked_at)
             for entry in news.entries:
-                if not is_over(entry.study, entry.round):
+                if not is_over(entry.round):
                     self._board.settle(entry)
 
     async def claim(self, entry: Entry) -> bool:

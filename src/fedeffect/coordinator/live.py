@@ -1,9 +1,10 @@
 """One stage of a study that can still change, with the answers that its open round has so far."""
 
 import math
+from collections.abc import Iterable
 
 from fedeffect.coordinator import rounds
-from fedeffect.coordinator.board import Entry
+from fedeffect.coordinator.board import Entry, RoundKey
 from fedeffect.coordinator.patience import Pace
 from fedeffect.coordinator.presence import task_name
 from fedeffect.coordinator.records import Answer, Seats, Stage, Submitted
@@ -18,6 +19,7 @@ class Live:
         self.id, self.submitted, self.study = id, submitted, study
         self.number, self.stage, self.seats = number, stage, seats
         self.rule = study.coverage or rounds.EVERY_SITE
+        self.key = RoundKey(id, stage.round.number, stage.round.request) if stage.round else None
         self.born = now - stage.age_s
         self.seen = now
         self.published = stage.state == "published"
@@ -32,15 +34,26 @@ class Live:
         if stage.round is not None:
             self.silent = {site for site in rounds.asked(stage.round, seats) if site not in self.answers}
         self._counted = frozenset(self.answers)
+        self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 
-    def is_open(self, round: int) -> bool:
-        return self.stage.round is not None and self.stage.round.number == round
+    def answers_with(self, withdrawn: Iterable[str]) -> dict[str, Answer]:
+        return self.answers | dict.fromkeys(withdrawn, rounds.WITHDRAWN)
+
+    def verdict(self, withdrawn: frozenset[str], now: float) -> rounds.Verdict:
+        """Remembered, since hundreds of studies may be asked five times a second for days."""
+        assert self.stage.round is not None
+        age_s = now - self.born
+        if self._verdict[0] != (case := (withdrawn, age_s >= self.rule.wait_s)):
+            answers = self.answers_with(withdrawn)
+            self._verdict = case, rounds.decide(self.rule, self.stage.round, self.seats, answers, age_s)
+        return self._verdict[1]
 
     def hear(self, entry: Entry, now: float) -> None:
         """Follow the board. What a published version has counted never changes."""
         site = entry.site
         if site in self._counted or not (site in self.silent or site in self.answers):
             return
+        self._verdict = None, rounds.WAIT
         if entry.answer is None:
             self.answers.pop(site, None)
             self.silent.add(site)

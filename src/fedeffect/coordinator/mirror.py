@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from fedeffect.coordinator import records
+from fedeffect.coordinator.board import RoundKey
 from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.records import Roll, Seats, Stage, Submitted
@@ -41,7 +42,8 @@ class Line(msgspec.Struct, gc=False):
 
 
 class Mirror:
-    def __init__(self, ledger: Ledger, on_stage: Callable[[str, Live | None], None]) -> None:
+    def __init__(self, ledger: Ledger, on_stage: Callable[[Live | None, Live | None], None]) -> None:
+        """`on_stage(before, after)` is told of each move; None is a study that is new, or over."""
         self._ledger, self._on_stage = ledger, on_stage
         self.roster = Roster()
         self.lines: dict[str, Line] = {}
@@ -94,9 +96,9 @@ class Mirror:
     def is_current(self, live: Live) -> bool:
         return self.lines[live.id].number == live.number
 
-    def is_over(self, study: str, round: int) -> bool:
-        line = self.lines.get(study)
-        return line is not None and (line.closed or round < line.round)
+    def is_over(self, round: RoundKey) -> bool:
+        line = self.lines.get(round.study)
+        return line is not None and (line.closed or round.number < line.round)
 
     def newest_first(self) -> Iterator[Line]:
         return reversed(self.order)
@@ -154,8 +156,8 @@ class Mirror:
         if (superseded := self._loading.pop(study, None)) is not None:
             superseded.cancel()
         if stage.closed:
-            if self.live.pop(study, None) is not None:
-                self._on_stage(study, None)
+            if (before := self.live.pop(study, None)) is not None:
+                self._on_stage(before, None)
         else:
             self._loading[study] = asyncio.create_task(self._open(study, submitted, number, stage))
         self.changed.wake(study)
@@ -175,5 +177,5 @@ class Mirror:
         if before is not None:
             live.born = min(live.born, before.born)
         del self._loading[study]
-        self._on_stage(study, live)
+        self._on_stage(before, live)
         self.changed.wake(study)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedeffect.coordinator.board import Entry
+from fedeffect.coordinator.board import Entry, RoundKey
 
 
 class FileNotebook:
@@ -25,12 +25,12 @@ class FileNotebook:
                     yield msgspec.json.decode(line, type=Entry)
 
     def add(self, entry: Entry) -> None:
-        with suppress(OSError), self._path(entry.study, entry.round).open("ab") as file:
+        with suppress(OSError), self._path(entry.round).open("ab") as file:
             file.write(b"\n" + msgspec.json.encode(entry))
 
-    def drop(self, study: str, round: int) -> None:
+    def drop(self, round: RoundKey) -> None:
         with suppress(OSError):
-            self._path(study, round).unlink()
+            self._path(round).unlink()
 
-    def _path(self, study: str, round: int) -> Path:
-        return self._folder / f"{study}-{round}.jsonl"
+    def _path(self, round: RoundKey) -> Path:
+        return self._folder / f"{round.study}-{round.number}.jsonl"

@@ -53,19 +53,20 @@ class Coordinator:
             for peer in self.gossip.others:
                 group.create_task(self.gossip.listen(peer, self.parts.mirror.is_over))
 
-    def _on_stage(self, study: str, live: Live | None) -> None:
-        if live is not None and live.stage.round is not None:
-            for entry in self.parts.board.entries(study, live.stage.round.number).values():
-                live.hear(entry, now())
-        if live is None or live.stage.round is not None:
-            self.sites.work_changed.wake_all()
+    def _on_stage(self, before: Live | None, after: Live | None) -> None:
+        if after is not None and after.key is not None:
+            for entry in self.parts.board.entries(after.key).values():
+                after.hear(entry, now())
+        for live in (before, after):
+            for site in sorted(live.silent) if live else ():
+                self.sites.work_changed.wake(site)
         self._driver.nudge()
 
     def _on_answer(self, entry: Entry) -> None:
         self.parts.presence.answered(entry.site, now())
         self.gossip.changed.wake()
-        live = self.parts.mirror.live.get(entry.study)
-        if live is not None and live.is_open(entry.round):
+        live = self.parts.mirror.live.get(entry.round.study)
+        if live is not None and live.key == entry.round:
             live.hear(entry, now())
             self.sites.work_changed.wake(entry.site)
             if not any(self.parts.presence.is_online(site, now()) for site in live.silent):

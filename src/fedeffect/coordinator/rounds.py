@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fedeffect.coordinator.records import Answer, Round, Seat, Seats
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.study.model import Coverage
+from fedeffect.wire.api import Refusal
 
 EVERY_SITE = Coverage(wait_s=math.inf)
 """The rule of a study that states none."""
@@ -22,6 +23,7 @@ PLANNING_SHARE = 0.5
 """Under a lenient rule, an earlier round can close once it has heard from this share of patients."""
 
 ABSENT = "It had not answered when this version was published."
+WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
 MAX_NAMED = 8
 
 
@@ -67,6 +69,15 @@ def decide(
         return WAIT
     heard = _share(sum(rows.values()) - sum(rows[site] for site in silent), sum(rows.values()))
     return CLOSE if heard >= min(rule.min_patient_share, PLANNING_SHARE) else WAIT
+
+
+def version_gap_s(sites: int, version: int) -> float:
+    """The least time between a version and the next, unless the next completes the study.
+
+    An estimate's size grows with the square of its sites, and every version is kept for good. So the
+    gap is nothing much at 40 sites, and 100 s more after each late version at 1,000.
+    """
+    return (sites / 100) ** 2 * (version - 1)
 
 
 def close(seats: Seats, answers: Mapping[str, Answer], extract_dates: Mapping[str, str | None]) -> Seats:

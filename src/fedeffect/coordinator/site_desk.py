@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.coordinator import records
-from fedeffect.coordinator.board import Entry
+from fedeffect.coordinator.board import Entry, RoundKey
 from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.driver import Parts
@@ -61,22 +61,21 @@ class SiteDesk:
             await self.work_changed.wait(until - now(), site)
         return work
 
-    async def request(self, site: str, study: str, round: int) -> str:
+    async def request(self, site: str, round: RoundKey) -> str:
         """The file that holds an open round's request."""
-        live = await self._open_round(site, study, round)
-        if live is None or live.stage.round is None:
-            raise Denied(404, f"Round {round} of study {study} is not open to {site}.")
-        return live.stage.round.request
+        if await self._open_round(site, round) is None:
+            raise Denied(404, f"Round {round.number} of study {round.study} is not open to {site}.")
+        return round.request
 
     async def summarise(
-        self, site: str, study: str, round: int, content: AsyncIterable[bytes], pin: str | None
+        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None
     ) -> api.Receipt:
-        live = await self._open_round(site, study, round)
+        live = await self._open_round(site, round)
         if live is None or live.stage.round is None or site in live.answers:
             digest = hashlib.sha256()
             async for chunk in _at_most(api.MAX_SUMMARY_BYTES, content, site):
                 digest.update(chunk)
-            return await self._compare(site, study, round, Answer(summary=digest.hexdigest()))
+            return await self._compare(site, round, Answer(summary=digest.hexdigest()))
         if pin is not None and live.seats[site].pin not in (None, pin):
             raise Denied(409, f"{site} answered earlier rounds from another version of its table.")
         limit = min(await self._compute.summary_bytes(live.stage.round, site), api.MAX_SUMMARY_BYTES)
@@ -85,17 +84,15 @@ class SiteDesk:
             async with self._checks:
                 cohort_rows = await self._compute.inspect(live.stage.round, site, summary)
         except BadSummary as error:
-            log.warning("summary refused", extra={"site": site, "study": study, "cause": str(error)})
+            log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
-        return await self._settle(site, study, round, Answer(summary, None, cohort_rows, pin))
+        return await self._settle(site, round, Answer(summary, None, cohort_rows, pin))
 
-    async def refuse(
-        self, site: str, study: str, round: int, refusal: api.Refusal, pin: str | None
-    ) -> api.Receipt:
+    async def refuse(self, site: str, round: RoundKey, refusal: api.Refusal, pin: str | None) -> api.Receipt:
         answer = Answer(None, refusal, refusal.cohort_rows, pin)
-        if await self._open_round(site, study, round) is None:
-            return await self._compare(site, study, round, answer)
-        return await self._settle(site, study, round, answer)
+        if await self._open_round(site, round) is None:
+            return await self._compare(site, round, answer)
+        return await self._settle(site, round, answer)
 
     async def _record(self, site: str, member: Membership) -> None:
         roster, value = self._mirror.roster, records.encode(member)
@@ -119,57 +116,65 @@ class SiteDesk:
             return site not in live.seats or (live.published and live.seats[site].answer is not None)
         return study not in self._mirror.lines or self._mirror.lines[study].closed
 
-    async def _open_round(self, site: str, study: str, round: int) -> Live | None:
+    async def _open_round(self, site: str, round: RoundKey) -> Live | None:
         """A round that this coordinator knows to be open needs no fresh view: answers are only soft."""
-        live = self._mirror.live.get(study)
-        if live is None or not live.is_open(round) or not self._mirror.is_current(live):
+        live = self._mirror.live.get(round.study)
+        if live is None or live.key != round or not self._mirror.is_current(live):
             await self._mirror.sync()
-            live = await self._mirror.current(study)
-        if live is None or not live.is_open(round) or site in self._mirror.roster.withdrawn:
+            live = await self._mirror.current(round.study)
+        if live is None or live.key != round or site in self._mirror.roster.withdrawn:
             return None
         return live if site in live.silent or site in live.answers else None
 
-    async def _settle(self, site: str, study: str, round: int, answer: Answer) -> api.Receipt:
+    async def _settle(self, site: str, round: RoundKey, answer: Answer) -> api.Receipt:
         board = self._parts.board
-        if await self._is_wanted(site, study, round):
-            held = board.entries(study, round).get(site)
-            entry = Entry(study, round, site, answer, held.revision + 1 if held else 0)
+        if await self._is_wanted(site, round):
+            held = board.entries(round).get(site)
+            entry = Entry(round, site, answer, held.revision + 1 if held else 0)
             agreed = await self._parts.gossip.agree(entry)
-            if await self._is_wanted(site, study, round):
+            if await self._is_wanted(site, round):
                 if not agreed:
                     raise Unavailable("a majority of coordinators has not taken this answer yet")
                 board.settle(entry)
                 return ACCEPTED
-        return await self._compare(site, study, round, answer)
+        return await self._compare(site, round, answer)
 
-    async def _is_wanted(self, site: str, study: str, round: int) -> bool:
-        live = await self._open_round(site, study, round)
+    async def _is_wanted(self, site: str, round: RoundKey) -> bool:
+        live = await self._open_round(site, round)
         return live is not None and site in live.silent
 
-    async def _compare(self, site: str, study: str, round: int, answer: Answer) -> api.Receipt:
+    async def _compare(self, site: str, round: RoundKey, answer: Answer) -> api.Receipt:
         """The receipt for an answer that is not wanted, because the round has one or is over."""
-        live = await self._open_round(site, study, round)
+        live = await self._open_round(site, round)
         if live is not None and site in live.silent:
             raise Unavailable("the stored answer was lost meanwhile; send it again")
-        held = live.answers[site] if live else await self._counted_answer(site, study, round)
+        held = live.answers[site] if live else await self._counted_answer(site, round)
         if held is None:
             return CLOSED
         if not held.says_the_same(answer):
-            log.warning("conflicting answer refused", extra={"site": site, "study": study, "round": round})
-            raise Denied(409, f"{site} has already answered round {round} of study {study} with other bytes.")
+            log.warning(
+                "conflicting answer refused",
+                extra={"site": site, "study": round.study, "round": round.number},
+            )
+            raise Denied(
+                409,
+                f"{site} has already answered round {round.number} of study {round.study} with other bytes.",
+            )
         return DUPLICATE
 
-    async def _counted_answer(self, site: str, study: str, round: int) -> Answer | None:
+    async def _counted_answer(self, site: str, round: RoundKey) -> Answer | None:
+        """From the roll that closed the round: the next stage's, or the latest version's."""
         view = await self._mirror.sync()
-        line = self._mirror.lines.get(study)
-        if (
-            line is None
-            or not 1 <= round <= line.round
-            or (round == line.round and line.state != "published")
-        ):
+        opened = view.get(records.stage_key(round.study, round.number))
+        planned = records.decode_stage(opened).round if opened else None
+        if planned is None or (planned.number, planned.request) != (round.number, round.request):
             return None
-        value = view.get(records.stage_key(study, round + 1 if round < line.round else line.number))
-        seat = (await self._mirror.seats(records.decode_stage(value).roll)).get(site) if value else None
+        number = self._mirror.lines[round.study].number if planned.final else round.number + 1
+        closed = view.get(records.stage_key(round.study, number))
+        stage = records.decode_stage(closed) if closed and number > round.number else None
+        if stage is None or stage.state in ("failed", "cancelled"):
+            return None
+        seat = (await self._mirror.seats(stage.roll)).get(site)
         return seat.answer if seat else None
 
 

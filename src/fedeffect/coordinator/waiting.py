@@ -28,10 +28,6 @@ class Signals:
         for future in self._waiters.get(key, ()):
             _resolve(future)
 
-    def wake_all(self) -> None:
-        for key in self._waiters:
-            self.wake(key)
-
 
 def _resolve(future: "asyncio.Future[None]") -> None:
     if not future.done():

@@ -281,13 +281,13 @@ _SITE: tuple[Role, ...] = ("site",)
 _READERS: tuple[Role, ...] = ("analyst", "auditor", "operator")
 _OWNERS: tuple[Role, ...] = ("analyst", "operator")
 _STUDY = "/v1/studies/{study}"
-_ROUND = _STUDY + "/rounds/{round}"
+_ROUND = _STUDY + "/rounds/{round}/{request}"
 
 # fmt: off
 REGISTER = Route("register", "PUT", "/v1/site", _SITE, "Join the network, or declare a new table.",
                  Registration)
 POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
-REQUEST = Route("request", "GET", _ROUND + "/request", _SITE,
+REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
 SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
                 "Answer a round. Other bytes than were first sent get 409; a wrong shape gets 400.",

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
+from fedeffect.coordinator.board import RoundKey
 from fedeffect.coordinator.denied import Denied
 from fedeffect.wire import api
 from fedeffect.wire.pki import Identity
@@ -29,8 +30,9 @@ class Call:
         return self.request.match_info["study"]
 
     @property
-    def round(self) -> int:
-        return _convert("round", self.request.match_info["round"], api.Count)
+    def round(self) -> RoundKey:
+        parts = self.request.match_info
+        return RoundKey(self.study, _convert("round", parts["round"], api.Count), parts["request"])
 
     def query(self, name: str, default: Any = None) -> Any:
         text = self.request.query.get(name)

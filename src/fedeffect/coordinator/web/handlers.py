@@ -72,20 +72,18 @@ class Handlers:
         return await self._sites.poll(call.caller.name, await call.body(api.Poll))
 
     async def _request(self, call: Call) -> web.Response:
-        digest = await self._sites.request(call.caller.name, call.study, call.round)
+        digest = await self._sites.request(call.caller.name, call.round)
         return content([await self._results.file(digest)], FILE)
 
     async def _summary(self, call: Call) -> api.Receipt:
         if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
             raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
         upload = _upload(call.request)
-        return await self._sites.summarise(
-            call.caller.name, call.study, call.round, upload, call.query("pin")
-        )
+        return await self._sites.summarise(call.caller.name, call.round, upload, call.query("pin"))
 
     async def _refuse(self, call: Call) -> api.Receipt:
         refusal = await call.body(api.Refusal)
-        return await self._sites.refuse(call.caller.name, call.study, call.round, refusal, call.query("pin"))
+        return await self._sites.refuse(call.caller.name, call.round, refusal, call.query("pin"))
 
     async def _withdraw(self, call: Call) -> None:
         site = call.request.match_info["site"]
