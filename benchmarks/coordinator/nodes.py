@@ -1,0 +1,109 @@
+"""Real coordinator processes with toy statistics, and processes that each play many sites."""
+
+import asyncio
+import multiprocessing
+import os
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import uvloop
+
+from fedeffect import coordinator
+from fedeffect.coordinator import node
+from fedeffect.local.ports import LOOPBACK, Ports
+from fedeffect.wire import api
+from fedeffect.wire.authority import Authority
+from fedeffect.wire.dial import Dialler, Rejected
+from fedeffect.wire.home import Home, Network, Replica
+from fedeffect.wire.pki import Identity
+from tests.coordinator import toy
+
+SITES_A_PROCESS = 125
+FOREVER_S = 1e6
+
+
+def _coordinator(home: Path) -> None:
+    os.dup2(os.open(home / "node.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
+    node.Workers = lambda ledger, _: toy.ToyCompute(ledger, took_s=0)
+    coordinator.serve(home)
+
+
+async def _answer(dialler: Dialler, site: str, task: api.Task) -> None:
+    parts = {"study": task.study, "round": task.round, "request": task.request}
+    with suppress(Rejected):
+        await dialler.fetch(api.REQUEST, **parts)
+        await dialler.call(api.SUMMARY, toy.summary_of(site, task.request, 1000), **parts)
+
+
+async def _site(home: Home) -> None:
+    site, cursor, answers = home.path.name, "", {}
+    async with Dialler(home, FOREVER_S) as dialler:
+        await dialler.call(api.REGISTER, api.Registration(rows=1000, columns=toy.COLUMNS))
+        while True:
+            answers = {task: answer for task, answer in answers.items() if not answer.done()}
+            work = await dialler.call(api.POLL, api.Poll(cursor=cursor))
+            cursor = work.cursor
+            for task in set(work.tasks) - answers.keys():
+                answers[task] = asyncio.create_task(_answer(dialler, site, task))
+
+
+def _sites(homes: list[Home]) -> None:
+    async def play() -> None:
+        await asyncio.gather(*map(_site, homes))
+
+    uvloop.run(play())
+
+
+@dataclass
+class Nodes:
+    analyst: Home
+    homes: list[Path]
+    coordinators: list[multiprocessing.Process] = field(default_factory=list)
+
+    def cpu_s(self) -> float:
+        """What the coordinators' own processes have used, without their etcd."""
+        stats = (Path(f"/proc/{process.pid}/stat").read_text().split() for process in self.coordinators)
+        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+    def peak_mib(self) -> int:
+        statuses = (Path(f"/proc/{process.pid}/status").read_text() for process in self.coordinators)
+        return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) >> 10
+
+
+def lay_out(folder: Path, ports: Ports, replicas: int) -> Nodes:
+    addresses = [Replica(f"c{n}", LOOPBACK, *(ports.claim(0) for _ in range(3))) for n in range(replicas)]
+    authority = Authority.create(folder / "authority", Network("bench", tuple(addresses)))
+    homes = [authority.enrol(folder / r.name, Identity("coordinator", r.name)).path for r in addresses]
+    return Nodes(authority.enrol(folder / "ann", Identity("analyst", "ann")), homes)
+
+
+@contextmanager
+def started(nodes: Nodes, sites: int) -> Iterator[float]:
+    """Yields the time at which the coordinators were started."""
+    folder = nodes.analyst.path.parent
+    authority = Authority(folder / "authority")
+    homes = [authority.enrol(folder / f"site-{n}", Identity("site", f"site-{n}")) for n in range(sites)]
+    with ExitStack() as stack:
+
+        def start(target: object, argument: object) -> multiprocessing.Process:
+            process = multiprocessing.get_context("fork").Process(target=target, args=[argument])
+            process.start()
+            stack.callback(_stop, process)
+            return process
+
+        began = time.monotonic()
+        nodes.coordinators = [start(_coordinator, home) for home in nodes.homes]
+        for first in range(0, sites, SITES_A_PROCESS):
+            start(_sites, homes[first : first + SITES_A_PROCESS])
+        yield began
+
+
+def _stop(process: multiprocessing.Process) -> None:
+    if process.is_alive():
+        process.terminate()
+        os.kill(process.pid, signal.SIGCONT)
+    process.join()
