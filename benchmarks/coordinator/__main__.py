@@ -96,7 +96,9 @@ async def strike(nodes: Nodes, dialler: Dialler, fault: str) -> None:
 
     usual_s = statistics.median([await batch() for _ in range(3)])
     victim = random.choice(nodes.coordinators).pid
-    asyncio.get_running_loop().call_later(random.uniform(0, usual_s / 2), os.kill, victim, signal.Signals[f"SIG{fault}"])
+    asyncio.get_running_loop().call_later(
+        random.uniform(0, usual_s / 2), os.kill, victim, signal.Signals[f"SIG{fault}"]
+    )
     print(f"SIG{fault} delayed the slowest of six studies by {await batch() - usual_s:.2f} s")
 
 
@@ -108,7 +110,9 @@ async def strike(nodes: Nodes, dialler: Dialler, fault: str) -> None:
 @click.option("--readers", default=0, help="Each reads a past result or the list every two seconds.")
 @click.option("--summary-bytes", default=20_000)
 @click.option("--fault", type=click.Choice(["KILL", "STOP"]))
-def main(sites: int, replicas: int, studies: int, past: int, readers: int, summary_bytes: int, fault: str | None) -> None:
+def main(
+    sites: int, replicas: int, studies: int, past: int, readers: int, summary_bytes: int, fault: str | None
+) -> None:
     async def measure(began: float) -> None:
         async with Dialler(nodes.analyst, FOREVER_S) as dialler:
             await join(nodes, dialler, began, sites)

@@ -37,7 +37,9 @@ async def fill(folder: Path, studies: int, result_bytes: int) -> list[str]:
                 stage = Stage(state="pending", roll=roll, round=Round(n, "fit", roll, roll, None, False))
                 await store.create(records.stage_key(id, n), records.encode(stage))
                 await store.release(records.stage_key(id, n))
-            last = msgspec.structs.replace(stage.ended("published"), version=1, result=results[number % RESULTS])
+            last = msgspec.structs.replace(
+                stage.ended("published"), version=1, result=results[number % RESULTS]
+            )
             await store.create(records.stage_key(id, ROUNDS + 1), records.encode(last))
             await store.create(records.TIDIED + id, b"")
 

@@ -92,10 +92,10 @@ class SimulatedPeers:
             raise Unavailable("no answer") from None
 
     async def news(self, peer, ask):
-        return await self._call(peer, lambda run: run.coordinator.gossip.news(ask), 2)
+        return await self._call(peer, lambda run: run.coordinator.gossip.news(ask), 4)
 
-    async def claim(self, peer, entry):
-        return await self._call(peer, lambda run: run.coordinator.gossip.claim(entry), 60)
+    async def claim(self, peer, entries):
+        return await self._call(peer, lambda run: run.coordinator.gossip.claim(entries), 10)
 
 
 def install(world, **settings):

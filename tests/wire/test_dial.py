@@ -65,7 +65,7 @@ async def dial(tmp_path):
                     stack.push_async_callback(runner.cleanup)
                     await web.SockSite(runner, each, ssl_context=home.server_context()).start()
             dialler = Dialler(authority.enrol(tmp_path / "ann", Identity("analyst", "ann")), patience_s)
-            dialler._preferred = 0
+            dialler._urls = [replica.url for replica in replicas]
             return await stack.enter_async_context(dialler)
 
         yield start

@@ -6,7 +6,9 @@ one coordinator, and two coordinators that cannot talk still learn through a thi
 
 import asyncio
 import hashlib
+from collections import deque
 from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
@@ -18,7 +20,8 @@ from fedeffect.ledger import Ledger, MissingFile, Unavailable
 
 BEAT_S = 0.25
 GONE_S = 1.0
-GATHER_S = 0.004
+CLAIMS_AT_ONCE = 64
+GATHER_S = 0.01
 """News waits this long for company, so that a thousand answers do not make a thousand messages."""
 
 
@@ -44,7 +47,23 @@ class Peers(Protocol):
 
     async def news(self, peer: str, ask: Ask) -> News: ...
 
-    async def claim(self, peer: str, entry: Entry) -> bool: ...
+    async def claim(self, peer: str, entries: list[Entry]) -> list[bool]: ...
+
+
+@dataclass
+class _Ballot:
+    """One claim's progress: how many more peers must agree, and how many may still refuse."""
+
+    entry: Entry
+    needed: int
+    spare: int
+    outcome: "asyncio.Future[bool]"
+
+    def count(self, agreed: bool) -> None:
+        self.needed -= agreed
+        self.spare -= not agreed
+        if not self.outcome.done() and (self.needed == 0 or self.spare < 0):
+            self.outcome.set_result(self.needed == 0)
 
 
 class Gossip:
@@ -58,7 +77,8 @@ class Gossip:
         self.busy: Collection[str] = ()
         self.changed = Signals()
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
-        self._claims: set[asyncio.Task[bool]] = set()
+        self._outboxes: dict[str, deque[_Ballot]] = {peer: deque() for peer in self.others}
+        self._posted = Signals()
 
     def alive(self) -> list[str]:
         """This coordinator, and the others that have just said that they are ready."""
@@ -103,32 +123,43 @@ class Gossip:
                 if not is_over(entry.round):
                     self._board.settle(entry)
 
-    async def claim(self, entry: Entry) -> bool:
-        """Agree to another coordinator's claim, once its summary is on this disk too."""
-        if entry.answer is not None and entry.answer.summary is not None:
-            try:
-                await self._ledger.file_path(entry.answer.summary)
-            except MissingFile as error:
-                raise Unavailable(str(error)) from error
-        return self._board.claim(entry, now())
+    async def claim(self, entries: list[Entry]) -> list[bool]:
+        """Agree to another coordinator's claims, each once its summary is on this disk too."""
+
+        async def grant(entry: Entry) -> bool:
+            if entry.answer is not None and entry.answer.summary is not None:
+                try:
+                    await self._ledger.file_path(entry.answer.summary)
+                except (MissingFile, Unavailable):
+                    return False
+            return self._board.claim(entry, now())
+
+        return await asyncio.gather(*map(grant, entries))
 
     async def agree(self, entry: Entry) -> bool:
-        """Whether a majority lets this answer have its key. The slower ones are left to finish."""
-        if not self._board.claim(entry, now()):
-            return False
+        """Whether a majority lets this answer have its key."""
+        agreed = self._board.claim(entry, now())
+        if not agreed or not self.others:
+            return agreed
         needed = (len(self.others) + 1) // 2
-        calls = [asyncio.create_task(self._claim_at(peer, entry)) for peer in self.others]
-        for call in calls:
-            self._claims.add(call)
-            call.add_done_callback(self._claims.discard)
-        while sum(call.done() and call.result() for call in calls) < needed:
-            if not (pending := [call for call in calls if not call.done()]):
-                return False
-            await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        return True
+        ballot = _Ballot(entry, needed, len(self.others) - needed, asyncio.get_running_loop().create_future())
+        for outbox in self._outboxes.values():
+            outbox.append(ballot)
+        self._posted.wake()
+        return await ballot.outcome
 
-    async def _claim_at(self, peer: str, entry: Entry) -> bool:
-        try:
-            return await self._peers.claim(peer, entry)
-        except Unavailable:
-            return False
+    async def canvass(self, peer: str) -> None:
+        """Send claims in batches. A slow peer falls behind, and skips those that were decided without it."""
+        outbox = self._outboxes[peer]
+        while True:
+            if not outbox:
+                await self._posted.wait(GONE_S)
+            ballots = [outbox.popleft() for _ in range(min(len(outbox), CLAIMS_AT_ONCE))]
+            if not (ballots := [ballot for ballot in ballots if not ballot.outcome.done()]):
+                continue
+            try:
+                votes = await self._peers.claim(peer, [ballot.entry for ballot in ballots])
+            except Unavailable:
+                votes = [False] * len(ballots)
+            for ballot, vote in zip(ballots, votes, strict=True):
+                ballot.count(vote)

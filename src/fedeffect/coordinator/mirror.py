@@ -5,6 +5,7 @@ Finished studies cost one small line each. Only those that can still change are 
 
 import asyncio
 import logging
+import math
 from bisect import insort
 from collections.abc import Callable, Iterator
 
@@ -52,6 +53,7 @@ class Mirror:
         self.pending: dict[str, Line] = {}
         self.untidy: dict[str, Line] = {}
         self.changed = Signals()
+        self.synced_at = -math.inf
         self._position: int | None = None
         self._loading: dict[str, asyncio.Task[None]] = {}
         self._rolls: Recent[Seats] = Recent(CACHED_SEATS, len)
@@ -80,8 +82,10 @@ class Mirror:
             await self.changed.wait(RETRY_S)
         if not self.loaded:
             raise Unavailable(self._ledger.status().waiting_for or "this coordinator is starting")
+        asked_at = now()
         view = await self._ledger.view()
         self._catch_up(view)
+        self.synced_at = max(self.synced_at, asked_at)
         return view
 
     async def current(self, study: str) -> Live | None:

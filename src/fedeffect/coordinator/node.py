@@ -10,6 +10,7 @@ import signal
 import time
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import uvloop
@@ -34,6 +35,7 @@ log = logging.getLogger(__name__)
 MAX_WORKERS = 7
 DRAIN_S = 0.5
 BACKLOG = 4096
+KEEP_ALIVE_S = 60.0
 
 
 def found(home: Path) -> None:
@@ -61,6 +63,7 @@ def serve(path: Path) -> None:
 
 async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
     stop = asyncio.Event()
+    asyncio.get_running_loop().set_exception_handler(_report)
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with AsyncExitStack() as stack:
@@ -73,6 +76,14 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
     log.info("stopped")
 
 
+def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A caller that hangs up in the middle of a handshake is no error of ours."""
+    if "SSL" in context["message"]:
+        log.debug("connection dropped", extra={"cause": repr(context.get("exception"))})
+    else:
+        loop.default_exception_handler(context)
+
+
 async def _start(stack: AsyncExitStack, home: Home, me: Replica, settings: Settings) -> Coordinator:
     store = await stack.enter_async_context(ledger.open_ledger(_ledger_config(home, me, settings)))
     statistics = Pool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
@@ -80,21 +91,12 @@ async def _start(stack: AsyncExitStack, home: Home, me: Replica, settings: Setti
     stack.callback(statistics.close)
     stack.callback(documents.close)
     statistics.warm()
-    sessions = [
-        await stack.enter_async_context(
-            aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    ssl=home.client_context(), limit=0, limit_per_host=connections
-                ),
-                timeout=timeout,
-            )
-        )
-        for connections, timeout in ((1, peers.NEWS_TIMEOUT), (peers.CLAIM_CONNECTIONS, peers.CLAIM_TIMEOUT))
-    ]
+    connector = aiohttp.TCPConnector(ssl=home.client_context(), limit=0, keepalive_timeout=KEEP_ALIVE_S)
+    session = await stack.enter_async_context(aiohttp.ClientSession(connector=connector))
     coordinator = Coordinator(
         store,
         Workers(store, statistics),
-        peers.HttpPeers(home.network(), *sessions),
+        peers.HttpPeers(home.network(), session),
         FileNotebook(home.data / "answers"),
         run=secrets.token_hex(8),
         settings=settings,
@@ -112,7 +114,7 @@ async def _listen(
     scratch.mkdir()
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
     handlers = Handlers(coordinator, results, metrics, scratch)
-    door = Door(coordinator.parts.mirror, metrics)
+    door = Door(coordinator.parts, metrics)
     door.add(handlers.changes(), sync_first=True)
     door.add(handlers.reads() | peers.peer_handlers(coordinator.gossip), sync_first=False)
     door.add(Pages(coordinator, results, documents).handlers(), sync_first=False)

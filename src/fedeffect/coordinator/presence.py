@@ -4,14 +4,15 @@ Coordinators exchange ages, never times, so their clocks need not agree.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Literal
 
 import msgspec
 
-from fedeffect.wire.api import MAX_HOLD_S, Poll
+from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll
 
 POLLS_A_SECOND = 300
+SITES_A_BEAT_SECOND = 200
 SLOW_FOR_S = 30.0
 
 
@@ -32,7 +33,9 @@ def task_name(study: str, round: int) -> str:
 
 
 class Presence:
-    def __init__(self, now: float) -> None:
+    def __init__(self, size: Callable[[], int], now: float) -> None:
+        """`size` tells how many sites the network has."""
+        self._size = size
         self._heard: dict[str, tuple[float, Workload]] = {}
         self._answered: dict[str, float] = {}
         self._slow: dict[str, float] = {}
@@ -42,7 +45,12 @@ class Presence:
     @property
     def hold_s(self) -> float:
         """How long a poll is held: a larger network beats more slowly."""
-        return min(max(len(self._heard) / POLLS_A_SECOND, 1.0), MAX_HOLD_S)
+        return min(max(self._size() / POLLS_A_SECOND, 1.0), MAX_HOLD_S)
+
+    @property
+    def beat_s(self) -> float:
+        """In a small network a site pings during each poll; in a large one, only if the poll is overdue."""
+        return min(max(self._size() / SITES_A_BEAT_SECOND, BEAT_S[0]), BEAT_S[1])
 
     def polled(self, site: str, poll: Poll, now: float) -> None:
         tasks: dict[str, list[str]] = {"computing": [], "held": [], "queued": []}

@@ -34,7 +34,8 @@ class Coordinator:
         settings: Settings,
         calendar: Callable[[], float],
     ) -> None:
-        mirror, presence = Mirror(ledger, self._on_stage), Presence(now())
+        mirror = Mirror(ledger, self._on_stage)
+        presence = Presence(lambda: len(mirror.roster.sites), now())
         board = Board(notebook, self._on_answer)
         self.gossip = Gossip(run, ledger, peers, board, presence)
         stages = Stages(ledger, compute, mirror.roster)
@@ -52,6 +53,7 @@ class Coordinator:
             group.create_task(keep_tidy(self.parts))
             for peer in self.gossip.others:
                 group.create_task(self.gossip.listen(peer, self.parts.mirror.is_over))
+                group.create_task(self.gossip.canvass(peer))
 
     def _on_stage(self, before: Live | None, after: Live | None) -> None:
         if after is not None and after.key is not None:

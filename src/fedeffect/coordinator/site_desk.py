@@ -26,6 +26,9 @@ log = logging.getLogger(__name__)
 ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
 CLOSED = api.Receipt(outcome="closed")
 CHECKS_AT_ONCE = 4
+IDLE_SYNC_S = 0.5
+"""An idle poll shares any view this recent. With none, a coordinator that has fallen behind would keep
+its sites idle instead of sending them elsewhere."""
 
 
 class SiteDesk:
@@ -55,10 +58,14 @@ class SiteDesk:
     async def poll(self, site: str, poll: api.Poll) -> api.Work:
         presence = self._parts.presence
         presence.polled(site, poll, now())
-        await self._mirror.sync()
         until = now() + presence.hold_s
-        while (work := self._work(site, poll)).cursor == poll.cursor and now() < until - 0.002:
+        work = self._work(site, poll)
+        if work.cursor != poll.cursor or now() - self._mirror.synced_at > IDLE_SYNC_S:
+            await self._mirror.sync()
+            work = self._work(site, poll)
+        while work.cursor == poll.cursor and now() < until - 0.002:
             await self.work_changed.wait(until - now(), site)
+            work = self._work(site, poll)
         return work
 
     async def request(self, site: str, round: RoundKey) -> str:

@@ -23,6 +23,10 @@ PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
 MAX_HOLD_S = 3.0
 
+BEAT_HEADER = "Fedeffect-Beat"
+BEAT_S = (0.6, 3.5)
+"""The bounds of that header: how many seconds a site should let a call take before it checks with a ping."""
+
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Sentence = Annotated[str, Meta(max_length=1000)]
 Count = Annotated[int, Meta(ge=0, le=1 << 40)]

@@ -123,7 +123,9 @@ class Home:
 
     def server_context(self) -> ssl.SSLContext:
         """For a coordinator's public port: any member of the network, and nobody else."""
-        return self._context(ssl.PROTOCOL_TLS_SERVER, "coordinators.pem", "members.pem")
+        context = self._context(ssl.PROTOCOL_TLS_SERVER, "coordinators.pem", "members.pem")
+        context.num_tickets = 0  # so every connection shows its certificate afresh
+        return context
 
     def _context(self, protocol: int, *roots: str) -> ssl.SSLContext:
         self._require_enrolment()

@@ -9,7 +9,7 @@ from typing import Any
 from aiohttp import web
 
 from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.mirror import Mirror
+from fedeffect.coordinator.driver import Parts
 from fedeffect.coordinator.web.call import Call, Handler, message
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.ledger import MissingFile, Unavailable
@@ -21,8 +21,8 @@ _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
 
 
 class Door:
-    def __init__(self, mirror: Mirror, metrics: Metrics) -> None:
-        self._mirror, self._metrics = mirror, metrics
+    def __init__(self, parts: Parts, metrics: Metrics) -> None:
+        self._mirror, self._presence, self._metrics = parts.mirror, parts.presence, metrics
         self._app = web.Application(client_max_size=api.MAX_JSON_BYTES)
 
     def add(self, handlers: Mapping[api.Route, Handler], *, sync_first: bool) -> None:
@@ -79,10 +79,16 @@ class Door:
             )
         if sync_first:
             await self._mirror.sync()
+            if request.transport is None or request.transport.is_closing():
+                # It sat here while this coordinator was paused, and may have been overtaken since.
+                raise ConnectionError("the caller has gone")
         self._require_standing(held)
         reply = await handler(Call(request, held.identity))
         self._require_standing(held)
-        return reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
+        response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
+        if held.identity.role == "site":
+            response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.1f}"
+        return response
 
     def _require_standing(self, held: pki.Credential) -> None:
         if self._is_revoked(held):

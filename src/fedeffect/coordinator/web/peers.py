@@ -16,28 +16,27 @@ from fedeffect.wire.home import Network
 T = TypeVar("T")
 
 NEWS = Route("news", "POST", "/v1/peer/news", ("coordinator",), "Wait for another coordinator's news.")
-CLAIM = Route("claim", "POST", "/v1/peer/claim", ("coordinator",), "Claim a key for a site's answer.")
-NEWS_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=2)
-CLAIM_TIMEOUT = aiohttp.ClientTimeout(total=60, sock_connect=2)
-CLAIM_CONNECTIONS = 32
+CLAIM = Route("claim", "POST", "/v1/peer/claim", ("coordinator",), "Claim keys for sites' answers.")
+NEWS_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10, sock_read=4)
+CLAIM_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10, sock_read=10)
+"""A file that takes longer goes on copying, and the site's next try finds it there."""
 
 
 class HttpPeers:
-    """News has its own session, so that it never queues behind claims on a peer that has stalled."""
-
-    def __init__(self, network: Network, news: aiohttp.ClientSession, claims: aiohttp.ClientSession) -> None:
+    def __init__(self, network: Network, session: aiohttp.ClientSession) -> None:
         self._urls = {replica.name: replica.url for replica in network.coordinators}
-        self._news, self._claims = news, claims
+        self._session = session
 
     async def news(self, peer: str, ask: Ask) -> News:
-        return await self._post(self._news, self._urls[peer] + NEWS.path, ask, News)
+        return await self._post(self._urls[peer] + NEWS.path, ask, News, NEWS_TIMEOUT)
 
-    async def claim(self, peer: str, entry: Entry) -> bool:
-        return await self._post(self._claims, self._urls[peer] + CLAIM.path, entry, bool)
+    async def claim(self, peer: str, entries: list[Entry]) -> list[bool]:
+        return await self._post(self._urls[peer] + CLAIM.path, entries, list[bool], CLAIM_TIMEOUT)
 
-    async def _post(self, session: aiohttp.ClientSession, url: str, body: msgspec.Struct, kind: type[T]) -> T:
+    async def _post(self, url: str, body: object, kind: type[T], timeout: aiohttp.ClientTimeout) -> T:
+        data = msgspec.json.encode(body)
         try:
-            async with session.post(url, data=msgspec.json.encode(body), raise_for_status=True) as response:
+            async with self._session.post(url, data=data, timeout=timeout, raise_for_status=True) as response:
                 return msgspec.json.decode(await response.read(), type=kind)
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
             raise Unavailable(f"{url}: {error!r}") from error
@@ -49,7 +48,7 @@ def peer_handlers(gossip: Gossip) -> dict[Route, Handler]:
 
     async def claim(call: Call) -> web.Response:
         return web.Response(
-            body=msgspec.json.encode(await gossip.claim(await call.body(Entry))), headers=JSON
+            body=msgspec.json.encode(await gossip.claim(await call.body(list[Entry]))), headers=JSON
         )
 
     return {NEWS: news, CLAIM: claim}
