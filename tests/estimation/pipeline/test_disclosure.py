@@ -106,6 +106,20 @@ def test_the_gram_matrix_shows_no_small_overlap_rare_level_or_rare_value():
     assert sums.subgroups["b"].rows == 503
 
 
+def test_each_arms_regression_is_released_only_where_no_cell_of_an_arm_is_small():
+    sites, names = wards(700, 700), ["age", "diabetes", "payer"]
+    rare = (sites["site_1"]["payer"] == "c") & (sites["site_1"]["diabetes"] == 1)
+    sites["site_1"]["treated"][rare] = np.arange(rare.sum()) < 3
+    finished = run(sites, covariates=names, modifiers=names)
+    sums, columns = sums_of(finished).basis, sites["site_0"]
+    assert sums_of(finished, "site_1").basis.arms is None
+    assert sums.arms.sum(0)[:-1, :-1] == pytest.approx(sums.gram)
+    count, total, squares = sums.arms[1][[0, 0, -1], [0, -1, -1]]
+    assert squares / count - (total / count) ** 2 == pytest.approx(
+        columns["days"][columns["treated"] == 1].var()
+    )
+
+
 def test_a_subgroup_that_the_hospital_withholds_is_in_no_sum():
     sites, subgroups = with_groups(a=range(500), b=range(300, 900))
     sums = sums_of(run(sites, {"limits": Limits(withheld_subgroups=frozenset("a"))}, subgroups=subgroups))
@@ -170,7 +184,7 @@ def test_a_damaged_summary_is_refused_or_else_cannot_stop_the_estimate():
         array = sound.arrays[name].copy()
         if value == "shape":
             array = array.ravel()[1:]
-        elif array.dtype.kind == "f" or value in (0, 127):
+        elif array.size and (array.dtype.kind == "f" or value in (0, 127)):
             array.flat[random.integers(array.size, size=1 + (value == 0) * array.size)] = value
         else:
             continue

@@ -1,5 +1,6 @@
-"""The effect basis psi: an intercept, subgroup flags, the modifiers, and Fourier features of them."""
+"""The effect basis psi: an intercept, subgroup flags, the modifiers, their products, and Fourier features."""
 
+import itertools
 import math
 from collections.abc import Mapping, Sequence
 from functools import cached_property
@@ -24,7 +25,8 @@ UNIT = 256
 """psi is held as whole multiples of 1 / UNIT, so that its sums are exact."""
 
 _REACH = 6.0
-_MOST_TERMS, _MOST_LEVELS, _FULL_SIZE = 100, 11, 48
+_MOST_TERMS, _MOST_LEVELS, _MOST_PRODUCTS, _FULL_SIZE = 100, 11, 18, 56
+_FEW_ROWS = 1500
 _TURN_BITS, _TABLE_BITS = 20, 10
 _COSINE = np.rint(UNIT * cos(2 * math.pi * np.arange(1 << _TABLE_BITS) / (1 << _TABLE_BITS)))
 
@@ -49,7 +51,11 @@ class Wave(Struct, frozen=True, array_like=True):
 
 class BasisPlan(Struct, frozen=True):
     terms: tuple[Term, ...]
+    products: tuple[tuple[int, int], ...]  # of two terms' columns
     waves: tuple[Wave, ...]
+    by_arm: bool
+    """Whether sites also send each arm's regression of the outcome on psi. That is free of confounding only
+    if psi has every covariate, and is worth its size only where scores are too few to shape a function."""
 
 
 def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> BasisPlan:
@@ -70,10 +76,21 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
     values = median_high(sizes or [0]) * max(len(question.modifiers) + len(question.subgroups), 1)
     size = min(_FULL_SIZE, math.isqrt(values // 4), math.isqrt(sum(sizes)) // 8)
     flags = [1 + at for at, term in enumerate(terms) if term.kind == "level"]
-    count = min(size - 1 - len(terms), 8 * len(smooth))
+    numbers = [1 + at for at, term in enumerate(terms) if term.kind == "number"]
+    room = max(size - 1 - len(terms), 0)
+    products = _products(numbers, flags)[: min(room // 2, _MOST_PRODUCTS)]
+    count = min(room - len(products), 8 * len(smooth))
+    waves = tuple(_wave(number, smooth, flags, question.seed) for number in range(count))
+    by_arm = 0 < len(question.modifiers) == len(question.covariates) and 0 < sum(sizes) < _FEW_ROWS
     return BasisPlan(
-        tuple(terms), tuple(_wave(number, smooth, flags, question.seed) for number in range(count))
+        tuple(terms), tuple(products), waves, by_arm and len(terms) < _FULL_SIZE and not question.follow_up
     )
+
+
+def _products(numbers: Sequence[int], flags: Sequence[int]) -> list[tuple[int, int]]:
+    """A number with a flag or another number. Those of the modifiers that were listed first come first."""
+    pairs = [*itertools.product(numbers, flags), *itertools.combinations(numbers, 2)]
+    return sorted(pairs, key=sum)
 
 
 def _wave(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -> Wave:
@@ -94,9 +111,14 @@ def _wave(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -
 
 class Basis:
     def __init__(self, plan: BasisPlan, question: Question, encoding: Encoding) -> None:
-        self.terms, self.waves = plan.terms, plan.waves
-        self.size = 1 + len(plan.terms) + len(plan.waves)
-        self.blocks = np.repeat([0, 1, 2], [1, len(plan.terms), len(plan.waves)])
+        self.terms, self.products, self.waves, self.by_arm = (
+            plan.terms,
+            plan.products,
+            plan.waves,
+            plan.by_arm,
+        )
+        self.blocks = np.repeat([0, 1, 2], [1, len(plan.terms), len(plan.products) + len(plan.waves)])
+        self.size = len(self.blocks)
         self.covariates = sorted({term.source for term in plan.terms if term.kind != "subgroup"})
         self.flag_columns = [1 + at for at, term in enumerate(plan.terms) if term.kind != "number"]
         self._question, self._columns, self._subgroups = (
@@ -108,7 +130,8 @@ class Basis:
     @property
     def names(self) -> tuple[str, ...]:
         waves = [f"wave {number + 1}" for number in range(len(self.waves))]
-        return ("intercept", *map(self._name, self.terms), *waves)
+        named = ("intercept", *map(self._name, self.terms))
+        return (*named, *(f"{named[left]} x {named[right]}" for left, right in self.products), *waves)
 
     def _name(self, term: Term) -> str:
         if term.kind == "subgroup":
@@ -152,7 +175,9 @@ class Basis:
                 self._lines[term.source].take(code + CODE_LIMIT, out=psi[column], mode="clip")
             else:
                 np.multiply(self.flag(column, codes, subgroups), float(UNIT), out=psi[column])
-        for column, wave in enumerate(self.waves, 1 + len(self.terms)):
+        for column, (left, right) in enumerate(self.products, 1 + len(self.terms)):
+            np.rint(np.clip(psi[left] * psi[right] / UNIT, -_REACH * UNIT, _REACH * UNIT), out=psi[column])
+        for column, wave in enumerate(self.waves, self.size - len(self.waves)):
             phase = np.full(psi.shape[1], wave.phase, np.int32)
             for covariate, frequency in zip(wave.covariates, wave.frequencies, strict=True):
                 phase += frequency * scores.get(covariate, 0)
@@ -201,7 +226,7 @@ class Basis:
         ]
         own += [
             column
-            for column, wave in enumerate(self.waves, 1 + len(self.terms))
+            for column, wave in enumerate(self.waves, self.size - len(self.waves))
             if wave.covariates == (index,) and not wave.flag
         ]
         codes = {covariate: along * (covariate == index) for covariate in self.covariates}

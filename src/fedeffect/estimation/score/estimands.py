@@ -116,16 +116,23 @@ def basis_sums(block: Block, scores: Scores, basis: Basis, survey: Survey) -> di
         {index: block.codes[index] for index in basis.covariates}, block.subgroups, survey.levelled
     )
     outcome, largest = scores.outcome, float(max(psi.max(), -psi.min(), UNIT))
-    modelled = outcome.means[1] - outcome.means[0]
-    effect = modelled + np.where(block.treated, scores.inverse[1], -scores.inverse[0]) * outcome.residual
-    vectors = product(psi, fixed(np.array([effect, modelled, *outcome.bias])), largest).T
-    gram = product(psi, psi, largest)
+    signed = np.where(block.treated, scores.inverse[1], -scores.inverse[0])
+    effect = outcome.means[1] - outcome.means[0] + signed * outcome.residual
+    sums = {"vectors": product(psi, fixed(np.array([effect, *outcome.bias])), largest).T}
+    sums["gram"] = product(psi, psi, largest)
+    if basis.by_arm:
+        sums["regressions"] = np.array(
+            [_regression(psi, block, arm) for arm in (~block.treated, block.treated)]
+        )
     psi *= ROOT_GAIN * np.sqrt(
         scores.inverse[0] * outcome.variance[0] + scores.inverse[1] * outcome.variance[1]
     )
     np.rint(psi, out=psi)
-    return {
-        "vectors": vectors,
-        "gram": gram,
-        "variance": product(psi, psi, float(max(psi.max(), -psi.min()))),
-    }
+    return sums | {"variance": product(psi, psi, float(max(psi.max(), -psi.min())))}
+
+
+def _regression(psi: Floats, block: Block, arm: Mask) -> Integers:
+    """Sum of z z' over an arm, with z = (psi, Y), in units of 1 / (UNIT ONE)."""
+    psi, outcome = psi[:, arm & block.known], block.outcome[arm & block.known]
+    upper = product(psi, fixed(np.vstack([psi / UNIT, outcome])), float(np.abs(psi).max(initial=UNIT)))
+    return np.vstack([upper, np.r_[upper[:, -1], UNIT * totals(fixed(outcome[None] * outcome))]])

@@ -9,6 +9,7 @@ import numpy as np
 
 from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.encoded import EncodedCohort
+from fedeffect.estimation.cohort.selection import Census
 from fedeffect.estimation.disclosure import coarse, fits, rounded
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.protocol import Draft, Limits, Part
@@ -23,13 +24,14 @@ from fedeffect.exact.message import Message
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.roles import uses
 
+_AFTER_VECTORS = {"matrices", "regressions"}
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
 """An effect is a vector of totals, and a matrix of their products and expected products."""
 
 
-def _offers(request: ScoreRequest, survey: Survey, rows: int) -> Iterator[tuple[list[str], list[Part]]]:
+def _offers(request: ScoreRequest, survey: Survey, census: Census) -> Iterator[tuple[list[str], list[Part]]]:
     """Groups of parts that go together or not at all, most important first."""
-    question, size = request.question, request.basis.size
+    question, size, rows = request.question, request.basis.size, sum(census.rows)
     values = rows * len({column for _, column in uses(question)})
 
     def effects(label: str, names: list[str]) -> tuple[list[str], list[Part]]:
@@ -42,7 +44,7 @@ def _offers(request: ScoreRequest, survey: Survey, rows: int) -> Iterator[tuple[
         yield effects("time lost", ["time lost"])
     for index in np.flatnonzero(survey.subgroups):
         yield effects(f"subgroup {index}", [f"subgroup {index}"])
-    yield ["vectors"], [Part(f"basis vector {index}", size, rows) for index in range(3 + BIAS_TERMS)]
+    yield ["vectors"], [Part(f"basis vector {index}", size, rows) for index in range(2 + BIAS_TERMS)]
     sources = {
         *question.modifiers,
         *(c for text in question.subgroups.values() for c in parse_condition(text).columns()),
@@ -51,6 +53,15 @@ def _offers(request: ScoreRequest, survey: Survey, rows: int) -> Iterator[tuple[
         ["matrices"],
         [Part(name, size * (size + 1) // 2, rows * max(len(sources), 1)) for name in ("A", "C")],
     )
+    if request.basis.by_arm and survey.arms_cross_safely:
+        entries = (size + 1) * (size + 2) // 2
+        yield (
+            ["regressions"],
+            [
+                Part(f"arm {arm}'s regression", entries, n * (len(sources) + 1))
+                for arm, n in enumerate(census.rows)
+            ],
+        )
     yield effects("treated", ["treated"])
     yield effects("overlap", ["overlap"])
     yield ["sensitivity"], [Part("sensitivity: totals", 4, rows), Part("sensitivity: products", 10, values)]
@@ -62,12 +73,16 @@ def _offers(request: ScoreRequest, survey: Survey, rows: int) -> Iterator[tuple[
     yield ["histogram"], [Part("propensity histogram", 2 * checks.BINS, rows)]
 
 
-def _choose(request: ScoreRequest, survey: Survey, rows: int, limits: Limits) -> tuple[set[str], list[Part]]:
+def _choose(
+    request: ScoreRequest, survey: Survey, census: Census, limits: Limits
+) -> tuple[set[str], list[Part]]:
     """The first group is always offered: if even that is too much for the policy, the gate declines."""
     released: set[str] = set()
     declared: list[Part] = []
-    for names, parts in _offers(request, survey, rows):
-        if not released or (fits(parts, limits) and (names != ["matrices"] or "vectors" in released)):
+    for names, parts in _offers(request, survey, census):
+        if not released or (
+            fits(parts, limits) and (_AFTER_VECTORS.isdisjoint(names) or "vectors" in released)
+        ):
             released.update(names)
             declared += parts
     return released, declared
@@ -77,7 +92,7 @@ def draft(
     request: ScoreRequest, cohort: EncodedCohort, survey: Survey, sums: dict[str, Floats], limits: Limits
 ) -> Draft:
     census, arrays = cohort.census, layout.zeros(summary.shapes(request))
-    released, declared = _choose(request, survey, cohort.rows, limits)
+    released, declared = _choose(request, survey, census, limits)
     arrays["released"][:] = [name in released for name in summary.parts(request)]
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
     arrays["unknown"][:] = rounded(census.unknown, limits)
@@ -104,6 +119,9 @@ def draft(
         "histogram": rounded(sums["histogram"], limits),
         "balance": checks.balance(sums, checks.balance_terms(request.encoding), limits),
     }
+    if request.basis.by_arm:
+        rows, columns = np.triu_indices(request.basis.size + 1)
+        others["regressions"] = sums["regressions"][:, rows, columns] / (UNIT * ONE)
     for name in released.intersection(others):
         arrays[name][:] = others[name]
     arrays["levelled"][list(survey.levelled)] = "vectors" in released

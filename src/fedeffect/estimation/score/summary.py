@@ -29,7 +29,16 @@ from fedeffect.exact.linalg import matmul, matvec
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
-OTHER_PARTS = ("sensitivity", "vectors", "matrices", "explained", "support", "histogram", "balance")
+OTHER_PARTS = (
+    "sensitivity",
+    "vectors",
+    "matrices",
+    "regressions",
+    "explained",
+    "support",
+    "histogram",
+    "balance",
+)
 _LARGEST = 1e100
 
 
@@ -50,8 +59,9 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "odd": ("uint8", (len(request.encoding.columns) + 1,)),
         "effects": ("float64", (len(request.effects), BIAS.start + BIAS_TERMS)),
         "sensitivity": ("float64", (14,)),
-        "vectors": ("float64", (3 + BIAS_TERMS, size)),  # psi times 1, G, m1 - m0 and each bias term
+        "vectors": ("float64", (2 + BIAS_TERMS, size)),  # psi times 1, G and each bias term
         "matrices": ("float64", (2, size * (size + 1) // 2)),  # upper triangles of A and C
+        "regressions": ("float64", (2, (size + 1) * (size + 2) // 2 * request.basis.by_arm)),
         "levelled": ("uint8", (size,)),
         "explained": ("int16", (2,)),
         "support": ("int64", (10,)),
@@ -76,7 +86,10 @@ def check(request: ScoreRequest, summary: Message) -> None:
     for name, low, high in [
         *((name, 0, 1) for name in ("released", "odd", "levelled")),
         *((name, 0, 2 * rows) for name in ("unknown", "reached", "histogram")),
-        *((name, -_LARGEST, _LARGEST) for name in ("effects", "sensitivity", "vectors", "matrices")),
+        *(
+            (name, -_LARGEST, _LARGEST)
+            for name in ("effects", "sensitivity", "vectors", "matrices", "regressions")
+        ),
         ("support", 0, layout.MOST_ROWS),
         ("attrition", MASKED, layout.MOST_ROWS),
         ("explained", -9 * THOUSAND, THOUSAND),
@@ -96,6 +109,8 @@ def check(request: ScoreRequest, summary: Message) -> None:
     if released["vectors"]:
         mix = arrays["vectors"][0]
         layout.require(mix[0] == rows and (np.abs(mix) <= 8 * rows).all(), "its patient mix is out of range")
+    if released["regressions"]:
+        _check_regressions(request, summary, rows)
     if released["matrices"]:
         gram, variance = map(_square, arrays["matrices"])
         layout.require(
@@ -105,6 +120,13 @@ def check(request: ScoreRequest, summary: Message) -> None:
         layout.require(
             _is_gram(gram, 0.0) and _is_gram(variance, 0.0), "its basis sums are not sums of squares"
         )
+
+
+def _check_regressions(request: ScoreRequest, summary: Message, rows: int) -> None:
+    layout.require(request.basis.by_arm, "it releases a part that was not asked for")
+    for arm in map(_square, summary.arrays["regressions"]):
+        sound = 1 <= arm[0, 0] <= rows and (np.abs(arm[:-1, :-1]) <= 64 * rows).all()
+        layout.require(sound and _is_gram(arm, 1e-6 * rows), "its arms' sums are not sums of squares")
 
 
 def _check_effect(sums: Floats, arm_rows: Floats, *, risk: bool) -> None:
@@ -183,7 +205,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         restricted_mean=effects.get("restricted mean"),
         time_lost=effects.get("time lost"),
         curve=curve if len(curve) == CURVE_POINTS else None,
-        basis=_basis(summary, outcome.scale, released["matrices"]) if released["vectors"] else None,
+        basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
         checks=_checks(request, summary, released),
     )
     if not released["sensitivity"]:
@@ -193,13 +215,16 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     )
 
 
-def _basis(summary: Message, scale: float, matrices: bool) -> BasisSums:
+def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSums:
     vectors, (gram, variance) = summary.arrays["vectors"], summary.arrays["matrices"]
+    matrices, units, arms = released["matrices"], np.r_[np.ones(vectors.shape[1]), scale], None
+    if released["regressions"]:
+        arms = np.array([_square(arm) for arm in summary.arrays["regressions"]]) * units * units[:, None]
     return BasisSums(
+        arms=arms,
         mix=vectors[0],
         scores=vectors[1] * scale,
-        modelled=vectors[2] * scale,
-        bias=vectors[3:] * scale,
+        bias=vectors[2:] * scale,
         gram=_square(gram) if matrices else None,
         variance=_square(variance) * (scale * scale) if matrices else None,
         levelled=tuple(np.flatnonzero(summary.arrays["levelled"]).tolist()),

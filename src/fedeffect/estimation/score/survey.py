@@ -31,6 +31,7 @@ class Survey:
     controls_known: NDArray[np.float64]  # (2, controls): the share of each arm with the control recorded
     levelled: dict[int, float]  # basis columns to replace with a constant
     cells: dict[str, list[int]]
+    arms_cross_safely: bool = False  # whether each arm's own Gram matrix may be released too
 
 
 @dataclass(frozen=True)
@@ -78,8 +79,10 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
             levelled[column] = 0.0
     controls = (tallies["control patients"] >= limits.min_cell).all(0)
     cells["negative controls"] = tallies["control patients"][:, controls].ravel().tolist()
+    complete = limits.min_cell == 1 or not any(cohort.census.unknown)
+    by_arm = basis.by_arm and complete and _arms_cross_safely(basis, tallies, levelled, limits)
     known = np.maximum(tallies["control rows"], 1) / np.array(cohort.census.rows)[:, None]
-    return Survey(subgroups, tuple(map(bool, np.ravel(controls))), known, levelled, cells)
+    return Survey(subgroups, tuple(map(bool, np.ravel(controls))), known, levelled, cells, by_arm)
 
 
 def _atoms(block: Block, flags: Mask) -> _Atoms:
@@ -103,8 +106,7 @@ def _tally(request: ScoreRequest, block: Block, flags: Mask) -> dict[str, Counts
         "rows": _crossed(flags, np.ones_like(block.first)),
         "patients": _crossed(flags, block.first),
         "recorded": np.array([_crossed(flags, arm & block.known) for arm in arms]),
-        "counted": np.array([_counts(flags[1:], arm) for arm in counted]),
-        "arm rows": np.array([_counts(flags[1:], arm) for arm in arms]),
+        "counted": np.array([_crossed(flags, arm) for arm in counted]),
         "control rows": np.array([_counts(block.controls_known, arm) for arm in arms]),
         "control patients": np.array([_counts(block.controls_known, arm & block.first) for arm in arms]),
     }
@@ -143,18 +145,18 @@ def _choose_flags(
         if column <= len(names):
             empty = tallies["rows"][0, flag] == 0
             safe &= names[column - 1] not in limits.withheld_subgroups
-            safe &= bool(empty or tallies["counted"][:, flag - 1].all())
+            safe &= bool(empty or tallies["counted"][:, 0, flag].all())
         if safe:
             summed.append(flag)
             for span, new in zip(spans, axes, strict=True):
                 span.accept(new)
-        if safe and _crosses_safely(basis, tallies, crossed, flag, limits):
+        if safe and _crosses_safely(basis, (tallies["rows"], tallies["patients"]), crossed, flag, limits):
             crossed.append(flag)
         else:
             levelled[column] = min(
                 float(rounded(tallies["rows"][0, flag], limits) / tallies["rows"][0, 0]), 1.0
             )
-    inside = tallies["counted"][:, [flag - 1 for flag in summed[1:]]]
+    inside = tallies["counted"][:, 0, summed]
     cells = {"subgroups and flags": inside.ravel().tolist()}
     cells["pairs of flags"] = tallies["patients"][np.ix_(crossed, crossed)].ravel().tolist()
     return tuple(flag in summed for flag in range(1, len(names) + 1)), levelled, cells
@@ -177,7 +179,7 @@ def _rank(matrix: Counts) -> int:
 
 
 def _crosses_safely(
-    basis: Basis, tallies: dict[str, Counts], crossed: list[int], flag: int, limits: Limits
+    basis: Basis, tallies: tuple[Counts, Counts], crossed: list[int], flag: int, limits: Limits
 ) -> bool:
     """The Gram matrix cross-tabulates every two modifiers or subgroups, so no such cell may be small."""
     groups: dict[tuple[bool, int], list[int]] = {}
@@ -187,12 +189,21 @@ def _crosses_safely(
         own.append(member)
     for other in [[0], *groups.values()]:
         if other is not own:
-            rows, patients = (
-                _cross_table(tallies[name][np.ix_(own, other)]) for name in ("rows", "patients")
-            )
+            rows, patients = (_cross_table(counts[np.ix_(own, other)]) for counts in tallies)
             if ((rows > 0) & (patients < limits.min_cell)).any():
                 return False
     return True
+
+
+def _arms_cross_safely(
+    basis: Basis, tallies: dict[str, Counts], levelled: dict[int, float], limits: Limits
+) -> bool:
+    flags = [flag for flag, column in enumerate(basis.flag_columns, 1) if column not in levelled]
+    return all(
+        _crosses_safely(basis, arm, flags[:at], flag, limits)
+        for arm in zip(tallies["recorded"], tallies["counted"], strict=True)
+        for at, flag in enumerate(flags)
+    )
 
 
 def _cross_table(counts: Counts) -> Counts:

@@ -19,11 +19,11 @@ class BasisSums:
 
     mix: Floats  # sum psi; (q,)
     scores: Floats  # b = sum psi G; (q,)
-    modelled: Floats  # sum psi (m1 - m0); (q,)
     bias: Floats  # sum psi times each bias term; (terms, q)
     gram: Floats | None  # A = sum psi psi'
     variance: Floats | None  # C = sum psi psi' v(x), for the score variance v that the models predict
     levelled: tuple[int, ...]
+    arms: Floats | None = None  # sum z z' in each arm, with z = (psi, Y - a centre); (2, q + 1, q + 1)
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,112 @@
+"""Censored outcomes, against known hazards and against the textbook estimator."""
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation.score import hazards
+from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL, network, truths
+from tests.estimation.pipeline.wards import check, covers, entry, joined, rows_of, run
+
+
+def near(interval, truth, errors=3):
+    return abs(interval.estimate - truth) < errors * (interval.high - interval.low) / 3.92
+
+
+def as_binary(columns):
+    return columns | {"by_horizon": columns["readmitted"] * (columns["time"] <= HORIZON)}
+
+
+@pytest.fixture(scope="module")
+def sites():
+    return network(30_000, 10_000)
+
+
+def test_risk_curve_and_restricted_means_are_right_where_dropping_the_censored_is_not(sites):
+    curve, free, lost = truths(joined(sites)["risk"])
+    estimate = run(sites, **SURVIVAL).estimate
+    assert near(estimate.effect, curve[-1])
+    assert near(estimate.survival.restricted_mean, free)
+    assert near(estimate.survival.time_lost, lost)
+    assert [point.time for point in estimate.survival.curve] == list(range(9, 91, 9))
+    assert all(
+        near(point.difference, truth) for point, truth in zip(estimate.survival.curve, curve, strict=True)
+    )
+    complete = {
+        name: rows_of(as_binary(site), (site["time"] >= HORIZON) | (site["readmitted"] + site["died"] > 0))
+        for name, site in sites.items()
+    }
+    assert not near(run(complete, outcome="by_horizon", outcome_type="binary").estimate.effect, curve[-1], 5)
+
+
+@pytest.mark.parametrize("wrong", ["censoring", "events", "both"])
+def test_either_the_censoring_model_or_the_event_models_may_be_wrong(sites, monkeypatch, wrong):
+    def fit(indices, last, struck, own):
+        right = hazards_fit(indices, last, struck, own)
+        spoilt = wrong == "both" or (own == len(indices) - 1) == (wrong == "censoring")
+        return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3) if spoilt else right
+
+    hazards_fit, sound = hazards.fit_hazard, run(sites, **SURVIVAL).estimate.arms.treated.outcome
+    monkeypatch.setattr(hazards, "fit_hazard", fit)
+    risk = run(sites, **SURVIVAL).estimate.arms.treated.outcome
+    assert near(risk, sound.estimate, 2) == (wrong != "both")
+
+
+def aalen_johansen(time, event, competing):
+    free, risk = 1.0, 0.0
+    for day in np.unique(time[time <= HORIZON]):
+        at_risk = np.count_nonzero(time >= day)
+        risk += free * event[time == day].sum() / at_risk
+        free *= 1 - (event + competing)[time == day].sum() / at_risk
+    return risk
+
+
+@pytest.mark.parametrize("step", [1, 30])
+def test_with_no_covariates_each_arm_is_the_aalen_johansen_estimate_even_with_heavy_ties(step):
+    (columns,) = network(5000, whole_days=True).values()
+    columns["time"] = np.ceil(columns["time"] / step) * step
+    arms = run({"only": columns}, covariates=[], **SURVIVAL).estimate.arms
+    for treated, arm in enumerate((arms.control, arms.treated)):
+        rows = rows_of(columns, columns["treated"] == treated)
+        expected = aalen_johansen(rows["time"], rows["readmitted"], rows["died"])
+        assert arm.outcome.estimate == pytest.approx(expected, abs=0.002)
+
+
+def test_with_no_censoring_it_is_the_binary_estimate():
+    sites = {name: as_binary(site) for name, site in network(4000, 4000).items()}
+    for columns in sites.values():
+        columns["time"][columns["readmitted"] == 0] = HORIZON
+    timed = run(sites, **SURVIVAL | {"follow_up": {"time": "time", "horizon": HORIZON}}).estimate
+    plain = run(sites, outcome="by_horizon", outcome_type="binary").estimate
+    assert timed.effect.estimate == pytest.approx(plain.effect.estimate, abs=0.3 * plain.standard_error)
+    assert timed.standard_error == pytest.approx(plain.standard_error, rel=0.05)
+    assert timed.arms.treated.events == plain.arms.treated.events
+
+
+def test_a_landmark_keeps_those_who_died_before_treatment_out_of_the_controls():
+    random, rows = np.random.default_rng(0), 20_000
+    time, planned = random.exponential(60, rows), random.uniform(0, 28, rows)
+    given = (random.random(rows) < 0.6) & (planned < time)  # and it does nothing
+    columns = {"time": time, "died": np.ones(rows), "treated": given, "day": np.where(given, planned, np.nan)}
+    plan = {"time": "time", "horizon": HORIZON}
+    changes = {"covariates": [], "outcome": "died", "outcome_type": "survival"}
+    assert run({"only": columns}, follow_up=plan, **changes).estimate.effect.high < -0.03
+    estimate = run(
+        {"only": columns}, follow_up=plan | {"treatment_time": "day", "landmark": 14}, **changes
+    ).estimate
+    assert covers(estimate.effect, 0)
+    assert estimate.attrition[2].lost == np.count_nonzero(time <= 14)
+    assert estimate.arms.treated.rows == np.count_nonzero(given & (planned <= 14) & (time > 14))
+    assert estimate.survival.curve[0].time == pytest.approx(21.6)
+
+
+def test_follow_up_that_is_short_or_unrecorded_is_never_read_as_no_event():
+    sites = network(6000, 2000, 2000)
+    sites["site_0"]["time"][::5] = np.nan
+    for name, cut in (("site_1", 40), ("site_2", 89)):
+        columns = sites[name]
+        short = (columns["time"] > cut) & ((name == "site_1") | (np.arange(2000) > 60))
+        columns["time"][short], columns["readmitted"][short], columns["died"][short] = cut, 0, 0
+    estimate = run(sites, **SURVIVAL).estimate
+    assert "horizon" in entry(estimate, "site_1").reason
+    assert check(entry(estimate, "site_2"), "follow_up").verdict == "fail"
+    assert near(entry(estimate, "site_0").own, truths(sites["site_0"]["risk"])[0][-1])
