@@ -112,6 +112,12 @@ def test_hiding_a_numbered_sites_name_leaves_other_numbers_alone():
     assert "1 of 5 sites sent a refusal: Site 1, Site 3." in html
 
 
+def test_hiding_names_reaches_a_covariates_level_but_not_an_ordinary_word():
+    result = estimate(["UK", "NEW", "IT"], warnings=("Imbalance in country = uk: it is new.",))
+    html = pages.report_page(Shown(shown(result)), STUDY, hide_names=True)
+    assert "Imbalance in country = Site 1: it is new." in html
+
+
 def test_merging_sites_into_bands_keeps_each_rows_total_and_the_families_apart():
     heat = charts.heat_map(estimate([str(number) for number in range(200)]))
     assert len(heat.labels) <= charts.MOST_BANDS + 1

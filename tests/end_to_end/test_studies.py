@@ -56,6 +56,8 @@ def test_mistakes_are_named_before_any_site_does_work(network, study, tmp_path):
     assert not network.json("list")
     counts = network.json("dry-run", study)["counts"]
     assert {count["site"]: count["rows"] for count in counts} == hospitals.ROWS
+    adults = write_study(tmp_path / "adults.toml", cohort="age >= 65")
+    assert "Outside the cohort" in network.command("dry-run", adults).stdout
     nobody = network.json(
         "submit", write_study(tmp_path / "nobody.toml", cohort="age > 200"), "--wait", expect=1
     )

@@ -7,7 +7,7 @@ import click
 from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
 from fedeffect.cli.terminal import show, table
-from fedeffect.console.wording import decimals, interval, plural
+from fedeffect.console.wording import decimals, interval, level, plural
 from fedeffect.estimation import bundle as bundles
 
 _bundle = click.argument("file", type=options.EXISTING_FILE)
@@ -55,7 +55,7 @@ def predict(file: Path, profiles: Path, site: str | None, as_json: bool) -> None
         return options.print_json(intervals)
     places = decimals(*intervals)
     rows = (
-        [*("" if cell is None else str(cell) for cell in row.values()), interval(effect, places)]
+        [*("" if cell is None else level(cell) for cell in row.values()), interval(effect, places)]
         for row, effect in zip(patients.to_pylist(), intervals, strict=True)
     )
     return show(table([*patients.column_names, ">Effect (95% interval)"], rows))

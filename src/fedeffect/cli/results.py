@@ -1,7 +1,7 @@
 """A result, as a terminal shows it: the headline and its warnings come last, where the eye lands."""
 
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 import click
@@ -14,7 +14,7 @@ from fedeffect.cli.exits import FAILED
 from fedeffect.cli.terminal import Cell, console, note, show, table, text
 from fedeffect.console import wording
 from fedeffect.console.wording import count, interval, plural
-from fedeffect.wire.api import Status
+from fedeffect.wire.api import SiteCount, Status
 from fedeffect.wire.shown import Shown
 
 if TYPE_CHECKING:
@@ -58,8 +58,7 @@ def state_cell(state: str) -> Text:
 
 def _unpublished(status: Status) -> Iterator[RenderableType]:
     if status.counts is not None:
-        rows = ((c.site, state_cell(c.status), count(c.rows), c.reason or "") for c in status.counts)
-        yield table(["Site", "Status", ">Cohort", "Reason"], rows)
+        yield _counts(status.counts)
         counted = [c.rows or 0 for c in status.counts if c.status == "included"]
         sites = f"{len(counted):,} of {plural(len(status.counts), 'site')}"
         yield f"\nThe cohort has {plural(sum(counted), 'row')} at {sites}."
@@ -76,6 +75,19 @@ def _unpublished(status: Status) -> Iterator[RenderableType]:
         yield f"{wording.step_name(progress.step)}{answers}."
     if status.state == "pending" and status.waiting_for:
         yield f"Waiting for {wording.some_of(status.waiting_for, 20)}."
+
+
+def _counts(counts: Sequence[SiteCount]) -> Table:
+    """A column for each step at which some site loses rows, or too few to say."""
+    lost = [{step["step"]: step["lost"] for step in site.attrition or ()} for site in counts]
+    steps = list(dict.fromkeys(step for each in lost for step, rows in each.items() if rows != 0))
+    rows: list[list[Cell]] = []
+    for site, each in zip(counts, lost, strict=True):
+        numbers = map(count, [*map(each.get, steps), site.rows])
+        rows.append([site.site, state_cell(site.status), *numbers, site.reason or ""])
+    return table(
+        ["Site", "Status", *(f">{wording.label(step)}" for step in steps), ">Cohort", "Reason"], rows
+    )
 
 
 def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]:

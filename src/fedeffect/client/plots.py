@@ -33,10 +33,10 @@ class Plots:
             if site.status != "included":
                 label.set_color(BAD)
         if len(sites) < len(self._estimate.sites):
-            ax.set_title(f"{len(sites)} of {len(self._estimate.sites):,} sites")
+            ax.set_ylabel(f"{len(sites)} of {len(self._estimate.sites):,} sites")
         axis = charts.site_axis(self._estimate)
         ax.set_xlim(axis.low, axis.high)
-        ax.legend(frameon=False)
+        ax.legend(frameon=False, ncols=3, loc="lower center", bbox_to_anchor=(0.5, 1))
         return ax
 
     def subgroups(self, ax: Axes | None = None) -> Axes:

@@ -34,7 +34,8 @@ class Pseudonyms:
         any_spelling = (
             "|".join(r"[\W_]{0,2}".join(map(re.escape, _letters(name))) for name in words) or "(?!)"
         )
-        self._in_sentences = re.compile(rf"{quoted}|(?<![^\W_])(?:{as_written})(?![^\W_])")
+        as_a_level = f"(?<== )(?i:{any_spelling})"  # "country = uk"; levels are in lower case
+        self._in_sentences = re.compile(rf"{quoted}|(?<![^\W_])(?:{as_written}|{as_a_level})(?![^\W_])")
         self._in_free_text = re.compile(rf"{quoted}|(?<![^\W_])(?i:{any_spelling})(?![^\W_])")
         self._text = cache(self._text)  # type: ignore[method-assign]
 

@@ -54,7 +54,7 @@ def count(value: int | None) -> str:
 
 
 def level(value: float | str) -> str:
-    return value if isinstance(value, str) else f"{value:g}"
+    return f"{value:g}" if isinstance(value, float) else str(value)
 
 
 def percent(share: float | None, places: int = 0) -> str:
