@@ -1,0 +1,221 @@
+"""Checks on what the estimates say. Each yields a sentence for each violation."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Self
+
+from benchmarks.promises.record import Call, Content, Posed, Record, Seen, SiteEntry
+from benchmarks.promises.workload import questions
+from fedeffect import synth
+
+CONTRIBUTED = ("included", "discordant")
+MISSING = ("absent", "declined", "not_estimable")
+ROUNDING = 10
+"""A size that a site declares is rounded down to a multiple of 11."""
+
+
+@dataclass(frozen=True)
+class Counts:
+    """True rows by site, for one question."""
+
+    cohort: dict[str, int]
+    subgroups: dict[str, dict[str, int]]
+
+    @classmethod
+    def of_each_question(cls, world: synth.World) -> list[Self]:
+        def groups(study: synth.Study) -> object:
+            return study.cohort, tuple(study.subgroups.items())
+
+        distinct = {groups(study): study for study in questions(world)}
+        counts = {
+            key: cls(
+                {name: site.cohort.rows for name, site in truth.sites.items()},
+                {
+                    group: {name: site.subgroups[group].rows for name, site in truth.sites.items()}
+                    for group in truth.study.subgroups
+                },
+            )
+            for key, truth in zip(distinct, synth.truths(world, [*distinct.values()]), strict=True)
+        }
+        return [counts[groups(study)] for study in questions(world)]
+
+
+@dataclass(frozen=True)
+class Version:
+    """One version of one study's estimate, as `call` first showed it."""
+
+    call: Call
+    seen: Seen
+    posed: Posed
+    content: Content
+
+    def __str__(self) -> str:
+        return f"{self.seen.study} version {self.seen.version}"
+
+    def sites(self, *statuses: str) -> dict[str, SiteEntry]:
+        return {site.site: site for site in self.content.sites if site.status in statuses}
+
+
+def versions(record: Record) -> dict[tuple[str, int], Version]:
+    found: dict[tuple[str, int], Version] = {}
+    for study, sightings in record.sightings().items():
+        for call, seen in sightings:
+            if seen.content and seen.version and (study, seen.version) not in found:
+                posed, content = record.posed[seen.title], record.contents[seen.content]
+                found[study, seen.version] = Version(call, seen, posed, content)
+    return found
+
+
+def never_partial(record: Record) -> Iterator[str]:
+    for study, sightings in record.sightings().items():
+        for call, seen in sightings:
+            parts = (seen.version, seen.digest, seen.content)
+            if seen.state != "published":
+                if any(parts) or seen.versions:
+                    yield f"{study}: {record.when(call)} is {seen.state}, with part of an estimate"
+            elif call.verb == "show" and not (all(parts) and seen.version == (call.version or seen.versions)):
+                yield f"{study}: {record.when(call)} asked for version {call.version} and got {seen}"
+    for version in versions(record).values():
+        if version.content.lacks:
+            yield f"{version} lacks {version.content.lacks}"
+
+
+def versions_never_change(record: Record) -> Iterator[str]:
+    """A version's fields and digest are the same in every answer, and its bytes hash to that digest."""
+    forms = defaultdict(dict)
+    for call in record.calls:
+        if call.verb == "estimate" and call.status == 200:
+            forms[call.study, call.version][call.answer.file, call.answer.content] = call
+        for seen in call.answer.seen:
+            if seen.content:
+                forms[seen.study, seen.version][seen.digest, seen.content] = call
+    for (study, version), calls in forms.items():
+        if len(calls) > 1:
+            yield f"{study} version {version} differs in {' and '.join(map(record.when, calls.values()))}"
+
+
+def late_sites_only_add(record: Record) -> Iterator[str]:
+    found = versions(record)
+    for (study, number), version in found.items():
+        if not (before := found.get((study, number - 1))):
+            continue
+        kept = {(site.site, site.summary) for site in version.sites(*CONTRIBUTED).values()}
+        if version.content.round != before.content.round:
+            yield f"{version} answers another round than the one before"
+        if not {(site.site, site.summary) for site in before.sites(*CONTRIBUTED).values()} <= kept:
+            yield f"{version} drops or replaces a summary of the one before"
+        if not version.sites("absent").keys() < before.sites("absent").keys():
+            yield f"{version} adds no late site to the one before"
+
+
+def one_summary_a_site(record: Record) -> Iterator[str]:
+    for version in versions(record).values():
+        sites = version.sites(*CONTRIBUTED).values()
+        if len({site.summary for site in sites} - {None}) != len(sites):
+            yield f"{version} does not name a summary of its own for each site that contributed"
+        if any(site.summary for site in version.sites(*MISSING).values()):
+            yield f"{version} names a summary for a site that did not contribute"
+
+
+def summaries_are_one_size(record: Record) -> Iterator[str]:
+    for version in versions(record).values():
+        if len(sizes := {site.summary_bytes for site in version.sites(*CONTRIBUTED).values()}) > 1:
+            yield f"{version} has summaries of {sizes} bytes"
+
+
+def absences_are_marked(record: Record, truth: list[Counts]) -> Iterator[str]:
+    for version in versions(record).values():
+        content, missing = version.content, version.sites(*MISSING)
+        listed = [site.site for site in content.sites if site.status in CONTRIBUTED + MISSING]
+        if sorted(listed) != sorted(truth[version.posed.question].cohort):
+            yield f"{version} does not list every site once: {listed}"
+        if unexplained := [name for name, site in missing.items() if not site.reason]:
+            yield f"{version} gives no reason for {unexplained}"
+        if missing and not content.warnings:
+            yield f"{version} has no warning, though {sorted(missing)} did not contribute"
+        headline = {end: (content.effect or {}).get(end) for end in ("low", "high")}
+        if (version.sites("absent") and content.whole_network == headline) or (
+            not missing and content.whole_network != headline
+        ):
+            yield f"{version} has the range {content.whole_network}, without {sorted(missing)}"
+
+
+def coverage_is_honoured(record: Record, truth: list[Counts]) -> Iterator[str]:
+    for version in versions(record).values():
+        rule = version.posed.coverage or {}
+        present, missing = version.sites(*CONTRIBUTED), version.sites(*MISSING)
+        cohort = truth[version.posed.question].cohort
+        if not rule and version.sites("absent"):
+            yield f"{version} must wait for every site, but lacks {sorted(version.sites('absent'))}"
+        if lacking := set(rule.get("required", ())) - present.keys():
+            yield f"{version} lacks the required {sorted(lacking)}"
+        if len(present) < rule.get("min_site_share", 0) * len(cohort):
+            yield f"{version} has {len(present)} sites, under {rule}"
+        covered = sum(cohort.get(name, 0) for name in present)
+        others = sum(max(s.expected_rows or 0, cohort.get(name, 0) - ROUNDING) for name, s in missing.items())
+        if covered < rule.get("min_patient_share", 0.8) * (covered + others):
+            yield f"{version} covers {covered} of {covered + others} patients, under {rule}"
+
+
+def stragglers_get_their_time(record: Record) -> Iterator[str]:
+    """Nobody may see an estimate without a site until `wait_s` after the study was first sent."""
+    sent: dict[str | None, float] = defaultdict(lambda: math.inf)
+    for call in record.calls:
+        sent[call.title] = min(sent[call.title], call.start)
+    for version in versions(record).values():
+        wait_s = (version.posed.coverage or {}).get("wait_s", 0)
+        if version.sites("absent") and (waited := version.call.end - sent[version.posed.title]) < wait_s:
+            yield f"{version} waited {waited:.2f} of {wait_s} s: {record.when(version.call)}"
+
+
+def rows_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:
+    for version in versions(record).values():
+        counts, present = truth[version.posed.question], version.sites(*CONTRIBUTED)
+        for name, site in present.items():
+            if site.rows != counts.cohort.get(name):
+                yield f"{version} has {site.rows} rows at {name}, which holds {counts.cohort.get(name)}"
+        if version.content.rows != (rows := sum(counts.cohort.get(name, 0) for name in present)):
+            yield f"{version} has {version.content.rows} rows, and its sites hold {rows}"
+        for group, entry in version.content.subgroups.items():
+            rows = sum(counts.subgroups[group].get(name, 0) for name in present if name not in entry.omitted)
+            if entry.rows != rows:
+                yield f"{version} has {entry.rows} rows in {group}, and its sites hold {rows}"
+
+
+def faults_change_no_digest(record: Record) -> Iterator[str]:
+    """Studies that wait for every site are a function of the question and the rows."""
+    twins = defaultdict(dict)
+    for version in versions(record).values():
+        if (posed := version.posed).coverage is None:
+            twins[posed.question, posed.seed, posed.probe][version.seen.digest] = version
+    for digests in twins.values():
+        if len(digests) > 1:
+            yield f"One study has different digests in {' and '.join(map(str, digests.values()))}"
+
+
+def every_version_audits(record: Record) -> Iterator[str]:
+    found = versions(record)
+    for call in record.calls:
+        if call.verb == "export" and call.status == 200:
+            audit = record.audits.get(call.answer.file or "")
+            version = found.get((call.study or "", call.version or 0))
+            expected = (call.study, call.version, version and version.seen.digest, None)
+            if version and (not audit or (audit.study, audit.version, audit.digest, audit.error) != expected):
+                yield f"{version}: the bundle from {record.when(call)} audits as {audit}"
+
+
+def the_sweep_is_whole(record: Record) -> Iterator[str]:
+    """Without this, an empty or cut-short record would pass."""
+    if not versions(record):
+        yield "No study published"
+    swept = record.phases.get("sweeping", math.inf)
+    calls = [call for call in record.calls if call.start >= swept and call.status == 200]
+    done = {(call.verb, call.study, call.version, via) for call in calls for via in (call.via, None)}
+    for study, sightings in record.sightings().items():
+        numbers = range(1, max(seen.versions for _, seen in sightings) + 1)
+        reads = [("show", None), *((verb, number) for verb in ("show", "estimate") for number in numbers)]
+        due = {(verb, study, number, via) for verb, number in reads for via in record.began.coordinators}
+        if undone := (due | {("export", study, number, None) for number in numbers}) - done:
+            yield f"{study}: {len(undone)} final calls did not succeed, such as {min(undone, key=str)}"

@@ -1,0 +1,118 @@
+"""Checks on the order of answers. Each yields a sentence for each violation.
+
+A study's status only moves forward, so linearizability needs no search: a call must see at least as
+much as every call that ended before it began, and nothing that nobody had asked for.
+"""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+from benchmarks.promises.calls import progress
+from benchmarks.promises.record import NO_ANSWER, Call, Record, Seen
+
+ALLOWED = {"submit": {409, 429}, "cancel": {409}}
+
+
+def never_stale(record: Record) -> Iterator[str]:
+    for study, sightings in record.sightings().items():
+        by_end = sorted(sightings, key=lambda each: each[0].end)
+        ends = [call.end for call, _ in by_end]
+        furthest = [*itertools.accumulate(by_end, lambda a, b: max(a, b, key=lambda s: progress(s[1])))]
+        for call, seen in sightings:
+            if earlier := bisect.bisect_left(ends, call.start):
+                witness, known = furthest[earlier - 1]
+                if progress(seen) < progress(known):
+                    yield (
+                        f"{study}: {record.when(call)} saw {_tell(seen)}, "
+                        f"after {record.when(witness)} saw {_tell(known)}"
+                    )
+
+
+def never_lost(record: Record) -> Iterator[str]:
+    """Clients ask only for studies and versions that they have been told of, so any 404 is a loss."""
+    for call in record.calls:
+        if call.status == 404:
+            yield f"{call.study} version {call.version}: {record.when(call)} got {call.answer.error}"
+    swept = record.phases.get("sweeping", 0.0)
+    for study, sightings in record.sightings().items():
+        listed = {call.via for call, _ in sightings if call.verb == "list"}
+        if sightings[0][0].end < swept and (missing := set(record.began.coordinators) - listed):
+            yield f"{study} is not in the last listing of {sorted(missing)}"
+
+
+def one_study_a_key(record: Record) -> Iterator[str]:
+    studies = defaultdict(set)
+    for study, sightings in record.sightings().items():
+        titles = {seen.title for _, seen in sightings}
+        if len(titles) > 1:
+            yield f"{study} has been each of {sorted(titles)}"
+        for title in titles & record.posed.keys():
+            studies[record.posed[title].key].add((study, title))
+    yield from (f"key {key} names {sorted(named)}" for key, named in studies.items() if len(named) > 1)
+    for call in record.calls:
+        if call.verb != "submit" or call.title is None:
+            continue
+        stored = {title for _, title in studies.get(record.posed[call.title].key, ())}
+        if call.status == 200 and call.answer.seen[0].title != call.title:
+            yield f"{record.when(call)} sent {call.title} and was given {call.answer.seen[0].title}"
+        if call.status == 409 and not stored - {call.title}:
+            yield f"{record.when(call)} got 409 for {call.title}, though its key names no other study"
+
+
+def one_ending(record: Record) -> Iterator[str]:
+    """Cancelled stays cancelled, closed stays closed, and only an owner's call cancels."""
+    cancels = defaultdict(list)
+    for call in record.calls:
+        if call.verb == "cancel":
+            cancels[call.study].append(call)
+    for study, sightings in record.sightings().items():
+        endings = {seen.state for _, seen in sightings} - {"pending"}
+        if len(endings) > 1:
+            yield f"{study} has been each of {sorted(endings)}"
+        if "cancelled" in endings and any(call.status == 409 for call in cancels[study]):
+            yield f"{study} is cancelled, though a cancel was refused"
+        versions = max(seen.versions for _, seen in sightings)
+        for call, seen in sightings:
+            if seen.closed and seen.versions < versions:
+                yield f"{study} has {versions} versions, but {record.when(call)} saw {_tell(seen)}"
+            if seen.state == "cancelled" and not any(each.start < call.end for each in cancels[study]):
+                yield f"{study}: {record.when(call)} saw it cancelled before anybody asked"
+            if (call.verb == "cancel" and seen.state not in ("cancelled", "failed")) or (
+                call.verb == "close" and not seen.closed
+            ):
+                yield f"{study}: {record.when(call)} succeeded, and left it {_tell(seen)}"
+
+
+def every_study_ends(record: Record) -> Iterator[str]:
+    """Every rule posed can be met once the faults are over, and then every late site answers."""
+    for study, sightings in record.sightings().items():
+        last = max((seen for _, seen in sightings), key=progress)
+        if last.state in ("pending", "failed") or (last.state == "published" and not last.closed):
+            yield f"{study} ({last.title}) was left {_tell(last)}. {last.reason or ''}"
+
+
+def exports_are_logged(record: Record) -> Iterator[str]:
+    logs = {call.study: call for call in record.calls if call.verb == "exports" and call.status == 200}
+    for call in record.calls:
+        if call.verb == "export" and call.status == 200:
+            log = logs.get(call.study)
+            if log is None or (call.member, call.version) not in log.answer.exports:
+                yield f"{call.study}: {record.when(call)} is not in the export log"
+
+
+def only_documented_errors(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        if call.status not in {NO_ANSWER, 200, 404, 503, *ALLOWED.get(call.verb, ())}:
+            yield f"{call.study or call.title}: {record.when(call)} got {call.status} {call.answer.error}"
+        if _has_hung(call):
+            yield f"{call.study or call.title}: {record.when(call)} neither answered nor gave up"
+
+
+def _has_hung(call: Call) -> bool:
+    return call.via is None and call.answer.error == "TimeoutError"
+
+
+def _tell(seen: Seen) -> str:
+    return f"{seen.state} with {seen.versions} versions{', closed' if seen.closed else ''}"

@@ -1,0 +1,185 @@
+"""The record: gzipped JSON lines. Times are seconds since `Began`, on one monotonic clock."""
+
+import gzip
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import msgspec
+
+FILE = "record.jsonl.gz"
+NO_ANSWER = 0
+
+Verb = Literal["submit", "show", "estimate", "export", "exports", "cancel", "close", "list"]
+
+
+class Part(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    pass
+
+
+class Began(Part, frozen=True, tag=True):
+    unix: float
+    coordinators: tuple[str, ...]
+    format: int = 1
+
+
+class Posed(Part, frozen=True, tag=True):
+    """A study, before it is sent. Its title is unique. `question` indexes the scenario's studies."""
+
+    title: str
+    key: str
+    question: int
+    seed: int
+    coverage: dict[str, Any] | None = None
+    probe: bool = False
+
+
+class SiteEntry(Part, frozen=True):
+    site: str
+    status: str
+    reason: str | None = None
+    rows: int | None = None
+    expected_rows: int | None = None
+    summary: str | None = None
+    summary_bytes: int | None = None
+
+
+class SubgroupEntry(Part, frozen=True):
+    rows: int
+    omitted: tuple[str, ...] = ()
+
+
+class Content(Part, frozen=True, tag=True):
+    """What is checked of an estimate, written once. `id` is a hash of all of it, as it was served."""
+
+    id: str
+    lacks: tuple[str, ...] = ()
+    round: str = ""
+    rows: int = 0
+    effect: dict[str, float | None] | None = None
+    whole_network: dict[str, float | None] | None = None
+    warnings: tuple[str, ...] = ()
+    sites: tuple[SiteEntry, ...] = ()
+    subgroups: dict[str, SubgroupEntry] = msgspec.field(default_factory=dict)
+
+
+class Seen(Part, frozen=True):
+    """A study's status in an answer, with its estimate's `Content.id` if it came with one."""
+
+    study: str
+    state: str
+    title: str = ""
+    versions: int = 0
+    closed: bool = False
+    reason: str | None = None
+    version: int | None = None
+    digest: str | None = None
+    content: str | None = None
+
+
+class Answer(Part, frozen=True):
+    """`file` is the SHA-256 of an estimate's bytes or a bundle. `exports` are (name, version)."""
+
+    seen: tuple[Seen, ...] = ()
+    file: str | None = None
+    content: str | None = None
+    exports: tuple[tuple[str, int], ...] = ()
+    error: str | None = None
+
+
+class Call(Part, frozen=True, tag=True):
+    """`via` is the one coordinator asked, or None for the fail-over client."""
+
+    verb: Verb
+    actor: str
+    member: str
+    start: float
+    end: float
+    status: int
+    via: str | None = None
+    study: str | None = None
+    title: str | None = None
+    version: int | None = None
+    answer: Answer = Answer()
+
+
+class Audited(Part, frozen=True, tag=True):
+    """What an offline audit made of the bundle with this hash."""
+
+    file: str
+    study: str = ""
+    version: int = 0
+    digest: str = ""
+    error: str | None = None
+
+
+class Stalled(Part, frozen=True, tag=True):
+    """The recorder itself did not run, so a slow call then is not the network's fault."""
+
+    start: float
+    end: float
+
+
+class Phase(Part, frozen=True, tag=True):
+    name: Literal["settling", "sweeping", "done"]
+    at: float
+
+
+Line = Began | Posed | Content | Call | Audited | Stalled | Phase
+
+
+@dataclass
+class Record:
+    began: Began
+    posed: dict[str, Posed] = field(default_factory=dict)
+    contents: dict[str, Content] = field(default_factory=dict)
+    calls: list[Call] = field(default_factory=list)
+    audits: dict[str, Audited] = field(default_factory=dict)
+    stalls: list[Stalled] = field(default_factory=list)
+    phases: dict[str, float] = field(default_factory=dict)
+
+    @classmethod
+    def of(cls, lines: Iterable[Line]) -> Self:
+        began, *rest = lines
+        assert isinstance(began, Began)
+        record = cls(began)
+        for line in rest:
+            match line:
+                case Posed():
+                    record.posed[line.title] = line
+                case Content():
+                    record.contents[line.id] = line
+                case Call():
+                    record.calls.append(line)
+                case Audited():
+                    record.audits[line.file] = line
+                case Stalled():
+                    record.stalls.append(line)
+                case Phase():
+                    record.phases[line.name] = line.at
+        return record
+
+    def sightings(self) -> dict[str, list[tuple[Call, Seen]]]:
+        """By study, every status that any answer held. Studies from before this run are left out."""
+        found = defaultdict(list)
+        for call in self.calls:
+            for seen in call.answer.seen:
+                found[seen.study].append((call, seen))
+        return {
+            study: sightings
+            for study, sightings in found.items()
+            if any(seen.title in self.posed for _, seen in sightings)
+        }
+
+    def when(self, call: Call) -> str:
+        """Enough to find a call in the coordinators' logs."""
+        start, end = self.began.unix + call.start, self.began.unix + call.end
+        return f"{call.actor}'s {call.verb} via {call.via or 'any'} at {start:.3f}-{end:.3f}"
+
+
+def read_lines(folder: Path) -> list[Line]:
+    decoder = msgspec.json.Decoder(Line)
+    with gzip.open(folder / FILE) as file:
+        return [decoder.decode(line) for line in file]

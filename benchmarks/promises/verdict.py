@@ -1,0 +1,56 @@
+"""Runs every check on a record, and says how much the record put to the test."""
+
+import statistics
+from collections import Counter
+from collections.abc import Iterator
+
+from benchmarks.promises import estimates, history, outages
+from benchmarks.promises.estimates import Counts
+from benchmarks.promises.record import Record
+
+OF_THE_RECORD = (
+    history.never_lost,
+    history.never_stale,
+    history.one_study_a_key,
+    history.one_ending,
+    history.every_study_ends,
+    history.exports_are_logged,
+    history.only_documented_errors,
+    estimates.never_partial,
+    estimates.versions_never_change,
+    estimates.late_sites_only_add,
+    estimates.one_summary_a_site,
+    estimates.summaries_are_one_size,
+    estimates.stragglers_get_their_time,
+    estimates.faults_change_no_digest,
+    estimates.every_version_audits,
+    estimates.the_sweep_is_whole,
+)
+AGAINST_THE_TRUTH = (estimates.absences_are_marked, estimates.coverage_is_honoured, estimates.rows_count_once)
+
+
+def violations(record: Record, truth: list[Counts]) -> dict[str, list[str]]:
+    """By the name of each check, what it found."""
+    return {
+        **{check.__name__: [*check(record)] for check in OF_THE_RECORD},
+        **{check.__name__: [*check(record, truth)] for check in AGAINST_THE_TRUTH},
+    }
+
+
+def extent(record: Record) -> Iterator[str]:
+    versions = estimates.versions(record).values()
+    last = [sightings[-1][1] for sightings in record.sightings().values()]
+    states = Counter(seen.state for seen in last if not record.posed[seen.title].probe)
+    yield f"{record.phases.get('settling', 0):.0f} s of load on {len(record.began.coordinators)} coordinators"
+    yield f"{len(record.calls)} calls, by status: {dict(Counter(call.status for call in record.calls))}"
+    yield f"{states.total()} studies: {dict(states)}; and {len(last) - states.total()} of the probe's"
+    yield (
+        f"{len(versions)} versions: {sum(bool(version.sites('absent')) for version in versions)} with absent "
+        f"sites, {sum(version.seen.version != 1 for version in versions)} made by late sites, "
+        f"{sum(version.posed.coverage is None for version in versions)} that waited for every site; "
+        f"{len(record.audits)} bundles audited"
+    )
+    for kind in outages.KINDS:
+        if waits := [call.end - call.start for call in outages.probes(record, kind)]:
+            median = statistics.median(waits)
+            yield f"{len(waits)} probe {kind}: median {median:.3f} s, longest {max(waits):.2f} s"

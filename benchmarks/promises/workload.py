@@ -1,0 +1,173 @@
+"""The clients that run while faults are injected. Each loops until it is cancelled."""
+
+import asyncio
+import itertools
+import random
+import secrets
+from collections.abc import Coroutine, Iterator
+from contextlib import suppress
+from typing import Any
+
+from benchmarks.fleet import Fleet
+from benchmarks.promises.calls import Caller, Recorder, connect
+from benchmarks.promises.record import Call, Posed, Stalled
+from fedeffect import synth
+from fedeffect.wire import api
+from fedeffect.wire.home import Home
+
+WATCH_S = 45.0
+"""How long a submitter waits for a study before it leaves it pending, or cancels it."""
+MOST_LEFT_PENDING = 6
+READERS, READ_EVERY_S = 2, 0.15
+PROBE_LANES = 8
+PROBE_EVERY_S = {"read": 0.125, "submit": 0.3}
+PROBE_RECONNECTS_S = 30.0
+"""A client stays with the coordinator that last answered, so old ones drift away from the faults."""
+
+
+def questions(world: synth.World) -> list[synth.Study]:
+    return [world.study, *world.other_studies]
+
+
+class Workload:
+    def __init__(self, fleet: Fleet, recorder: Recorder, seed: int) -> None:
+        self._fleet = fleet
+        self._recorder = recorder
+        self._random = random.Random(seed)
+        self._questions = questions(fleet.world)
+        self._keys = map(f"{secrets.token_hex(3)}-{{}}".format, itertools.count())
+        self._strict: list[Posed] = []
+        self._left: list[str] = []
+        self._submitted: list[str] = []
+
+    def clients(self, submitters: int) -> Iterator[Coroutine[Any, Any, None]]:
+        prober, *analysts = self._fleet.analysts()
+        auditor = self._fleet.home("auditor")
+        for number in range(submitters):
+            yield self._submitter(analysts[number % len(analysts)])
+        for via in [*[None] * READERS, *(replica.name for replica in auditor.network().coordinators)]:
+            yield self._reader(auditor, via)
+        for kind, lane in itertools.product(PROBE_EVERY_S, range(PROBE_LANES)):
+            yield self._probe(prober, kind, lane)
+        yield self._watch_own_stalls()
+
+    async def _submitter(self, home: Home) -> None:
+        async with connect(self._recorder, "submitter", home) as caller:
+            while True:
+                study = await self._submit(caller)
+                if study is None:
+                    await asyncio.sleep(1)
+                    continue
+                self._submitted.append(study)
+                await self._follow(caller, study)
+
+    async def _submit(self, caller: Caller) -> str | None:
+        """Send one key once, or to two coordinators at once, perhaps with a different study for each."""
+        first = second = self._pose(next(self._keys), "a")
+        draw = self._random.random()
+        if draw < 0.25:
+            second = self._pose(first.key, "b")
+        if draw < 0.6:
+            pair = zip((first, second), self._random.sample([*caller.urls] * 2, 2), strict=True)
+            await asyncio.gather(*(caller.call("submit", via=via, body=self._body(p)) for p, via in pair))
+        for posed in (first, second):
+            call = await caller.insist("submit", body=self._body(posed))
+            if call.status == 200:
+                return call.answer.seen[0].study
+        return None
+
+    async def _follow(self, caller: Caller, study: str) -> None:
+        """A cancel comes at a random moment, so that some race with the estimate."""
+        cancels = self._random.random() < 0.15
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._random.expovariate(1 / 5) if cancels else WATCH_S):
+                while _state(await caller.insist("show", study, wait_s=5)) == "pending":
+                    pass
+        latest = self._recorder.latest
+        self._left = [left for left in self._left if latest[left].state == "pending"]
+        if cancels or (latest[study].state == "pending" and len(self._left) >= MOST_LEFT_PENDING):
+            await self._write(caller, "cancel", study)
+        elif latest[study].state == "pending":
+            self._left.append(study)
+        if latest[study].state == "published":
+            if self._random.random() < 0.3:
+                await caller.call("export", study, version=latest[study].versions)
+            if self._random.random() < 0.4:
+                await asyncio.sleep(self._random.expovariate(1))
+                await self._write(caller, "close", study)
+
+    async def _write(self, caller: Caller, verb: Any, study: str) -> None:
+        await caller.call(verb, study, via=self._random.choice([*caller.urls]))
+        await caller.insist(verb, study)
+
+    def _pose(self, key: str, variant: str) -> Posed:
+        draw = self._random
+        question, seed, coverage = draw.randrange(len(self._questions)), draw.randrange(1 << 30), None
+        if draw.random() < 0.75:
+            coverage = {
+                "min_patient_share": draw.choice([0.5, 0.6, 0.75]),
+                "min_site_share": draw.choice([0.0, 0.25]),
+                "required": [site.name for site in self._fleet.world.sites[:4] if draw.random() < 0.1],
+                "wait_s": draw.choice([0, 2, 10]),
+            }
+        elif self._strict and draw.random() < 0.4:
+            twin = draw.choice(self._strict)
+            question, seed = twin.question, twin.seed
+        posed = Posed(title=key + variant, key=key, question=question, seed=seed, coverage=coverage)
+        if coverage is None:
+            self._strict.append(posed)
+        self._recorder.write(posed)
+        return posed
+
+    def _body(self, posed: Posed) -> api.Submission:
+        study = self._questions[posed.question].document() | {"title": posed.title, "seed": posed.seed}
+        if posed.coverage:
+            study["coverage"] = posed.coverage
+        if posed.probe:
+            study |= {"covariates": study["covariates"][:1], "modifiers": [], "subgroups": {}}
+        return api.Submission(key=posed.key, study=study)
+
+    async def _reader(self, home: Home, via: str | None) -> None:
+        """Mostly asks for what has just changed, which a stale coordinator would get wrong."""
+        async with connect(self._recorder, "reader", home) as caller:
+            while True:
+                await asyncio.sleep(READ_EVERY_S * self._random.uniform(0.5, 1.5))
+                pools = [self._recorder.changed, self._submitted[-12:], self._left, self._submitted]
+                if pool := self._random.choices(pools, [4, 3, 1, 2])[0]:
+                    study = self._random.choice(pool)
+                    version = self._random.randint(0, self._recorder.latest[study].versions) or None
+                    verb: Any = "estimate" if version and self._random.random() < 0.3 else "show"
+                    await caller.call(verb, study, via=via, version=version)
+
+    async def _probe(self, home: Home, kind: str, lane: int) -> None:
+        """Each lane has one call in hand. A probe's study is new, so a true write, and is cancelled."""
+        period = PROBE_EVERY_S[kind] * PROBE_LANES
+        await asyncio.sleep(PROBE_EVERY_S[kind] * lane)
+        now = self._recorder.now
+        while True:
+            reconnect = now() + PROBE_RECONNECTS_S * self._random.uniform(0.5, 1.5)
+            async with connect(self._recorder, "probe", home) as caller:
+                while (began := now()) < reconnect:
+                    if kind == "submit":
+                        await self._probe_write(caller)
+                    elif self._recorder.changed:
+                        await caller.insist("show", self._recorder.changed[-1])
+                    await asyncio.sleep(began + period - now())
+
+    async def _probe_write(self, caller: Caller) -> None:
+        key = next(self._keys)
+        self._recorder.write(posed := Posed(title=key, key=key, question=0, seed=0, probe=True))
+        call = await caller.insist("submit", body=self._body(posed))
+        if call.status == 200:
+            await caller.insist("cancel", call.answer.seen[0].study)
+
+    async def _watch_own_stalls(self) -> None:
+        while True:
+            start = self._recorder.now()
+            await asyncio.sleep(0.05)
+            if (end := self._recorder.now()) - start > 0.3:
+                self._recorder.write(Stalled(start=start, end=end))
+
+
+def _state(call: Call) -> str | None:
+    return call.answer.seen[0].state if call.answer.seen else None
