@@ -103,6 +103,16 @@ def test_a_slow_site_costs_one_grace_period_and_not_one_a_round(simulated):
         await net.analyst.until(study, lambda status: status.versions == 2)
 
 
+def test_no_round_waits_behind_a_slow_sites_late_work(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(FIVE | {"slow": {"rows": 1000, "took_s": 100}})
+        for seed in range(3):
+            study = await net.analyst.submit(f"k{seed}", coverage=LENIENT | {"wait_s": 0}, seed=seed)
+            await net.analyst.until(study, within_s=6)
+            await asyncio.sleep(40)
+
+
 def test_nobody_waits_for_a_site_that_holds_the_study_for_approval(simulated):
     @simulated
     async def _(net):

@@ -1,8 +1,10 @@
 """Real coordinators and sites are killed, paused, and brought back on old or empty disks."""
 
 import json
+import os
 import shutil
 import signal
+from contextlib import suppress
 
 import pytest
 
@@ -101,6 +103,6 @@ def test_a_study_survives_the_death_of_the_workers(tmp_path):
         (coordinator,) = network.coordinators
         studies = under_way(network)
         for pid in descendants(network.nodes[coordinator]["pid"]):
-            network.nodes["worker"] = {"pid": pid, "role": "worker"}
-            network.kill("worker")
+            with suppress(ProcessLookupError):  # a pool that has lost one worker ends the others itself
+                os.kill(pid, signal.SIGKILL)
         assert digests(network, studies) == expected

@@ -87,7 +87,7 @@ class Driver:
                 del self._working[study]
                 task.cancel()
         due: list[tuple[Live, Action]] = []
-        queued, running = [], []
+        queued, running, slow = [], [], parts.presence.slow_sites(time)
         for live in parts.mirror.live.values():
             action, holds_place = None, not live.published
             if not parts.mirror.is_current(live):
@@ -96,6 +96,8 @@ class Driver:
                 queued.append(live)
                 continue
             elif live.published:
+                # Timing its late work keeps a slow site known as slow, so that no round waits behind that work.
+                live.pace.expects_any(slow & live.silent, parts.presence, time)
                 action = self._after_publishing(live, time)
             elif not self._expects_more(live, time):
                 action = self._at_end_of_round(live, time)

@@ -36,6 +36,12 @@ class Live:
         self._counted = frozenset(self.answers)
         self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 
+    def follow(self, before: "Live") -> None:
+        """Keep what this coordinator timed of the stage before."""
+        self.born = min(self.born, before.born)
+        if self.key == before.key:
+            self.pace = before.pace
+
     def answers_with(self, withdrawn: Iterable[str]) -> dict[str, Answer]:
         return self.answers | dict.fromkeys(withdrawn, rounds.WITHDRAWN)
 

@@ -179,7 +179,7 @@ class Mirror:
         definition = before.study if before else msgspec.json.decode(submitted.study, type=Study)
         live = self.live[study] = Live(study, submitted, definition, number, stage, seats, seen)
         if before is not None:
-            live.born = min(live.born, before.born)
+            live.follow(before)
         del self._loading[study]
         self._on_stage(before, live)
         self.changed.wake(study)

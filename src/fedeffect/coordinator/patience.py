@@ -17,6 +17,8 @@ YARDSTICKS = 5
 GRACE_S = (2.0, 15.0)
 """Every online site gets a quarter of the study's `wait_s` in each round, within these bounds."""
 KNOWN_SLOW_GRACE_S = 1.0
+REPORT_LAG_S = 0.5
+"""A site may have been computing for this long while it was still thought to be busy with another study."""
 STALLED_S = 120.0
 """A site that has finished nothing at all for this long is not working through its queue."""
 
@@ -31,7 +33,7 @@ class Pace:
         self._yardsticks: list[tuple[int, float]] = []
 
     def summarised(self, site: str, now: float) -> None:
-        took_s = now - self._started.get(site, self._opened)
+        took_s = now - max(self._started.get(site, self._opened) - REPORT_LAG_S, self._opened)
         heapq.heappush(self._yardsticks, (max(self._seats[site].rows, 1), took_s))
         if len(self._yardsticks) > YARDSTICKS:
             heapq.heappop(self._yardsticks)

@@ -94,6 +94,10 @@ class Presence:
     def is_slow(self, site: str, now: float) -> bool:
         return now - self._slow.get(site, -math.inf) < SLOW_FOR_S
 
+    def slow_sites(self, now: float) -> set[str]:
+        self._slow = {site: at for site, at in self._slow.items() if self.is_slow(site, now)}
+        return set(self._slow)
+
     def last_answer(self, site: str) -> float:
         return self._answered.get(site, -math.inf)
 
