@@ -190,6 +190,16 @@ def test_sites_that_missed_every_earlier_round_still_adjust_for_confounding(late
     assert estimate.standard_error < 0.08
 
 
+def test_text_with_many_levels_or_hardly_any_values_is_adjusted_for():
+    sites = wards(6000, 6000)
+    for columns in sites.values():
+        columns["group"] = np.array([f"gruppe ü{step:.0f}" for step in 30 * columns["risk"]], object)
+        columns["note"] = np.where(np.arange(6000) < 5, "see chart", "").astype(object)
+    estimate = run(sites, covariates=["group", "note"]).estimate
+    assert {site.status for site in estimate.sites} == {"included"}
+    assert estimate.effect.estimate == pytest.approx(true_effect(sites), abs=0.5)  # unadjusted, it is 1.6 out
+
+
 def test_a_study_with_no_covariates_is_a_difference_in_means():
     columns = ward(2000, 0)
     days, treated = columns["days"], columns["treated"] == 1

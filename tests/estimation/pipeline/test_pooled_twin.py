@@ -125,7 +125,7 @@ def test_missing_outcomes_are_weighted_for_and_differential_loss_is_flagged():
     sites = wards(10_000, 10_000)
     for seed, columns in enumerate(sites.values()):
         chance = expit((columns["age"] - 65) / 6 - 1.5 + columns["treated"])
-        columns["days"][np.random.default_rng(seed).random(10_000) < chance] = np.nan
+        columns["days"][np.random.default_rng([seed, 99]).random(10_000) < chance] = np.nan
     estimate = run(sites).estimate
     seen = {
         site: {n: v[~np.isnan(columns["days"])] for n, v in columns.items()}

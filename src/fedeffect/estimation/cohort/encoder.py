@@ -11,6 +11,7 @@ from fedeffect.exact.maths import Floats
 from fedeffect.study.table import Labels, Values
 
 _ODD_SHARE = 0.05
+_UNSEEN = "no site that answered in time had any. Submit the study again"
 
 
 @dataclass(frozen=True)
@@ -32,9 +33,8 @@ class Encoder:
             if isinstance(column, Category):
                 odd += [index] * _has_odd_levels(column, values, limits)
             elif isinstance(values, Labels):
-                raise NotEstimable(
-                    f"Column {column.name!r} holds text here, but numbers at other sites. Recode it."
-                )
+                others = "numbers at other sites. Recode it" if column.typical else _UNSEEN
+                raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
             elif (column.continuous or not column.typical) and (
                 move := _move(column.typical, values, limits)
             ):

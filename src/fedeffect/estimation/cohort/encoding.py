@@ -1,6 +1,7 @@
 """The network's one way of turning covariates into integer codes."""
 
 import math
+from bisect import bisect_left
 
 import numpy as np
 from msgspec import Struct
@@ -94,9 +95,12 @@ class Category(Struct, frozen=True, tag=True):
         """Among `levels`; one past them for another value, and two past for a blank."""
         other = len(self.levels)
         if isinstance(values, Labels):
-            known = {level: position for position, level in enumerate(self.levels)}
-            table = [known.get(level, other) for level in values.levels] + [other + 1]
-            return np.array(table, np.int16)[values.codes]
+            table = np.full(len(values.levels) + 1, other, np.int16)
+            table[-1] += 1
+            for position, level in enumerate(self.levels):
+                if values.levels[(at := bisect_left(values.levels, level)) : at + 1] == (level,):
+                    table[at] = position
+            return table[values.codes]
         positions = np.isnan(values) + np.int16(other)
         for position, level in enumerate(self.levels):
             positions[values == _as_number(level)] = position

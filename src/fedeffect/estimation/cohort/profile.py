@@ -22,7 +22,7 @@ from fedeffect.study.table import Labels, Table, Values
 
 NORMAL_SCORES = np.arange(-14, 15) / 4
 PROBABILITIES = normal_cdf(NORMAL_SCORES)
-MOST_LEVELS = 64
+MOST_LEVELS = 200
 LONGEST_LEVEL = 200
 
 _Count = Annotated[int, msgspec.Meta(ge=0, le=layout.MOST_ROWS)]
@@ -71,7 +71,7 @@ def shapes(question: Question) -> layout.Shapes:
         "counts": ("int32", (columns, 2)),  # blanks, and ones if it is a flag
         "quantiles": ("float64", (columns, len(PROBABILITIES))),
         "spreads": ("float64", (columns,)),
-        "levels": ("uint8", (4096 + 96 * columns,)),
+        "levels": ("uint8", (8192 + 96 * columns,)),
     }
 
 
@@ -104,7 +104,7 @@ def _describe(values: Values, limits: Limits) -> tuple[ColumnProfile, list[int]]
     blank = values.codes < 0 if isinstance(values, Labels) else np.isnan(values)
     blanks, filled = int(rounded(np.count_nonzero(blank), limits)), np.count_nonzero(~blank)
     least, padding = max(limits.min_cell, math.ceil(limits.rows_per_entry)), np.zeros(len(PROBABILITIES))
-    if filled < 2 * least:
+    if filled < 2 * least and not isinstance(values, Labels):
         return ColumnProfile(Kind.BLANK, len(blank), blanks, {}, padding, 0.0), []
     if isinstance(values, Labels):
         codes, counts = np.unique(values.codes[~blank], return_counts=True)

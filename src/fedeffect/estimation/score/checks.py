@@ -54,6 +54,8 @@ def _terms(encoding: Encoding) -> Iterator[BalanceTerm]:
                 yield BalanceTerm(
                     column.name if column.levels == ("0", "1") else f"{column.name} = {label}", index, level
                 )
+        if len(column.levels) > _BALANCE_LEVELS:
+            yield BalanceTerm(f"{column.name} = (other)", index, len(column.levels))
         yield from [BalanceTerm(f"{column.name} is blank", index, len(column.labels) - 1)] * column.blanks
 
 
