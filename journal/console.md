@@ -22,7 +22,7 @@ line. The gateway forwards GET requests for four pages, and nothing else.
 The policy is `default-src 'none'`, with one style sheet allowed by its hash. Titles, site names and reasons are other
 people's text; with no script allowed, a slip in escaping cannot run anything. The same HTML is the console's page, the
 report and the notebook's view. Pending pages refresh by a `meta` tag. What we give up is sorting and filtering, so the
-order has to be right: discordant sites, missing sites, then the largest.
+order has to be right: missing sites, discordant sites, then the largest.
 
 A forest plot is a table with a small SVG in each row, and not one large drawing. The browser then gives search, a
 sticky axis, text selection and page breaks. Matplotlib's plots share the axis, the ordering and the bands with it.
@@ -32,7 +32,8 @@ sticky axis, text selection and page breaks. Matplotlib's plots share the axis, 
 The transfer matrix then has a million cells, more than the plot has pixels. Sites are sorted by family and size and
 merged into about 40 bands. A cell is what a site in one band takes from all of another, so rows still sum to one.
 An axis that held every interval would be set by the smallest site, so above 12 sites it holds the middle ones, and
-an arrowhead marks the rest.
+an arrowhead marks the rest. Missing sites first had a row each, until a screenshot of a 1,000-site study showed thirty
+red rows and no plot. Those with one status and reason now share a row.
 
 ## Hiding hospitals' names
 

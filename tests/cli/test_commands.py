@@ -92,8 +92,9 @@ def test_synth_writes_one_hospital_if_asked(tmp_path):
 def test_a_large_result_keeps_flagged_sites_and_ends_with_the_warnings(capsys):
     finish(Shown(shown(estimate([f"hospital_{number}" for number in range(200)]))), as_json=False)
     printed = capsys.readouterr().out
-    assert re.search(r"hospital_199 +absent", printed)
-    assert f"and {200 - MOST_SITES} more" in printed
+    assert "absent: hospital_199." in printed
+    assert "discordant: hospital_0." in printed
+    assert f"and {199 - MOST_SITES} more" in printed
     assert all(words in "".join(printed.splitlines()[-8:]) for words in ("3 WARNINGS", "Creatinine differs"))
 
 

@@ -32,11 +32,11 @@ def test_warnings_and_flagged_sites_come_first_in_a_thousand_site_report(tmp_pat
         alerts = page.get_by_role("alert")
         assert alerts.bounding_box()["y"] < page.locator(".effect").bounding_box()["y"] < 800
         assert all(words in alerts.inner_text() for words in ("hospital_0", "hospital_999", "Creatinine"))
-        rows = page.locator("#sites td.name").all_inner_texts()
+        rows = page.locator("#sites tbody tr:not(.more)").all_inner_texts()
         assert len(rows) == 1001
-        assert [row.split() for row in rows[1:3]] == [
+        assert [row.split()[:2] for row in rows[1:3]] == [
+            ["Absent", "hospital_999"],
             ["hospital_0", "Discordant"],
-            ["hospital_999", "Absent"],
         ]
         assert page.locator("*").count() < 25_000
 

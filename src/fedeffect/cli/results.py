@@ -136,27 +136,28 @@ def _subgroups(estimate: "Estimate", truths: Truths | None) -> Table:
 
 
 def _sites(estimate: "Estimate", truths: Truths | None) -> Iterator[RenderableType]:
-    """In a large network, every site that needs attention comes before any that does not."""
-    ranked = sorted(estimate.sites, key=lambda site: (site.status == "included", -(site.rows or 0)))
-    listed = sorted(ranked[:MOST_SITES], key=lambda site: (site.status != "included", -(site.rows or 0)))
+    """In a large network, a discordant site keeps its place before any other. Trouble is listed last."""
+    contributors = (site for site in estimate.sites if site.status in wording.CONTRIBUTED)
+    ranked = sorted(contributors, key=lambda site: (site.status == "included", -(site.rows or 0)))
+    listed = sorted(ranked[:MOST_SITES], key=lambda site: site.status != "included")
     places, is_wide = wording.decimals(*(site.effect for site in listed)), console().width >= 110
 
     def cells(site: "Site") -> list[Cell]:
-        name = (
-            text(site.site) if site.status == "included" else text(f"{site.site} ") + state_cell(site.status)
-        )
-        own = (
-            interval(site.own, places)
-            if is_wide
-            else wording.number(site.own.estimate if site.own else None, places)
-        )
-        numbers = [count(site.rows), own, interval(site.effect, places)] if site.effect else [""] * 3
+        name = text(site.site, "" if site.status == "included" else "bold red")
+        alone = wording.number(site.own.estimate if site.own else None, places)
+        numbers = [
+            count(site.rows),
+            interval(site.own, places) if is_wide else alone,
+            interval(site.effect, places),
+        ]
         return [name, *numbers, *([wording.number(truths.sites.get(site.site), places)] if truths else [])]
 
     headings = ["Site", ">Rows", ">Own patients alone" if is_wide else ">Alone", ">After borrowing"]
     yield table(headings + [">Truth"] * bool(truths), map(cells, listed))
     if more := len(ranked) - len(listed):
         yield f"... and {more:,} more. `--json` and `fedeffect report` list every site."
-    for site in listed:
-        if site.reason:
-            yield f"{site.site}: {site.reason}"
+    discordant = [((site.status, site.reason), [site.site]) for site in listed if site.status == "discordant"]
+    for (status, reason), names in (*discordant, *wording.missing_sites(estimate).items()):
+        yield state_cell(status) + text(
+            f": {wording.some_of(names, MOST_SITES)}. {reason}", "not bold default"
+        )

@@ -135,6 +135,15 @@ def alerts(estimate: "Estimate") -> list[str]:
     return [*estimate.warnings, *(s for s in failed if not any(s in w for w in estimate.warnings))]
 
 
+def missing_sites(estimate: "Estimate") -> dict[tuple[str, str], list[str]]:
+    """Those that did not contribute, by status and reason, so that fifty absences take one line."""
+    groups: dict[tuple[str, str], list[str]] = {}
+    for site in sorted(estimate.sites, key=lambda site: -(site.expected_rows or 0)):
+        if site.status not in CONTRIBUTED:
+            groups.setdefault((site.status, site.reason or ""), []).append(site.site)
+    return groups
+
+
 def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     """What stands beside the headline. Other readings of it appear only where they differ from it."""
     places = decimals(estimate.effect)
