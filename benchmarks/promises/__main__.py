@@ -75,7 +75,9 @@ def local(
 ) -> None:
     """Start a network on loopback, record it under faults, and check the record."""
     with nemesis.local_fleet(out / "fleet", scenario, scale, coordinators) as fleet:
-        asyncio.run(nemesis.torment(fleet, out, faults, run.Settings(submitters, seed)))
+        asyncio.run(
+            nemesis.torment(fleet, out, nemesis.schedule(faults, seed), run.Settings(submitters, seed))
+        )
     context.invoke(check, fleet=fleet.path, out=out)
 
 

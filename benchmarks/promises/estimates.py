@@ -84,7 +84,7 @@ def never_partial(record: Record) -> Iterator[str]:
 
 def versions_never_change(record: Record) -> Iterator[str]:
     """A version's fields and digest are the same in every answer, and its bytes hash to that digest."""
-    forms = defaultdict(dict)
+    forms: dict[tuple[str | None, int | None], dict[object, Call]] = defaultdict(dict)
     for call in record.calls:
         if call.verb == "estimate" and call.status == 200:
             forms[call.study, call.version][call.answer.file, call.answer.content] = call
@@ -108,6 +108,20 @@ def late_sites_only_add(record: Record) -> Iterator[str]:
             yield f"{version} drops or replaces a summary of the one before"
         if not version.sites("absent").keys() < before.sites("absent").keys():
             yield f"{version} adds no late site to the one before"
+
+
+def open_to_late_sites(record: Record) -> Iterator[str]:
+    """While a site is absent, only its owner closes a study."""
+    found = versions(record)
+    asked: dict[str | None, float] = defaultdict(lambda: math.inf)
+    for call in record.calls:
+        if call.verb == "close":
+            asked[call.study] = min(asked[call.study], call.start)
+    for study, sightings in record.sightings().items():
+        for call, seen in sightings:
+            last = found.get((study, seen.versions))
+            if seen.closed and last and last.sites("absent") and call.end < asked[study]:
+                yield f"{last} lacks {sorted(last.sites('absent'))}, yet {record.when(call)} saw it closed"
 
 
 def one_summary_a_site(record: Record) -> Iterator[str]:
@@ -186,7 +200,7 @@ def rows_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:
 
 def faults_change_no_digest(record: Record) -> Iterator[str]:
     """Studies that wait for every site are a function of the question and the rows."""
-    twins = defaultdict(dict)
+    twins: dict[object, dict[str | None, Version]] = defaultdict(dict)
     for version in versions(record).values():
         if (posed := version.posed).coverage is None:
             twins[posed.question, posed.seed, posed.probe][version.seen.digest] = version

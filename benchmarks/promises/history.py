@@ -19,7 +19,7 @@ def never_stale(record: Record) -> Iterator[str]:
     for study, sightings in record.sightings().items():
         by_end = sorted(sightings, key=lambda each: each[0].end)
         ends = [call.end for call, _ in by_end]
-        furthest = [*itertools.accumulate(by_end, lambda a, b: max(a, b, key=lambda s: progress(s[1])))]
+        furthest = [*itertools.accumulate(by_end, _further)]
         for call, seen in sightings:
             if earlier := bisect.bisect_left(ends, call.start):
                 witness, known = furthest[earlier - 1]
@@ -108,6 +108,10 @@ def only_documented_errors(record: Record) -> Iterator[str]:
             yield f"{call.study or call.title}: {record.when(call)} got {call.status} {call.answer.error}"
         if _has_hung(call):
             yield f"{call.study or call.title}: {record.when(call)} neither answered nor gave up"
+
+
+def _further(first: tuple[Call, Seen], second: tuple[Call, Seen]) -> tuple[Call, Seen]:
+    return second if progress(second[1]) > progress(first[1]) else first
 
 
 def _has_hung(call: Call) -> bool:

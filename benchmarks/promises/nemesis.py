@@ -1,14 +1,16 @@
 """Faults on real processes, on one machine, within what docs/replication.md says is tolerated."""
 
 import asyncio
+import os
 import random
 import shutil
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import product
 from pathlib import Path
 
 import aiohttp
@@ -16,11 +18,16 @@ import aiohttp
 from benchmarks import fleet as fleets
 from benchmarks.fleet import Fleet
 from benchmarks.promises import run
+from benchmarks.promises.links import Links
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.wire import api
-from fedeffect.wire.home import Replica
+from fedeffect.wire.home import Home, Replica
 
-FAULTS = ("kill", "pause", "old disk", "empty disk", "kill all")
+PARTITIONS = ("cut", "cut one way", "cut some links")
+FAULTS = ("kill", "pause", "freeze", "old disk", "empty disk", "kill all", *PARTITIONS)
+"""A pause stops a coordinator's own process; a freeze stops its etcd and its workers too."""
+TOO_MUCH = "all disks old"
+"""Not tolerated, so it shows that the checker notices a real loss."""
 
 
 class Node:
@@ -32,13 +39,15 @@ class Node:
     def start(self) -> None:
         command = [sys.executable, "-m", "fedeffect", self.role, "--home", str(self.home)]
         with self.home.with_suffix(".log").open("ab") as log:
-            self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self._process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+            )
 
-    def signal(self, number: signal.Signals) -> None:
+    def signal(self, number: signal.Signals, *, helpers: bool = False) -> None:
         assert self._process is not None
         if self._process.poll() is not None:
             raise RuntimeError(f"{self.name} ended by itself, with code {self._process.returncode}")
-        self._process.send_signal(number)
+        (os.killpg if helpers else os.kill)(self._process.pid, number)
 
     def kill(self) -> None:
         if self._process is not None:
@@ -65,14 +74,23 @@ def local_fleet(folder: Path, scenario: str, scale: float, coordinators: int) ->
         yield Fleet(folder)
 
 
-async def torment(fleet: Fleet, out: Path, faults: int, settings: run.Settings) -> None:
+def schedule(faults: int, seed: int) -> list[str]:
+    """Every kind of fault comes once before any comes twice."""
+    draw = random.Random(seed)
+    return [kind for _ in range(faults) for kind in draw.sample(FAULTS, len(FAULTS))][:faults]
+
+
+async def torment(fleet: Fleet, out: Path, faults: Sequence[str], settings: run.Settings) -> None:
     """Start every node, and record the network while `faults` strike its coordinators in turn."""
     nemesis = Nemesis(fleet, settings)
     try:
         for node in nemesis.nodes:
             fleets.prepare.main([str(fleet.path), node.name, str(node.home)], standalone_mode=False)
-            node.start()
-        await run.record(fleet, out, lambda: nemesis.strike(faults), settings)
+        async with nemesis.links:
+            await nemesis.links.interpose()
+            for node in nemesis.nodes:
+                node.start()
+            await run.record(fleet, out, lambda: nemesis.strike(faults), settings)
         for node in nemesis.nodes:
             node.signal(signal.SIGCONT)  # raises if it has crashed
     finally:
@@ -88,23 +106,39 @@ class Nemesis:
         self._sites = [Node(fleet, "site", site.name) for site in fleet.world.sites]
         self._settings = settings
         self._healed = asyncio.Event()
+        self.links = Links({node.name: Home(node.home) for node in self._coordinators})
         self.nodes = self._coordinators + self._sites
 
-    async def strike(self, faults: int) -> None:
-        """Every kind of fault comes once before any comes twice. Returns with everything running."""
+    async def strike(self, faults: Sequence[str]) -> None:
+        """Returns with everything running."""
         draw = random.Random(self._settings.seed)
         lanes = max(2, len(self._sites) // 8)
         async with asyncio.TaskGroup() as group:
             for lane in range(lanes):
                 group.create_task(self._impair(self._sites[lane::lanes], random.Random(draw.random())))
-            kinds = [kind for _ in range(faults) for kind in draw.sample(FAULTS, len(FAULTS))]
-            for kind in kinds[:faults]:
+            for kind in faults:
                 await self._until_whole()
                 await asyncio.sleep(draw.uniform(0, 4))
                 victims = draw.sample(self._coordinators, draw.randint(1, len(self._coordinators) // 2))
-                struck = self._coordinators if kind == "kill all" else victims
+                if kind in PARTITIONS:
+                    await self._partition(kind, {node.name for node in victims}, draw)
+                    continue
+                struck = self._coordinators if kind in ("kill all", TOO_MUCH) else victims
+                kind = "old disk" if kind == TOO_MUCH else kind
                 await asyncio.gather(*(self._fault(node, kind, draw.uniform(0.2, 6)) for node in struck))
             self._healed.set()
+
+    async def _partition(self, kind: str, minority: set[str], draw: random.Random) -> None:
+        majority = sorted({node.name for node in self._coordinators} - minority)
+        outward = [*product(sorted(minority), majority)]
+        if kind == "cut some links":
+            outward = draw.sample(outward, draw.randint(1, len(outward) - 1))
+        inward = [(receiver, sender) for sender, receiver in outward]
+        links = draw.choice([outward, inward]) if kind == "cut one way" else outward + inward
+        _say(f"{kind}: {', '.join(map(' > '.join, links))}")
+        async with self.links.cut(links):
+            await asyncio.sleep(draw.uniform(2, 12))
+        _say("links: back")
 
     async def _impair(self, sites: list[Node], draw: random.Random) -> None:
         while not self._healed.is_set():
@@ -120,10 +154,12 @@ class Nemesis:
             await self._until_whole()
             await asyncio.sleep(seconds)
         _say(f"{node.name}: {kind}")
-        if kind == "pause":
-            node.signal(signal.SIGSTOP)
-            await asyncio.sleep(seconds)
-            node.signal(signal.SIGCONT)
+        if kind in ("pause", "freeze"):
+            node.signal(signal.SIGSTOP, helpers=kind == "freeze")
+            try:
+                await asyncio.sleep(seconds)
+            finally:
+                node.signal(signal.SIGCONT, helpers=True)
         else:
             node.signal(signal.SIGKILL)
             await asyncio.to_thread(node.kill)
@@ -155,7 +191,7 @@ class Nemesis:
 
 def _keep(data: Path, copy: Path) -> None:
     shutil.rmtree(copy, ignore_errors=True)
-    shutil.copytree(data, copy, ignore=shutil.ignore_patterns("*etcd*", "arbiter*"))
+    shutil.copytree(data, copy, ignore=shutil.ignore_patterns("arbiter"))
 
 
 def _say(text: str) -> None:

@@ -19,6 +19,7 @@ OF_THE_RECORD = (
     estimates.never_partial,
     estimates.versions_never_change,
     estimates.late_sites_only_add,
+    estimates.open_to_late_sites,
     estimates.one_summary_a_site,
     estimates.summaries_are_one_size,
     estimates.stragglers_get_their_time,

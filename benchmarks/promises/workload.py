@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import secrets
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -20,7 +20,7 @@ WATCH_S = 45.0
 MOST_LEFT_PENDING = 6
 READERS, READ_EVERY_S = 2, 0.15
 PROBE_LANES = 8
-PROBE_EVERY_S = {"read": 0.125, "submit": 0.3}
+PROBE_EVERY_S = {"read": 0.125, "submit": 0.4}
 PROBE_RECONNECTS_S = 30.0
 """A client stays with the coordinator that last answered, so old ones drift away from the faults."""
 
@@ -132,7 +132,12 @@ class Workload:
         async with connect(self._recorder, "reader", home) as caller:
             while True:
                 await asyncio.sleep(READ_EVERY_S * self._random.uniform(0.5, 1.5))
-                pools = [self._recorder.changed, self._submitted[-12:], self._left, self._submitted]
+                pools: list[Sequence[str]] = [
+                    self._recorder.changed,
+                    self._submitted[-12:],
+                    self._left,
+                    self._submitted,
+                ]
                 if pool := self._random.choices(pools, [4, 3, 1, 2])[0]:
                     study = self._random.choice(pool)
                     version = self._random.randint(0, self._recorder.latest[study].versions) or None

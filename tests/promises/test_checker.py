@@ -1,0 +1,222 @@
+"""Each check passes a sound record, and fails one that has been doctored to break its promise."""
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.promises import outages, verdict
+from benchmarks.promises.estimates import Counts
+from benchmarks.promises.record import (
+    Answer,
+    Audited,
+    Began,
+    Call,
+    Content,
+    Phase,
+    Posed,
+    Record,
+    Seen,
+    SiteEntry,
+    Stalled,
+    SubgroupEntry,
+)
+
+ROWS = {"big": 700, "mid": 200, "small": 100}
+TRUTH = [Counts(ROWS, {"old": {"big": 70, "mid": 20, "small": 10}})]
+RULE = {"min_patient_share": 0.8, "min_site_share": 0.5, "required": ["big"], "wait_s": 5}
+HEADLINE = {"low": -0.1, "high": 0.1}
+BIG, MID, SMALL = (
+    SiteEntry(site=name, status="included", rows=rows, summary=f"hash of {name}", summary_bytes=64)
+    for name, rows in ROWS.items()
+)
+ABSENT = SiteEntry(site="small", status="absent", reason="It did not answer.", expected_rows=99)
+WHOLE = Content(
+    id="whole",
+    round="r",
+    rows=1000,
+    effect=HEADLINE,
+    whole_network=HEADLINE,
+    sites=(BIG, MID, SMALL),
+    subgroups={"old": SubgroupEntry(rows=90, omitted=("small",))},
+)
+EARLY = replace(
+    WHOLE,
+    id="early",
+    rows=900,
+    whole_network={"low": -0.2, "high": 0.2},
+    warnings=("One site is missing.",),
+    sites=(BIG, MID, ABSENT),
+    subgroups={"old": SubgroupEntry(rows=90)},
+)
+
+
+def seen(study, state="pending", versions=0, closed=False, version=None, content=None):
+    facts = {"versions": versions, "closed": closed, "version": version, "content": content}
+    return Seen(study=study, title=study, state=state, digest=content and f"sha {content}", **facts)
+
+
+def call(verb, start, study=None, sees=None, **fields):
+    fields = {"actor": "reader", "member": "ann", "end": start + 1, "status": 200} | fields
+    fields.setdefault("answer", Answer(seen=(sees,) if sees else ()))
+    return Call(verb=verb, start=start, study=study, **fields)
+
+
+def sweep():
+    """Every line of the final phase, named by its verb, study, version and coordinator."""
+    contents = {"late": ["early", "whole"], "strict": ["whole"], "twin": ["whole"], "dropped": []}
+    last = {
+        study: seen(study, "published" if ids else "cancelled", len(ids), True)
+        for study, ids in contents.items()
+    }
+    for via in "ab":
+        yield f"list {via}", call("list", 100, via=via, answer=Answer(seen=tuple(last.values())))
+        for study, ids in contents.items():
+            shown = last[study]
+            for number, name in enumerate(ids, 1):
+                shown = replace(shown, version=number, content=name, digest=f"sha {name}")
+                where, of = f"{study} {number}", {"via": via, "version": number}
+                canonical = Answer(file=f"sha {name}", content=name)
+                yield f"show {where} {via}", call("show", 100, study, shown, **of)
+                yield f"estimate {where} {via}", call("estimate", 100, study, answer=canonical, **of)
+                yield f"export {where}", call("export", 100, study, answer=Answer(file=where), **of)
+                yield f"audit {where}", Audited(file=where, study=study, version=number, digest=f"sha {name}")
+            yield f"show {study} {via}", call("show", 100, study, shown, via=via)
+            yield f"log {study}", call("exports", 102, study, answer=Answer(exports=(("ann", 1), ("ann", 2))))
+
+
+def sound():
+    return {
+        "began": Began(unix=0, coordinators=("a", "b")),
+        "posed": Posed(title="late", key="k", question=0, seed=1, coverage=RULE),
+        "posed rival": Posed(title="rival", key="k", question=0, seed=2),
+        **{name: Posed(title=name, key=name, question=0, seed=3) for name in ("strict", "twin", "dropped")},
+        "early": EARLY,
+        "whole": WHOLE,
+        "submit": call("submit", 0, sees=seen("late"), title="late"),
+        "rival": call("submit", 0, title="rival", status=409),
+        "retry": call("submit", 2, sees=seen("late"), title="late"),
+        "first": call("show", 10, "late", seen("late", "published", 1, False, 1, "early")),
+        "overlapping": call("show", 10.5, "late", seen("late"), end=15),
+        "unavailable": call("show", 12, "late", via="b", status=503),
+        "second": call("show", 20, "late", seen("late", "published", 2, True, 2, "whole")),
+        "timed-out cancel": call("cancel", 30, "dropped", status=0),
+        "cancelled": call("show", 40, "dropped", seen("dropped", "cancelled", closed=True)),
+        "phase": Phase(name="sweeping", at=100),
+        **dict(sweep()),
+    }
+
+
+def change(name, **fields):
+    return lambda lines: lines | {name: replace(lines[name], **fields)}
+
+
+def change_seen(name, **fields):
+    def doctor(lines):
+        return change(name, answer=Answer(seen=(replace(lines[name].answer.seen[0], **fields),)))(lines)
+
+    return doctor
+
+
+def add(line):
+    return lambda lines: lines | {"added": line}
+
+
+def drop(name):
+    return lambda lines: {key: line for key, line in lines.items() if key != name}
+
+
+def rule(**keys):
+    return change("posed", coverage=RULE | keys)
+
+
+DOCTORED = [
+    ("never_lost", add(call("show", 50, "late", status=404))),
+    ("never_lost", change("list b", answer=Answer())),
+    ("never_stale", change("overlapping", start=11.5)),
+    ("never_stale", add(call("show", 22, "late", seen("late", "published", 1, False, 1, "early")))),
+    ("never_stale", add(call("show", 22, "late", seen("late", "published", 2, False, 2, "whole")))),
+    ("never_stale", add(call("show", 42, "dropped", seen("dropped")))),
+    ("one_study_a_key", change_seen("retry", study="double")),
+    ("one_study_a_key", change_seen("retry", title="rival")),
+    ("one_study_a_key", change("rival", status=200, answer=Answer(seen=(seen("late"),)))),
+    ("one_study_a_key", change("retry", status=409, answer=Answer())),
+    ("one_ending", change_seen("cancelled", state="failed")),
+    ("one_ending", drop("timed-out cancel")),
+    ("one_ending", change("timed-out cancel", status=409)),
+    ("one_ending", change_seen("first", closed=True)),
+    ("one_ending", add(call("cancel", 3, "late", seen("late")))),
+    ("one_ending", add(call("close", 12, "late", seen("late", "published", 1)))),
+    ("every_study_ends", add(call("submit", 0, sees=seen("rival"), title="rival"))),
+    ("every_study_ends", add(call("show", 0, "rival", seen("rival", "failed")))),
+    ("every_study_ends", add(call("show", 0, "rival", seen("rival", "published", 1)))),
+    ("exports_are_logged", change("log late", answer=Answer(exports=(("ann", 1),)))),
+    ("only_documented_errors", change("unavailable", status=500)),
+    ("only_documented_errors", change("timed-out cancel", answer=Answer(error="TimeoutError"))),
+    ("never_partial", change_seen("first", content=None)),
+    ("never_partial", change_seen("overlapping", digest="sha early")),
+    ("never_partial", change_seen("second", version=1, content="early", digest="sha early")),
+    ("never_partial", change("early", lacks=("transfer",))),
+    ("versions_never_change", change_seen("show late 1 b", digest="other")),
+    ("versions_never_change", change_seen("show late 1 b", content="whole")),
+    ("versions_never_change", change("estimate late 1 a", answer=Answer(file="other", content="early"))),
+    ("late_sites_only_add", change("early", round="other")),
+    ("late_sites_only_add", change("early", sites=(BIG, replace(MID, summary="other"), ABSENT))),
+    ("late_sites_only_add", change("early", sites=WHOLE.sites)),
+    ("open_to_late_sites", change_seen("first", closed=True)),
+    ("one_summary_a_site", change("early", sites=(BIG, replace(MID, summary=BIG.summary), ABSENT))),
+    ("one_summary_a_site", change("early", sites=(BIG, replace(MID, summary=None), ABSENT))),
+    ("one_summary_a_site", change("early", sites=(BIG, MID, replace(ABSENT, summary="any")))),
+    ("summaries_are_one_size", change("early", sites=(replace(BIG, summary_bytes=65), MID, ABSENT))),
+    ("stragglers_get_their_time", rule(wait_s=12)),
+    ("faults_change_no_digest", change_seen("show twin 1 a", digest="other")),
+    ("every_version_audits", change("audit late 1", error="It differs in: effect.")),
+    ("every_version_audits", change("audit late 1", digest="sha whole")),
+    ("every_version_audits", drop("audit late 1")),
+    ("the_sweep_is_whole", change("show late 1 b", status=503, answer=Answer())),
+    ("the_sweep_is_whole", drop("export late 2")),
+    ("the_sweep_is_whole", drop("phase")),
+    ("the_sweep_is_whole", lambda lines: {"began": lines["began"]}),
+    ("absences_are_marked", change("early", sites=(BIG, MID))),
+    ("absences_are_marked", change("early", sites=(BIG, MID, MID, ABSENT))),
+    ("absences_are_marked", change("early", sites=(BIG, MID, replace(ABSENT, reason=None)))),
+    ("absences_are_marked", change("early", warnings=())),
+    ("absences_are_marked", change("early", whole_network=HEADLINE)),
+    ("absences_are_marked", change("whole", whole_network=EARLY.whole_network)),
+    ("coverage_is_honoured", change("posed", coverage=None)),
+    ("coverage_is_honoured", rule(required=["small"])),
+    ("coverage_is_honoured", rule(min_site_share=0.7)),
+    ("coverage_is_honoured", rule(min_patient_share=0.91)),
+    ("rows_count_once", change("early", sites=(BIG, replace(MID, rows=400), ABSENT))),
+    ("rows_count_once", change("early", rows=1100)),
+    ("rows_count_once", change("early", subgroups={"old": SubgroupEntry(rows=110)})),
+]
+
+
+def failed(lines):
+    found = verdict.violations(Record.of(lines.values()), TRUTH)
+    return {name for name, sentences in found.items() if sentences}
+
+
+def test_a_sound_record_passes():
+    assert failed(sound()) == set()
+
+
+@pytest.mark.parametrize(("check", "doctor"), DOCTORED, ids=[check for check, _ in DOCTORED])
+def test_a_doctored_record_fails(check, doctor):
+    assert check in failed(doctor(sound()))
+
+
+def test_every_check_has_a_doctored_record():
+    checks = verdict.OF_THE_RECORD + verdict.AGAINST_THE_TRUTH
+    assert {check.__name__ for check in checks} == {check for check, _ in DOCTORED}
+
+
+def test_an_absent_site_cannot_be_counted_as_smaller_than_it_is():
+    belittled = change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=1)))
+    assert "coverage_is_honoured" in failed(belittled(rule(min_patient_share=0.95)(sound())))
+
+
+def test_overlapping_slow_probes_are_one_gap():
+    spans = [(1, 1.1), (2, 5), (2.5, 2.6), (3, 5.5), (9, 9.9)]
+    probes = [call("show", start, actor="probe", end=end) for start, end in spans]
+    record = Record.of([Began(unix=1000, coordinators=("a",)), *probes, Stalled(start=5, end=6)])
+    assert outages.gaps(record) == [outages.Gap("reads", 1002, 3.5, 3, pytest.approx(2.4), 0.5)]
