@@ -154,7 +154,7 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     if estimate.estimands.risk_ratio:
         yield "Risk ratio", interval(estimate.estimands.risk_ratio)
     if estimate.survival:
-        yield "Time free of the event, difference", interval(estimate.survival.restricted_mean)
+        yield "Time free of any event, difference", interval(estimate.survival.restricted_mean)
     if any(site.status == "discordant" for site in estimate.sites):
         yield "Every site at face value", interval(estimate.face_value, places)
         yield "Discordant sites replaced", interval(estimate.consensus, places)
@@ -172,6 +172,7 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
         "Effect with hospitals weighted equally": others.equal_hospitals,
         "Risk ratio": others.risk_ratio,
         "Odds ratio": others.odds_ratio,
+        "Time lost to the outcome, difference": estimate.survival.time_lost if estimate.survival else None,
     }
     yield from ((name, interval(value)) for name, value in intervals.items() if value)
     if needed := others.number_needed_to_treat:
