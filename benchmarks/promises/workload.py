@@ -124,7 +124,7 @@ class Workload:
         if posed.coverage:
             study["coverage"] = posed.coverage
         if posed.probe:
-            study |= {"covariates": study["covariates"][:1], "modifiers": [], "subgroups": {}}
+            study |= {"covariates": self._questions[0].covariates[:1], "modifiers": [], "subgroups": {}}
         return api.Submission(key=posed.key, study=study)
 
     async def _reader(self, home: Home, via: str | None) -> None:
