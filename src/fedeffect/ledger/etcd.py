@@ -33,7 +33,7 @@ HEARTBEAT_MS, ELECTION_MS = 50, 400
 QUOTA_BYTES = 256 << 20
 """A cluster that fills this is replaced, like one that fails."""
 HEDGE_S, ATTEMPTS = 0.2, 8
-TURN_S, START_S = 0.15, 0.7
+TURN_S, START_S = 0.15, 0.5
 MAX_REST_S = 30.0
 _PR_SET_PDEATHSIG = 1
 
@@ -105,7 +105,7 @@ class EtcdArbiter:
             with suppress(Unavailable):
                 if await self._mesh.ask(name, Started(term.nonce), TURN_S):
                     return
-                patience_s = max(patience_s, START_S)
+                patience_s = START_S + TURN_S * len(earlier)  # still in turn, should it be very slow
             if clock() - began > patience_s:
                 return
             await asyncio.sleep(0.01)
