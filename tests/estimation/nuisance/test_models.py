@@ -1,9 +1,8 @@
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from fedeffect.estimation import nuisance
+from fedeffect.estimation.nuisance.bias import unseen_share
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.terms import directions_of
@@ -36,15 +35,14 @@ def test_a_severity_index_is_found_as_a_direction():
     assert outcome_error(shared, sites["site 1"]) < 0.6 * outcome_error(additive, sites["site 1"])
 
 
-def test_the_part_that_was_learned_measures_the_bias_that_it_removed():
+def test_the_nonlinear_part_measures_the_bias_that_it_removed():
     sites = make_sites([20_000], network.rule)
     site = sites["site 0"]
-    fitted, additive = (predictions(share(problem(features=count), sites), site) for count in (None, 18))
+    fitted, additive = (predictions(share(problem(features=count), sites), site) for count in (None, 1))
     removed = network.remainder(additive.means, site) - network.remainder(fitted.means, site)
-    only_learned = {name: part * [[0], [0], [1]] for name, part in fitted.parts.items()}
-    floor = nuisance.bias_terms(replace(fitted, parts=only_learned), "treatment", "outcome")[1].mean()
+    curved = nuisance.bias_terms(fitted, "treatment", "outcome")[1].mean() / unseen_share(20_000)
     assert removed > 0.01
-    assert floor == pytest.approx(0.003 * removed, rel=0.3)
+    assert curved == pytest.approx(removed, rel=0.3)
 
 
 def test_the_allowance_is_slight_where_confounding_is_linear():

@@ -22,14 +22,15 @@ from fedeffect.exact.features import Shape
 from fedeffect.exact.random import Stream
 
 _MOST_ARM_SLOPES = 96
+_AHEAD = 16  # learned terms that come before any slope by arm
 _LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, _GROUPS = range(1, 8)
 _SPREAD = {
     FREE: 3.0,
     _LINEAR: 0.2,
-    _CURVED: 0.1,
-    _LEARNED: 0.2,
+    _CURVED: 0.05,
+    _LEARNED: 0.5,
     _WEAK: 0.07,
-    _ARM_LINEAR: 0.04,
+    _ARM_LINEAR: 0.06,
     _ARM_OTHER: 0.02,
 }
 _OWN_EFFECT = 0.15  # a site's departure from the pooled coefficient of the arm
@@ -57,7 +58,17 @@ def arrange(columns: Columns, ladders: Sequence[Term], learned: Sequence[Term], 
         [product(*t, columns.arm) for t in part] for part in (linear[:_MOST_ARM_SLOPES], others)
     )
     numbers = columns.numbers
-    return [(), (columns.arm,), *linear, *ladders, *slopes[:numbers], *learned, *slopes[numbers:], *others]
+    return [
+        (),
+        (columns.arm,),
+        *linear,
+        *ladders,
+        *learned[:_AHEAD],
+        *slopes[:numbers],
+        *learned[_AHEAD:],
+        *slopes[numbers:],
+        *others,
+    ]
 
 
 def seeded_terms(columns: Columns, count: int, seed: int) -> list[Term]:

@@ -2,11 +2,12 @@
 
 That bias is the product of the propensity's error and the outcome model's. Neither can be seen, but the
 same product can be taken for any part of the models that was fitted: it is the bias which that part removed.
-What a search misses lies just beyond the faintest terms that it found, so their part predicts it. A small
-share of all that is not additive stands for errors that no term can mend, such as those of the encoding.
+What a search misses lies just beyond the faintest terms that it found, so their part predicts it. A search of
+few rows finds too little to judge by, so a share of all that is nonlinear is added. It falls as rows grow.
 The shares are calibrated on simulated networks. They give an allowance, not a bound.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -18,9 +19,10 @@ from fedeffect.exact.maths import Floats
 
 BIAS_TERMS = 2
 
-# The parts are the learned terms whose Wald statistic was under 64, those under 256, and all of them.
+# The parts: learned terms whose Wald statistic was under 64, those under 256, and all that is nonlinear.
 _WORTH_BELOW = (7, 9, 256)
-_FAINTEST, _FAINT, _LEARNED = 1.5, 0.5, 0.003
+_FAINTEST, _FAINT = 1.5, 0.5
+_BLIND_ROWS = 4000
 PARTS = len(_WORTH_BELOW)
 
 
@@ -30,6 +32,7 @@ class Predictions:
 
     For a model that guides the map, `slopes` is the derivative of those means in the linear predictor, and
     `parts` is (PARTS, rows): what the predictor would lose if each part were dropped and the rest refitted.
+    The last is scaled by the root of `unseen_share`.
     """
 
     means: dict[str, Floats]
@@ -37,18 +40,22 @@ class Predictions:
     parts: dict[str, Floats]
 
 
+def unseen_share(reach: int) -> float:
+    """What a search of so many rows may leave, as a share of the nonlinear confounding that was removed."""
+    ratio = _BLIND_ROWS / max(reach, _BLIND_ROWS)
+    return ratio * math.sqrt(math.sqrt(ratio))
+
+
 def parts_of(design: Design, used: Index, coefficients: Floats, curvature: Floats) -> Floats:
     """(PARTS, terms): coefficients for one model's `Predictions.parts`, averaged over the arms."""
-    worth = dict(zip(design.learned, design.worth.tolist(), strict=True)) or dict.fromkeys(design.ladders, 0)
+    worth = dict(zip(design.learned, design.worth.tolist(), strict=True))
+    worth |= dict.fromkeys(design.ladders, _WORTH_BELOW[-2])
     plain = [tuple(atom for atom in design.terms[at] if atom != design.columns.arm) for at in used]
-    levels, parts = (
-        np.array([worth.get(term, _WORTH_BELOW[-1]) for term in plain]),
-        np.zeros((PARTS, len(design.terms))),
-    )
+    levels = np.array([worth.get(term, _WORTH_BELOW[-1]) for term in plain])
+    parts, penalty = np.zeros((PARTS, len(design.terms))), np.ones(len(used))
     for part, below in zip(parts, _WORTH_BELOW, strict=True):
-        part[used] = coefficients[used] - project(
-            curvature, coefficients[used], levels >= below, np.ones(len(used))
-        )
+        part[used] = coefficients[used] - project(curvature, coefficients[used], levels >= below, penalty)
+    parts[-1] *= math.sqrt(unseen_share(design.plan.reach))
     return parts * [design.columns.arm not in term for term in design.terms]
 
 
@@ -59,5 +66,5 @@ def bias_terms(predictions: Predictions, treatment: str, outcome: str) -> Floats
     """
     propensity, (control, treated) = predictions.means[treatment], predictions.slopes[outcome]
     weight = (1 - propensity) * treated + propensity * control
-    faintest, faint, learned = predictions.parts[treatment] * predictions.parts[outcome] * weight
-    return np.array([_FAINTEST * faintest + _FAINT * faint, _LEARNED * learned])
+    faintest, faint, curved = predictions.parts[treatment] * predictions.parts[outcome] * weight
+    return np.array([_FAINTEST * faintest + _FAINT * faint, curved])

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from itertools import accumulate
 
 import msgspec
 
@@ -14,13 +15,15 @@ FIT_ROWS = 800_000
 """The most rows, over all folds, on which a site fits coefficients. Every row is scored."""
 
 _USUAL = Limits()
-_LEAST_SEARCH_ROWS, SEARCH_ROWS, _SEARCH_CODES = 600, 600_000, 100_000_000
+_LEAST_SEARCH_ROWS, SEARCH_ROWS, _SEARCH_CODES = 300, 600_000, 100_000_000
 _NETWORK_SEARCH_ROWS = 2_400_000
 _MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12
+_SMALL_STUDY, _CRAMPED = 20_000, 200
+_SMALL_SEARCH_ROWS, _MOST_SEARCHING = 150_000, 40
 _ROWS_PER_DIRECTION = 1000
-_MOST_LEARNED = 1000
+_MOST_LADDERS, _MOST_LEARNED = 300, 1000
+_LEAST_POOLED = 5  # sites, so that a bad one is outvoted
 _LEAST_FEATURES = 16
-_LEAST_WIDTH = 96
 _CURVATURE_BYTES = 16_000_000  # from all sites together
 
 
@@ -31,6 +34,7 @@ class Plan(msgspec.Struct, frozen=True):
     learned: int  # the most terms that the map may learn
     proposed: int  # the terms, and then the directions, that a Map summary has room for
     directions: int
+    reach: int  # the search's power, as rows: the geometric mean of its largest site's and all its sites'
 
     def seeded(self, learned: int) -> int:
         """The random features that make up the number asked for."""
@@ -38,15 +42,20 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
-    rows, columns = sum(sizes.values()), Columns(problem.covariates)
+    rows, largest, columns = sum(sizes.values()), max(sizes.values(), default=0), Columns(problem.covariates)
+    # Five folds cost four times as much as two, but train on more rows and so may send longer vectors.
+    halves, fifths = pooled_width(problem, 2, sizes), pooled_width(problem, 5, sizes)
+    folds, width = (5, fifths) if rows < _SMALL_STUDY or halves < min(_CRAMPED, 0.8 * fifths) else (2, halves)
     rungs = 2 + (rows >= 3_000) + (rows >= 100_000) + (rows >= 1_000_000)
-    ladders = min(rungs * columns.numbers, 300, problem.features or 300)
-    learned = min(_MOST_LEARNED, rows // 100, (problem.features or math.inf) - ladders)
-    searchers = searching_sites(problem, sizes) if columns.treatment else ()
-    proposed, directions = search_room(columns, max(sizes.values()) if searchers else 0, _USUAL)
-    return Plan(
-        problem, 5 if rows < 5_000 else 2, ladders, int(learned), int(min(proposed, learned)), directions
-    )
+    room = max(width // 4, 2 * columns.numbers) if len(sizes) > 1 else _MOST_LADDERS
+    features = problem.features or _MOST_LADDERS + _MOST_LEARNED
+    ladders = min(rungs * columns.numbers, room, _MOST_LADDERS, features)
+    learned = min(_MOST_LEARNED, rows // 100, largest // 5, features - ladders)
+    searching = searching_sites(problem, sizes) if learned and columns.treatment else ()
+    searched = [min(sizes[site], search_rows(problem)) for site in searching]
+    proposed, directions = search_room(columns, max(searched, default=0), _USUAL)
+    reach = math.isqrt(sum(searched) * max(searched, default=0))
+    return Plan(problem, folds, ladders, learned, min(proposed, learned), directions, reach)
 
 
 def search_rows(problem: Problem) -> int:
@@ -67,32 +76,50 @@ def searching_sites(problem: Problem, sizes: Mapping[str, int]) -> tuple[str, ..
     best = min(max(sizes.values(), default=0), SEARCH_ROWS)
     able = [site for site in ranked if sizes[site] >= _LEAST_SEARCH_ROWS]
     able = [site for at, site in enumerate(able) if sizes[site] >= best / (30 if at < 3 else 8)]
-    return tuple(able[: min(_NETWORK_SEARCH_ROWS // max(best, 1), 8)])
+    return tuple(
+        able[
+            : max(
+                min(_NETWORK_SEARCH_ROWS // max(best, 1), 8),
+                min(_SMALL_SEARCH_ROWS // max(best, 1), _MOST_SEARCHING),
+            )
+        ]
+    )
 
 
-def pooled_width(plan: Plan, sizes: Mapping[str, int]) -> int:
-    """The most terms for which sites with half the rows can send sums, under the usual limits."""
-    rows = sorted((min(size, FIT_ROWS) for size in sizes.values()), reverse=True)
-    while 2 * sum(rows[:-1]) >= sum(min(size, FIT_ROWS) for size in sizes.values()) > 0:
-        rows.pop()
-    values = rows[-1] * len(plan.problem.covariates) / _USUAL.rows_per_entry
-    return max(min(_vector_room(plan, rows[-1]), math.isqrt(int(1.6 * values))), _LEAST_WIDTH)
+def pooled_width(problem: Problem, folds: int, sizes: Mapping[str, int]) -> int:
+    """The most terms for which sites with half the rows can send sums, under the usual limits.
+
+    It is narrowed to let in a few more sites, as long as that leaves twice the linear terms.
+    """
+    ranked = sorted((min(size, FIT_ROWS) for size in sizes.values()), reverse=True) or [0]
+    whole, enough = sum(ranked), 2 * Columns(problem.covariates).treatment
+    half = sum(2 * running < whole for running in accumulate(ranked))
+    widest, *narrower = (
+        min(
+            _vector_room(folds, rows),
+            math.isqrt(int(1.6 * rows * len(problem.covariates) / _USUAL.rows_per_entry)),
+        )
+        for rows in ranked[half : max(half + 1, _LEAST_POOLED)]
+    )
+    return min([widest, *(width for width in narrower if width >= enough)])
 
 
 def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]:
     """Those that can send a vector so wide, largest first; or else all, as their limits may be looser."""
     ranked = _ranked(plan.problem, sizes, FIT_ROWS, "fit")
-    return [site for site in ranked if _vector_room(plan, sizes[site]) >= width] or ranked
+    return [site for site in ranked if _vector_room(plan.folds, sizes[site]) >= width] or ranked
 
 
 def curvature_sites(plan: Plan, sizes: Mapping[str, int], width: int, entries: int) -> tuple[str, ...]:
-    """As many as may send `entries` numbers each, but at least five, to outvote a bad one."""
-    return tuple(fitting_sites(plan, sizes, width)[: min(max(_CURVATURE_BYTES // (2 * entries), 5), 48)])
+    """As many as may send `entries` numbers each."""
+    return tuple(
+        fitting_sites(plan, sizes, width)[: min(max(_CURVATURE_BYTES // (2 * entries), _LEAST_POOLED), 48)]
+    )
 
 
-def _vector_room(plan: Plan, rows: int) -> int:
+def _vector_room(folds: int, rows: int) -> int:
     """With a margin for uneven folds and missing outcomes."""
-    return int(0.8 * rows * (1 - 1 / plan.folds) / _USUAL.rows_per_entry)
+    return int(0.8 * rows * (1 - 1 / folds) / _USUAL.rows_per_entry)
 
 
 def _ranked(problem: Problem, sizes: Mapping[str, int], enough: int, task: str) -> list[str]:

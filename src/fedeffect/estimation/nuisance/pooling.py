@@ -17,6 +17,7 @@ from fedeffect.exact.maths import Floats, total
 
 _USUAL_DEPARTURE = 0.05  # a mean squared difference in logits that is never held against a site
 _WEIGHT_PER_TERM, _MOST_LENIENCE = 4.0, 10.0
+_TUNINGS = 8
 _TRUSTED, _IGNORED = 3.0, 9.0  # a site's distance from the pool, over what is expected of it
 
 
@@ -27,6 +28,16 @@ class Expansion:
     curvature: Floats
     target: Floats  # (folds, terms)
     weight: float
+
+
+@dataclass(frozen=True)
+class Scores:
+    """What each site found at the pooled coefficients, at unit dispersion. The first axis runs over sites."""
+
+    score: Floats  # (sites, folds, terms)
+    weight: Floats
+    loss: Floats  # (sites, folds)
+    spare: Floats | None  # for least squares, the rows less the intercept
 
 
 def combine(sites: Sequence[Expansion], prior: Prior) -> Expansion:
@@ -42,30 +53,42 @@ def combine(sites: Sequence[Expansion], prior: Prior) -> Expansion:
     return _sum(sites, trust)
 
 
-def minimise(pool: Expansion, prior: Prior) -> Floats:
-    """(folds, terms)."""
-    return _modes(pool, np.zeros_like(pool.target), prior)
+def minimise(pool: Expansion, prior: Prior, rows: int) -> Floats:
+    """(folds, terms), for a network of so many rows."""
+    origin = np.zeros(len(pool.curvature))
+    return _modes(
+        [Quadratic(origin, 0.0, b, pool.curvature, None) for b in pool.target], prior, pool.weight, rows
+    )
 
 
-def step(pool: Expansion, prior: Prior, at: Floats, scores: Floats, weights: Floats) -> Floats:
-    """Newton's step from `at` on the scores (sites, folds, terms), with the pool's curvature enlarged.
+def step(pool: Expansion, prior: Prior, at: Floats, sites: Scores, rows: int) -> Floats:
+    """Newton's step from `at`, with the pool's curvature enlarged to match the sites that sent scores.
 
     The pool may have missed cells that other sites have, so the more it is enlarged the more it is damped.
     """
     factor = factorise(pool.curvature, 1 / prior.variance)
-    trust = _trust(factor, pool.weight, total(scores, axis=1) / scores.shape[1], weights)
-    enlargement = max(float(dot(trust, weights)) / pool.weight, 1.0)
+    trust = _trust(factor, pool.weight, total(sites.score, axis=1) / len(at), sites.weight)
+    weight = float(dot(trust, sites.weight))
+    enlargement = max(weight / pool.weight, 1.0)
     curvature = enlargement * pool.curvature + 0.25 * (enlargement - 1) * np.eye(len(factor))
-    score = total(scores * trust[:, None, None], axis=0)
-    return _modes(Expansion(curvature, score, enlargement * pool.weight), at, prior)
+    scores, losses = (
+        total(sites.score * trust[:, None, None], axis=0),
+        total(sites.loss * trust[:, None], axis=0),
+    )
+    spare = None if sites.spare is None else int(dot(trust, sites.spare))
+    folds = zip(at, losses.tolist(), scores, strict=True)
+    return _modes(
+        [Quadratic(point, loss, score, curvature, spare) for point, loss, score in folds], prior, weight, rows
+    )
 
 
-def departure(pool: Expansion, prior: Prior, scores: Floats, weights: Floats) -> float:
+def departure(pool: Expansion, prior: Prior, sites: Scores) -> float:
     """The median site's mean squared difference from the pooled predictor, over what `prior` expects of it.
 
     Products of different folds' scores are free of noise on average. A fold's own score is the part that
     its training rows lack.
     """
+    scores, weights = sites.score, sites.weight
     folds, factor = scores.shape[1], factorise(pool.curvature, 1 / prior.variance)
     own = total(scores, axis=1)[:, None] / (folds - 1) - scores
     whitened = linalg.solve_lower(factor, own.reshape(-1, len(factor)).T).T.reshape(own.shape)
@@ -78,28 +101,36 @@ def departure(pool: Expansion, prior: Prior, scores: Floats, weights: Floats) ->
     return float(each[middle] * pool.weight / dot(linalg.diagonal(pool.curvature), prior.variance))
 
 
-def _modes(pool: Expansion, at: Floats, prior: Prior) -> Floats:
+def _modes(folds: Sequence[Quadratic], prior: Prior, weight: float, rows: int) -> Floats:
     """Each fold tunes its own penalties, so that they do not depend on the rows that it will score.
 
     Penalties that predict best shrink both models alike, and that is a bias. So they are lightened as far
     as the rows can bear it.
     """
-    modes, lenience = [], min(max(pool.weight / (_WEIGHT_PER_TERM * at.shape[1]), 1.0), _MOST_LENIENCE)
-    for point, score in zip(at, pool.target, strict=True):
-        quadratic = Quadratic(point, 0.0, score, pool.curvature, None)
-        variance = quadratic.posterior(prior, prior.variance, 1.0, 2).variance
-        modes.append(quadratic.posterior(prior, lenience * variance, 1.0, 0).mode)
+    modes, size = [], len(prior.variance)
+    lenience = min(max(min(weight, rows / 16) / (_WEIGHT_PER_TERM * size), 1.0), _MOST_LENIENCE)
+    for quadratic in folds:
+        tuned = quadratic.posterior(prior, prior.variance, 1.0, 2 if size > 200 else _TUNINGS)
+        modes.append(quadratic.posterior(prior, lenience * tuned.variance, tuned.dispersion, 0).mode)
     return np.array(modes)
 
 
 def _trust(factor: Floats, pooled_weight: float, scores: Floats, weights: Floats) -> Floats:
-    """From 1 down to 0, by each site's score statistic: about terms + weight x its mean squared departure."""
+    """From 1 down to 0, by each site's score statistic: about terms + weight x its mean squared departure.
+
+    Departures are from where the sites' votes would put the fit, wherever the scores were taken.
+    """
+    trust = np.ones(len(weights))
     if len(weights) < 3:
-        return np.ones(len(weights))
-    whitened = linalg.solve_lower(factor, scores.T)
-    distance = total(whitened * whitened, axis=0) * pooled_weight / weights
-    usual = max(np.sort((distance - len(factor)) / weights)[len(weights) // 2], _USUAL_DEPARTURE)
-    return ((_IGNORED - distance / (len(factor) + usual * weights)) / (_IGNORED - _TRUSTED)).clip(0, 1)
+        return trust
+    pulls = linalg.solve_lower(factor, scores.T) / weights
+    for _ in range(2):
+        votes = trust * np.minimum(weights, np.sort(weights)[len(weights) // 2])
+        apart = pulls - (matvec(pulls, votes) / total(votes))[:, None]
+        distance = total(apart * apart, axis=0) * pooled_weight * weights
+        usual = max(np.sort((distance - len(factor)) / weights)[len(weights) // 2], _USUAL_DEPARTURE)
+        trust = ((_IGNORED - distance / (len(factor) + usual * weights)) / (_IGNORED - _TRUSTED)).clip(0, 1)
+    return trust
 
 
 def _sum(sites: Sequence[Expansion], trust: Floats) -> Expansion:

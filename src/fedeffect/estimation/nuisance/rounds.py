@@ -20,9 +20,12 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.pooling import Expansion
-from fedeffect.estimation.nuisance.terms import Term, unpack
+from fedeffect.estimation.nuisance.proposals import merge
+from fedeffect.estimation.nuisance.terms import unpack
 from fedeffect.exact.message import Message
 
+_ROWS_TO_AFFORD_GUESSES = 40_000  # with fewer, a wrong guess adds more variance than a right one removes bias
+_HOPEFUL_WIDTH = 96
 _LEAST_WEIGHT = 1e-3
 _LEAST_DEPARTURE, _USUAL_DEPARTURE = 0.003, 0.03
 
@@ -55,33 +58,35 @@ def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -
     design, sizes = Design.of(request), memo.meta["sizes"]
     arrays = [summaries[site].arrays for site in sorted(summaries)]
     if design.task == "search":
-        return _ask_for_curvature(_with_proposals(design, arrays), sizes)
+        return _ask_for_curvature(_with_proposals(design, arrays, sum(sizes.values())), sizes)
     if design.task == "curvature":
         return _ask_for_scores(design, sizes, arrays)
     return _shared(_stepped(design, memo, arrays))
 
 
-def _with_proposals(design: Design, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
-    """Sites take turns, best terms first. A site with bad data can waste only its own share of the map."""
-    proposals = [
-        unpack(arrays["terms"], arrays["directions"], design.columns.treatment) for arrays in summaries
-    ]
-    offers = [
-        (not worth, place, site, term, worth)
-        for site, (terms, arrays) in enumerate(zip(proposals, summaries, strict=True))
-        for place, (term, worth) in enumerate(zip(terms, arrays["worth"].tolist(), strict=True))
-    ]
-    given, kept = set(design.terms), dict[Term, int]()
-    for *_, term, worth in sorted(offers):
-        if term not in given and len(kept) < design.plan.learned:
-            kept[term] = max(worth, kept.get(term, 0))
-    return replace(design, learned=list(kept), worth=np.array(list(kept.values()), np.uint8))
+def _with_proposals(design: Design, summaries: list[Mapping[str, NDArray[Any]]], rows: int) -> Design:
+    given, proposals = set(design.terms), []
+    for arrays in summaries:
+        terms = unpack(arrays["terms"], arrays["directions"], design.columns.treatment)
+        proposals.append(
+            [pair for pair in zip(terms, arrays["worth"].tolist(), strict=True) if pair[0] not in given]
+        )
+    merged, count = merge(proposals, backers=_ROWS_TO_AFFORD_GUESSES // rows), design.plan.learned
+    return replace(
+        design, learned=list(merged)[:count], worth=np.array(list(merged.values())[:count], np.uint8)
+    )
 
 
 def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shared:
-    if len(sizes) < 2 or not design.columns.treatment:
+    """Where the usual limits leave no room even for the linear terms, first try whether sites allow more."""
+    if len(sizes) < 2:
         return _shared(design)
-    width = min(planning.pooled_width(design.plan, sizes), len(design.terms))
+    width = planning.pooled_width(design.plan.problem, design.plan.folds, sizes)
+    if not design.width and width < min(2 + design.columns.treatment, _HOPEFUL_WIDTH):
+        width = _HOPEFUL_WIDTH
+    width = min(width, len(design.terms))
+    if width < 3 or 0 < design.width <= width:
+        return _shared(replace(design, width=0))
     design = replace(design, task="curvature", width=width)
     entries = sum(triangle.entries(len(index)) for index in design.pooled)
     asked = planning.curvature_sites(design.plan, sizes, width, entries)
@@ -108,13 +113,13 @@ def _ask_for_scores(
             for arrays in senders
         ]
         pool = pooling.combine(sites, prior.of(index))
-        coefficients[:, part] = pooling.minimise(pool, prior.of(index))
+        coefficients[:, part] = pooling.minimise(pool, prior.of(index), sum(sizes.values()))
         kept[f"{m}.factor"], kept[f"{m}.steps"] = triangle.narrow(
             factorise(pool.curvature, np.full(len(index), 1e-6))
         )
         kept[f"{m}.scale"] = np.array([pool.weight, dispersion])
     if not kept:
-        return _shared(replace(design, width=0))
+        return _ask_for_curvature(design, sizes)
     design = replace(
         design,
         task="gradient",
@@ -128,18 +133,22 @@ def _ask_for_scores(
 def _stepped(design: Design, memo: Message, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
     """Both the step and its starting point go to the sites, which keep whichever fits them better."""
     prior, (before,) = design.prior, design.candidates
-    after, departures = before.copy(), list(design.departures)
+    after, departures, rows = before.copy(), list(design.departures), sum(memo.meta["sizes"].values())
     for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
         senders = [arrays for arrays in summaries if arrays["weight"][m] > _LEAST_WEIGHT]
         if senders and f"{m}.scale" in memo.arrays:
             weight, dispersion = memo.arrays[f"{m}.scale"]
             curvature = triangle.square(memo.arrays[f"{m}.factor"], memo.arrays[f"{m}.steps"])
-            scores = np.array([arrays["score"][:, part] for arrays in senders]) / dispersion
-            weights = np.array([arrays["weight"][m] for arrays in senders]) / dispersion
+            score, weights, loss = (
+                np.array([arrays[name][..., place] for arrays in senders])
+                for name, place in (("score", part), ("weight", m), ("loss", m))
+            )
+            spare = weights - 1 if design.models[m].link == "identity" else None
+            sites = pooling.Scores(score / dispersion, weights / dispersion, loss / dispersion, spare)
             pool = Expansion(curvature, before[:, part], weight)
-            after[:, part] = pooling.step(pool, prior.of(index), before[:, part], scores, weights)
+            after[:, part] = pooling.step(pool, prior.of(index), before[:, part], sites, rows)
             if len(senders) > 2:
-                found = pooling.departure(pool, prior.of(index), scores, weights)
+                found = pooling.departure(pool, prior.of(index), sites)
                 departures[m] = min(max(found, _LEAST_DEPARTURE), 1.0)
     return replace(design, candidates=np.array([after, before]), departures=tuple(departures))
 

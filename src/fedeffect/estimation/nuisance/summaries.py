@@ -11,7 +11,7 @@ from fedeffect.estimation.nuisance import triangle
 from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_rare_levels
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
-from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
+from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Index, Likelihood
 from fedeffect.estimation.nuisance.newton import curvature_rows, factorise, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import Sample
@@ -45,6 +45,8 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
         found["factor"] = "int16", (sum(triangle.entries(len(index)) for index in design.pooled),)
         found["steps"] = "float64", (size,)
         found["dispersion"] = "float64", (len(design.models),)
+    else:
+        found["loss"] = "float64", (plan.folds, len(design.models))
     return found
 
 
@@ -61,6 +63,7 @@ def check(request: Message, site: str, summary: Message) -> None:
         "weight": (0, FIT_ROWS),
         "score": (-_LARGEST, _LARGEST),
         "steps": (0, 1),
+        "loss": (0, _LARGEST),
         "dispersion": (1e-5, 1e6),
     }
     for name, (low, high) in ranges.items():
@@ -175,12 +178,15 @@ def _expand(
 def _gradient(design: Design, likelihoods: list[Likelihood], allowed: View, arrays: Arrays) -> None:
     """Each fold's score at the pooled coefficients, with this site's intercept profiled out."""
     sent = list(likelihoods[0].sample.models)
-    for row, pooled, likelihood in zip(arrays["score"], design.candidates[0], likelihoods, strict=True):
-        coefficients = design.spread(pooled)[sent, : design.width]
+    for fold, likelihood in enumerate(likelihoods):
+        row, loss = arrays["score"][fold], np.zeros(len(sent), np.int64)
+        coefficients = design.spread(design.candidates[0, fold])[sent, : design.width]
         coefficients = likelihood.calibrate([coefficients], _CALIBRATION_ROWS)
         sums = np.zeros((2, *coefficients.shape), np.int64)
         for _, features, errors in likelihood.stream(coefficients):
             sums += [likelihood.sums(features, errors.residual), likelihood.sums(features, errors.weight)]
+            loss += errors.whole_loss()
+        arrays["loss"][fold, sent] = np.maximum(loss, 0) / LOSS_UNIT * ~likelihood.logistic
         for m, score, weight in zip(sent, *likelihood.unscaled(sums), strict=True):
             stand_in = allowed.stand_in[design.pooled[m]]
             centred: Floats = score - weight * score[0] / max(weight[0], 1e-6)
