@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -25,7 +26,8 @@ from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
 _FORMAT = 1
-_FACTS, _BYTES, _MEASURES, _FLAGS, _LEVELS, _NUMBERS = range(6)
+_CHUNK_BYTES = 1 << 24
+_BYTES, _FACTS, _MEASURES, _FLAGS, _LEVELS, _NUMBERS = range(6)
 
 
 def problem(question: Question, encoding: Encoding) -> Problem:
@@ -108,12 +110,14 @@ class EncodedCohort:
         return self.block(start, stop).labelled(self.models)
 
     def spans(self) -> Iterator[blocks.Span]:
-        """Blocks that never split a patient, and are not needlessly short where few rows are eligible."""
-        start, least = 0, blocks.block_rows(len(self._fields)) // 2
-        for stop in self._stored.stops:
-            if stop > start and (stop - start >= least or stop == self.rows):
-                yield start, stop
-                start = stop
+        """Blocks that never split a patient."""
+        start, length = 0, blocks.block_rows(len(self._fields))
+        while start < self.rows:
+            stop = min(start + length, self.rows)
+            while stop < self.rows and not self.block(stop, stop + 1, ()).first[0]:
+                stop += 1
+            yield start, stop
+            start = stop
 
     def block(self, start: int, stop: int, columns: Sequence[int] | None = None) -> Block:
         """With `columns`, only those covariates are read, in that order."""
@@ -180,14 +184,16 @@ def _write(
             measures = np.where(known, (outcome - encoding.outcome.centre) / encoding.outcome.scale, 0.0)[
                 None
             ]
-        stored = [np.array(facts), small, measures]
-        for field, dtype in ((_FLAGS, "bool"), (_LEVELS, "uint8"), (_NUMBERS, "int16")):
+        stored: list[NDArray[Any]] = [small, np.packbits(facts, axis=1), measures]
+        for field, dtype in ((_FLAGS, "uint8"), (_LEVELS, "uint8"), (_NUMBERS, "int16")):
             members = [index for index in range(len(fields)) if fields[index] == field]
-            stored.append(np.empty((len(members), rows), dtype))
+            stored.append(np.empty((len(members), (rows + 7) // 8 if field == _FLAGS else rows), dtype))
             for place, index in enumerate(members):
-                values = table.read(encoding.columns[index].name, start, stop)
-                stored[-1][place] = encoder.encode(index, values[kept])
+                codes = encoder.encode(index, table.read(encoding.columns[index].name, start, stop))[kept]
+                stored[-1][place] = np.packbits(codes.astype(bool)) if field == _FLAGS else codes
         return stored
 
-    chunks = blocks.each_block(encode, spans(table, blocks.block_rows(len(fields))), workspace)
+    row_bytes = 1 + len(fields) // 8 + 2 * (len(fields) - fields.count(_FLAGS))
+    length = min(2 * blocks.BLOCK_ROWS, _CHUNK_BYTES // row_bytes)
+    chunks = blocks.each_block(encode, spans(table, length), workspace)
     spill.write(path, chunks, msgspec.msgpack.encode(_Note(census, encoder.odd)))

@@ -20,8 +20,9 @@ def through(x: Floats, knots: ArrayLike, heights: ArrayLike) -> Floats:
     slopes = np.diff(ys) / np.diff(xs)
     if len(xs) == 2:
         return ys[0] + slopes[0] * (x - xs[0])
-    piece = np.searchsorted(xs[1:-1], x)
-    return ys[piece] + slopes[piece] * (x - xs[piece])
+    # With so few knots, comparing with all of them is several times quicker than a binary search.
+    piece = (xs[1:-1, None] < x).view(np.uint8).sum(0, np.uint8).astype(np.intp)
+    return ys.take(piece) + slopes.take(piece) * (x - xs.take(piece))
 
 
 class Typical(Struct, frozen=True):

@@ -10,10 +10,10 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
 Fields = Sequence[NDArray[Any]]
-"""Each is (k, rows). Booleans are stored as bits."""
+"""Each is (k, rows), or (k, bytes) if it holds flags as packed bits. The first is never packed."""
 
 _TRAILER = 8
 
@@ -22,6 +22,7 @@ class _Chunk(msgspec.Struct, frozen=True, array_like=True):
     start: int
     stop: int
     offsets: tuple[int, ...]  # where each field starts, and then where the last one ends
+    widths: tuple[int, ...]
 
 
 class _Index(msgspec.Struct, frozen=True):
@@ -38,13 +39,18 @@ def write(path: Path, chunks: Iterable[Fields], note: bytes) -> None:
         for fields in chunks:
             offsets = [file.tell()]
             for field in fields:
-                file.write(
-                    np.ascontiguousarray(np.packbits(field, axis=1) if field.dtype == bool else field).data
-                )
+                file.write(np.ascontiguousarray(field).data)
                 file.write(bytes(-file.tell() % 8))
                 offsets.append(file.tell())
             kinds = [(field.dtype.name, len(field)) for field in fields]
-            written.append(_Chunk(start, start := start + fields[0].shape[1], tuple(offsets)))
+            written.append(
+                _Chunk(
+                    start,
+                    start := start + fields[0].shape[1],
+                    tuple(offsets),
+                    tuple(field.shape[1] for field in fields),
+                )
+            )
         index = msgspec.msgpack.encode(_Index(tuple(kinds), tuple(written), note))
         file.write(index + len(index).to_bytes(_TRAILER, "little"))
         file.flush()
@@ -61,14 +67,14 @@ class Spill:
         length = int.from_bytes(self._file.read(_TRAILER), "little")
         index = msgspec.msgpack.decode(os.pread(self._file.fileno(), length, end - length), type=_Index)
         self._fields, self._chunks, self.note = index.fields, index.chunks, index.note
-        self.stops = [chunk.stop for chunk in index.chunks]
+        self._stops = [chunk.stop for chunk in index.chunks]
 
     def close(self) -> None:
         self._file.close()
 
     def pieces(self, start: int, stop: int) -> Iterator[tuple[slice, "Piece"]]:
         """The chunks that a range crosses, each with its place in the range."""
-        for chunk in self._chunks[bisect_right(self.stops, start) :]:
+        for chunk in self._chunks[bisect_right(self._stops, start) :]:
             low, high = max(start, chunk.start), min(stop, chunk.stop)
             if low >= stop:
                 return
@@ -78,16 +84,12 @@ class Spill:
                     self._file.fileno(), chunk.offsets[-1] - first, access=mmap.ACCESS_READ, offset=first
                 )
                 arrays = [
-                    _view(data, offset - first, dtype, count, chunk.stop - chunk.start)
-                    for (dtype, count), offset in zip(self._fields, chunk.offsets, strict=False)
+                    np.frombuffer(data, dtype, count * width, offset - first).reshape(count, width)
+                    for (dtype, count), offset, width in zip(
+                        self._fields, chunk.offsets, chunk.widths, strict=False
+                    )
                 ]
                 yield slice(low - start, high - start), Piece(arrays, low - chunk.start, high - chunk.start)
-
-
-def _view(data: mmap.mmap, offset: int, dtype: DTypeLike, count: int, rows: int) -> NDArray[Any]:
-    if dtype == "bool":
-        dtype, rows = np.uint8, (rows + 7) // 8
-    return np.frombuffer(data, dtype, count * rows, offset).reshape(count, rows)
 
 
 class Piece:
