@@ -62,6 +62,7 @@ def check(fleet: Path, out: Path) -> None:
 @click.option("--faults", default=20, help="How many strike the coordinators, one after another.")
 @click.option("--submitters", default=3)
 @click.option("--seed", default=0)
+@click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
 @click.pass_context
 def local(
     context: click.Context,
@@ -72,12 +73,12 @@ def local(
     faults: int,
     submitters: int,
     seed: int,
+    too_much: bool,
 ) -> None:
     """Start a network on loopback, record it under faults, and check the record."""
+    kinds = nemesis.schedule(faults, seed) + (["kill all", "pause", nemesis.TOO_MUCH] if too_much else [])
     with nemesis.local_fleet(out / "fleet", scenario, scale, coordinators) as fleet:
-        asyncio.run(
-            nemesis.torment(fleet, out, nemesis.schedule(faults, seed), run.Settings(submitters, seed))
-        )
+        asyncio.run(nemesis.torment(fleet, out, kinds, run.Settings(submitters, seed)))
     context.invoke(check, fleet=fleet.path, out=out)
 
 

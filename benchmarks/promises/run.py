@@ -104,7 +104,9 @@ async def _sweep(caller: Caller, patience_s: float) -> None:
             for via in names:
                 await caller.insist("show", study, via=via, version=version)
                 await caller.insist("estimate", study, via=via, version=version)
-            await caller.insist("export", study, via=names[(number + version) % len(names)], version=version)
+            via = names[(number + version) % len(names)]
+            if bundle := (await caller.insist("export", study, via=via, version=version)).answer.file:
+                await asyncio.shield(caller.recorder.audits[bundle])  # or bundles would pile up in memory
         if versions:
             await caller.insist("exports", study)
         deadline.reschedule(asyncio.get_running_loop().time() + patience_s)

@@ -51,6 +51,9 @@ def extent(record: Record) -> Iterator[str]:
         f"{sum(version.posed.coverage is None for version in versions)} that waited for every site; "
         f"{len(record.audits)} bundles audited"
     )
+    refusals = (site for version in versions for site in version.sites("declined", "not_estimable").values())
+    for reason, count in Counter(site.reason for site in refusals).most_common(8):
+        yield f"{count} times a site sent no summary: {reason}"
     for kind in outages.KINDS:
         if waits := [call.end - call.start for call in outages.probes(record, kind)]:
             median = statistics.median(waits)
