@@ -6,7 +6,7 @@ from functools import partial
 
 import numpy as np
 
-from fedeffect.estimation.estimate.intervals import arm_interval, around, critical, spanning, within
+from fedeffect.estimation.estimate.intervals import arm_interval, around, reach, spanning, within
 from fedeffect.estimation.estimate.network import Network, Pick
 from fedeffect.estimation.estimate.types import (
     Arm,
@@ -99,7 +99,7 @@ def _linked(
 def _ratio(effect: Effect, linked: tuple[float, float] | None) -> Interval | None:
     if linked is None:
         return None
-    found = around(linked[0], linked[1] * (critical(effect) + effect.allowance / effect.standard_error))
+    found = around(linked[0], linked[1] * reach(effect) / effect.standard_error)
     return Interval(*exp([found.estimate, found.low, found.high]).tolist())
 
 

@@ -2,11 +2,14 @@
 
 import math
 
+from numpy.typing import ArrayLike
+
 from fedeffect.estimation.estimate.types import Interval
 from fedeffect.estimation.score.moments import Effect
-from fedeffect.exact.maths import Floats, t_quantile
+from fedeffect.exact.maths import Floats, exp, floats, t_quantile
 
 UPPER_95 = 0.975
+_SECOND_TAIL = 0.6
 
 
 def around(centre: float | Floats, reach: float | Floats) -> Interval:
@@ -18,9 +21,20 @@ def critical(effect: Effect, quantile: float = UPPER_95) -> float:
     return float(t_quantile(quantile, effect.degrees_of_freedom))
 
 
+def with_bias(value: ArrayLike, error: ArrayLike, allowance: ArrayLike) -> Floats:
+    """Half a width that keeps the level of +- value x error, under any bias up to the allowance.
+
+    This is the folded normal's quantile, from above and within 2% of it. A small bias adds only
+    in quadrature; a large one adds in full, but then only one tail can miss.
+    """
+    z, sd, bias = floats(value), floats(error), floats(allowance)
+    second_tail = sd * _SECOND_TAIL / z  # what the quantile loses when only one tail counts
+    return z * sd + bias - second_tail * (1 - exp(-bias / second_tail))
+
+
 def reach(effect: Effect, quantile: float = UPPER_95) -> float:
-    """Half an interval's width: sampling error, plus the allowance for the bias that the models leave."""
-    return critical(effect, quantile) * effect.standard_error + effect.allowance
+    """Half an interval's width."""
+    return float(with_bias(critical(effect, quantile), effect.standard_error, effect.allowance))
 
 
 def interval(effect: Effect, quantile: float = UPPER_95) -> Interval:
@@ -28,8 +42,8 @@ def interval(effect: Effect, quantile: float = UPPER_95) -> Interval:
 
 
 def arm_interval(effect: Effect, arm: int) -> Interval:
-    error = math.sqrt(max(effect.arm_covariance[arm, arm], 0.0))
-    return around(effect.arms[arm], max(critical(effect) * error + effect.allowance, 0.01 * reach(effect)))
+    error = math.sqrt(effect.arm_covariance[arm, arm])
+    return around(effect.arms[arm], with_bias(critical(effect), error, effect.allowance))
 
 
 def spanning(first: Interval, second: Interval) -> Interval:

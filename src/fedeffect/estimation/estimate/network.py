@@ -23,7 +23,7 @@ from fedeffect.exact.maths import Floats, normal_quantile, t_quantile, total
 
 MARGIN = 0.003
 """A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
-FALSE_ALARM = 0.01
+FALSE_ALARM = 0.005
 """The most, over all sites, by which chance alone may make a gap look real."""
 
 Pick = Callable[[SiteSums], Effect | None]

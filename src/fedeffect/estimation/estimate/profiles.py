@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.estimate.intervals import around, spanning
+from fedeffect.estimation.estimate.intervals import around, spanning, with_bias
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.types import Heterogeneity, Interval, ModifierPoint
 from fedeffect.estimation.score.view import SiteSums
@@ -18,6 +18,7 @@ from fedeffect.estimation.transfer.curve import (
     site_curve,
     variation,
 )
+from fedeffect.estimation.transfer.regression import regression_effect
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, total
 
@@ -29,6 +30,8 @@ class Profiles:
     network: Network
     sums: Pooled
     curves: tuple[Curve, ...]
+    regression: Floats | None
+    """Coefficients that give a very small network's point estimates."""
 
     @classmethod
     def of(cls, network: Network, headline: Interval) -> "Profiles | None":
@@ -40,7 +43,9 @@ class Profiles:
         curves = [pooled_curve(agreeing).through(mixes / mixes[0], headline.estimate)]
         if network.discordant.any():
             curves.append(pooled_curve(everyone).through(mixes / mixes[0], network.everyone.estimate))
-        return cls(network, agreeing, tuple(curves))
+        arms = [s.basis.arms for s in network.agreeing if s.basis is not None and s.basis.arms is not None]
+        regression = regression_effect(total(arms, 0)) if len(arms) == len(network.agreeing) else None
+        return cls(network, agreeing, tuple(curves), regression)
 
     def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
         """NaN in `psi` is a column that the profile leaves open."""
@@ -49,8 +54,14 @@ class Profiles:
         if site is not None:
             effect, error, _ = site_curve(self.network.borrowing, site, self.curves[0]).at(rows)
             readings = [(effect, error, readings[0][2])]
-        shown = [list(map(around, effect, Z_95 * error + allowance)) for effect, error, allowance in readings]
-        return [self.network.possible(found) for found in map(spanning, shown[0], shown[-1])]
+        shown = [
+            list(map(around, effect, with_bias(Z_95, error, allowance)))
+            for effect, error, allowance in readings
+        ]
+        found = list(map(spanning, shown[0], shown[-1]))
+        if self.regression is not None:
+            found = list(map(_pointing, found, matvec(rows, self.regression).tolist()))
+        return list(map(self.network.possible, found))
 
     def along_modifiers(self) -> dict[str, tuple[ModifierPoint, ...]]:
         """The mean effect among patients with each value, whatever their other modifiers."""
@@ -76,6 +87,10 @@ def heterogeneity(network: Network, profiles: Profiles | None) -> Heterogeneity:
     if degrees == 0:
         return Heterogeneity(None, 0, None, spread)
     return Heterogeneity(statistic, degrees, chi2_tail(statistic, degrees), spread)
+
+
+def _pointing(found: Interval, point: float) -> Interval:
+    return Interval(min(max(point, found.low), found.high), found.low, found.high)
 
 
 def _pool(network: Network, sites: Sequence[SiteSums]) -> Pooled | None:

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from fedeffect.estimation.estimate import diagnostics
-from fedeffect.estimation.estimate.intervals import around, interval, reach, spanning
+from fedeffect.estimation.estimate.intervals import around, interval, reach, spanning, with_bias
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.types import Interval, Site, Transfer
 from fedeffect.estimation.protocol import Bystander
@@ -22,7 +22,7 @@ def site_entries(
     """Every site in the study, by name. `files` holds each summary's hash and size."""
     borrowing = network.borrowing
     bias = np.array([site.everyone.bias / site.everyone.weight for site in network.sums])
-    margins = Z_95 * np.sqrt(borrowing.variance) + total(np.abs(matmul(weights, bias)))
+    margins = with_bias(Z_95, np.sqrt(borrowing.variance), total(np.abs(matmul(weights, bias))))
     entries = [Site(b.site, b.status, b.reason, expected_rows=b.rows) for b in bystanders]
     for index, (name, sums) in enumerate(zip(network.names, network.sums, strict=True)):
         borrowed = around(borrowing.effect[index], margins[index])

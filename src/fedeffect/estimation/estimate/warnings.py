@@ -2,8 +2,11 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
+import numpy as np
+
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.types import Diagnostic, Site, Subgroup
+from fedeffect.estimation.transfer.evidence import median
 
 _MOST_NAMED = 12
 _MISSING = {"absent": "absent", "declined": "declined", "not_estimable": "not estimable"}
@@ -55,6 +58,18 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
             f"Unlike the other sites, for like patients: {_names(unlike)}. The sites that agree are too few, "
             "or hold too few patients, to overrule that, so the headline takes every site at face value."
         )
+    elif _vary_widely(network):
+        yield (
+            f"For like patients, the sites' effects differ with a standard deviation of about "
+            f"{network.borrowing.spread:.2g}, which is more than the effect itself. "
+            "Read each site's own effect."
+        )
+
+
+def _vary_widely(network: Network) -> bool:
+    """The spread must also be too large for chance, as judged by the middle site's standard error."""
+    error = median(np.array([site.everyone.standard_error for site in network.sums]))
+    return network.borrowing.spread > max(abs(network.everyone.estimate), 2 * error)
 
 
 def _failed_at_sites(sites: Sequence[Site]) -> Iterator[str]:

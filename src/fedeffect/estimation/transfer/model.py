@@ -65,28 +65,37 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
     """Fit the families, then judge each site against what the others predict for it."""
     families = fit_families(evidence, guess.core, guess.spread, guess.ridge)
     predicted = forecast(evidence, families)
-    now = _log_likelihood(evidence, predicted, guess.spread[:, None, None])[..., 0]
-    core = total(now, 0) + log(1 - guess.tail_share)
-    tail = _tail(evidence, predicted, guess.spread, now) + log(guess.tail_share)
-    either = log_add(core, log_total(tail))
-    prior, log_evidence = _family_priors(evidence, guess, either)
-    prior = prior - log_total(prior + either)[:, None]
-    log_core, log_tail = prior + core, prior[..., None] + tail
-
+    now, log_core, log_tail, _ = _judge(evidence, guess, predicted, guess.spread)
     grid = _spread_grid(evidence)
     gain = _log_likelihood(evidence, predicted, grid) - now[..., None]
     belief = shares(total(site_spread_likelihood(log_core, log_tail, gain), -2) + log(spread_prior()))
-    in_core = exp(np.maximum(log_core, -200.0))
+    spread = exp(total(belief * log(grid)))
+    # Judge again: a core chosen under a wide spread would let odd sites donate under a narrow one.
+    then, next_core, _, log_evidence = _judge(evidence, guess, predicted, spread)
+    in_core = exp(np.maximum(next_core, -200.0))
     in_tail = evidence.sites - float(total(in_core.ravel()))
     following = Guess(
         core=in_core,
-        spread=exp(total(belief * log(grid))),
+        spread=spread,
         ridge=families.next_ridge,
-        tail_share=min((in_tail + 1) / (evidence.sites + 20), 0.3),
-        price=log_evidence - float(total((in_core * total(now, 0)).ravel())),
+        tail_share=min((in_tail + 0.5) / (evidence.sites + 20), 0.3),
+        price=log_evidence - float(total((in_core * total(then, 0)).ravel())),
         fixed=guess.fixed,
     )
     return Model(guess, families, predicted, log_core, log_tail, grid, gain[LEVEL], following)
+
+
+def _judge(
+    evidence: Evidence, guess: Guess, predicted: Forecast, spread: Floats
+) -> tuple[Floats, Floats, Floats, float]:
+    """Each part's log likelihood in the core; log probabilities of core and tail; and the log evidence."""
+    parts = _log_likelihood(evidence, predicted, spread[:, None, None])[..., 0]
+    core = total(parts, 0) + log(1 - guess.tail_share)
+    tail = _tail(evidence, predicted, spread, parts) + log(guess.tail_share)
+    either = log_add(core, log_total(tail))
+    prior, log_evidence = _family_priors(evidence, guess, either)
+    prior = prior - log_total(prior + either)[:, None]
+    return parts, prior + core, prior[..., None] + tail, log_evidence
 
 
 def tail_spreads(evidence: Evidence, spread: Floats) -> Floats:

@@ -14,12 +14,16 @@ from fedeffect.exact.maths import Floats, log, normal_cdf, total
 
 SPLIT_CAUTION = 3.5
 """For intervals, the log odds of having several families are raised by this."""
-CAUTION = 0.75
+CAUTION = 1.0
 """For intervals, the prior density of the log spread grows as the spread to this power."""
-SITES_PER_ERROR = 6
-"""A site moves at most one of its own standard errors for every six sites, or half of one if that is more.
+MARGIN = 1.1
+"""Variances are raised by this, as the predictions take the learned quantities as known."""
+GROSS = 6.0
+"""A site this many standard deviations out is no evidence on how far ordinary sites differ."""
+SITES_PER_ERROR, LEAST_CAP, MOST_CAP = 6, 0.5, 2.4
+"""Borrowing moves a site by at most one of its own standard errors for every six sites, within these caps.
 
-A few sites cannot show whether one of them is unlike the rest, so the harm of assuming not is capped.
+No data can show that a lone small site is slightly unlike the rest, so the harm of assuming not is limited.
 """
 
 
@@ -110,10 +114,10 @@ def borrow(sums: Sums) -> Borrowing:
     shrinkages = tuple(_shrink(evidence, model) for _, model in fitted)
     effects, variances = np.array([(each.effect, each.variance) for each in shrinkages]).swapaxes(0, 1)
     move = total(chance * effects, 0) - evidence.own
-    cap = max(evidence.sites / SITES_PER_ERROR, 0.5) * np.sqrt(evidence.variance)
+    cap = min(max(evidence.sites / SITES_PER_ERROR, LEAST_CAP), MOST_CAP) * np.sqrt(evidence.variance)
     allowed = cap / np.maximum(np.abs(move), cap)
     effect = evidence.own + allowed * move
-    variance = total(cautious * (variances + (effects - effect) * (effects - effect)), 0)
+    variance = MARGIN * total(cautious * (variances + (effects - effect) * (effects - effect)), 0)
 
     best, unit = shrinkages[0], evidence.scaling.unit
     labels = np.argsort(-total(best.in_core, 0), kind="stable")
@@ -169,7 +173,8 @@ def _components(model: Model, log_prior: Floats) -> Floats:
 def _surprise(evidence: Evidence, model: Model, main: int) -> Floats:
     """A Student's t test in effect: the fewer the other sites, the less sure their spread."""
     each = site_spread_likelihood(model.log_core, model.log_tail, model.level_gain)
-    each[model.next.core[:, main] < 0.1] = 0.0
-    belief = shares(log(spread_prior()) + total(each, 0) - each)
     variance = (evidence.variance + model.forecast.doubt[LEVEL, :, main])[:, None] + model.spread_grid
+    usual = evidence.variance + model.forecast.doubt[LEVEL, :, main] + model.guess.spread[LEVEL]
+    each[model.forecast.misfit[LEVEL, :, main] > GROSS * GROSS * usual] = 0.0
+    belief = shares(log(spread_prior()) + total(each, 0) - each)
     return dot(belief, 2 * normal_cdf(-np.sqrt(model.forecast.misfit[LEVEL, :, main, None] / variance)))
