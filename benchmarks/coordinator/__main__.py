@@ -109,9 +109,19 @@ async def strike(nodes: Nodes, dialler: Dialler, fault: str) -> None:
 @click.option("--past", default=200, help="Finished studies in the ledger.")
 @click.option("--readers", default=0, help="Each reads a past result or the list every two seconds.")
 @click.option("--summary-bytes", default=20_000)
+@click.option("--took-s", default=0.0, help="Each site answers after up to this long.")
+@click.option("--history", "kept", type=Path, help="Keep the finished studies here for the next run.")
 @click.option("--fault", type=click.Choice(["KILL", "STOP"]))
 def main(
-    sites: int, replicas: int, studies: int, past: int, readers: int, summary_bytes: int, fault: str | None
+    sites: int,
+    replicas: int,
+    studies: int,
+    past: int,
+    readers: int,
+    summary_bytes: int,
+    took_s: float,
+    kept: Path | None,
+    fault: str | None,
 ) -> None:
     async def measure(began: float) -> None:
         async with Dialler(nodes.analyst, FOREVER_S) as dialler:
@@ -121,10 +131,11 @@ def main(
     toy.SUMMARY_BYTES = summary_bytes
     with tempfile.TemporaryDirectory() as name, Ports() as ports:
         nodes = lay_out(folder := Path(name), ports, replicas)
-        ids = uvloop.run(history.fill(folder / "history", past, RESULT_BYTES))
+        kept = kept or folder / "history"
+        ids = uvloop.run(history.fill(kept, past, RESULT_BYTES))
         for home in nodes.homes:
-            ledger.restore(folder / "history", ledger_folder(Home(home)))
-        with started(nodes, sites) as began:
+            ledger.restore(kept, ledger_folder(Home(home)))
+        with started(nodes, sites, took_s) as began:
             uvloop.run(measure(began))
 
 

@@ -20,6 +20,8 @@ async def fill(folder: Path, studies: int, result_bytes: int) -> list[str]:
     """The records are as many and as large as real ones. The studies share 200 results."""
     ids = [records.study_id("ann", f"past-{number}") for number in range(studies)]
     definition = msgspec.Raw(canonical_json(STUDY | {"covariates": [f"covariate_{n}" for n in range(50)]}))
+    if folder.exists():
+        return ids
     ledger.initialise(folder)
     async with ledger.open_ledger(ledger.LedgerConfig(folder=folder)) as store:
         roll = await store.put_file(records.encode(Roll(seats={f"site-{n}": Seat(1000) for n in range(40)})))

@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 import os
+import random
 import signal
 import time
 from collections.abc import Iterator
@@ -32,14 +33,15 @@ def _coordinator(home: Path) -> None:
     coordinator.serve(home)
 
 
-async def _answer(dialler: Dialler, site: str, task: api.Task) -> None:
+async def _answer(dialler: Dialler, site: str, task: api.Task, took_s: float) -> None:
     parts = {"study": task.study, "round": task.round, "request": task.request}
     with suppress(Rejected):
         await dialler.fetch(api.REQUEST, **parts)
+        await asyncio.sleep(random.uniform(0, took_s))
         await dialler.call(api.SUMMARY, toy.summary_of(site, task.request, 1000), **parts)
 
 
-async def _site(home: Home) -> None:
+async def _site(home: Home, took_s: float) -> None:
     site, cursor, answers = home.path.name, "", {}
     async with Dialler(home, FOREVER_S) as dialler:
         await dialler.call(api.REGISTER, api.Registration(rows=1000, columns=toy.COLUMNS))
@@ -48,12 +50,12 @@ async def _site(home: Home) -> None:
             work = await dialler.call(api.POLL, api.Poll(cursor=cursor))
             cursor = work.cursor
             for task in set(work.tasks) - answers.keys():
-                answers[task] = asyncio.create_task(_answer(dialler, site, task))
+                answers[task] = asyncio.create_task(_answer(dialler, site, task, took_s))
 
 
-def _sites(homes: list[Home]) -> None:
+def _sites(homes: list[Home], took_s: float) -> None:
     async def play() -> None:
-        await asyncio.gather(*map(_site, homes))
+        await asyncio.gather(*(_site(home, took_s) for home in homes))
 
     uvloop.run(play())
 
@@ -82,15 +84,15 @@ def lay_out(folder: Path, ports: Ports, replicas: int) -> Nodes:
 
 
 @contextmanager
-def started(nodes: Nodes, sites: int) -> Iterator[float]:
+def started(nodes: Nodes, sites: int, took_s: float) -> Iterator[float]:
     """Yields the time at which the coordinators were started."""
     folder = nodes.analyst.path.parent
     authority = Authority(folder / "authority")
     homes = [authority.enrol(folder / f"site-{n}", Identity("site", f"site-{n}")) for n in range(sites)]
     with ExitStack() as stack:
 
-        def start(target: object, argument: object) -> multiprocessing.Process:
-            process = multiprocessing.get_context("fork").Process(target=target, args=[argument])
+        def start(target: object, *arguments: object) -> multiprocessing.Process:
+            process = multiprocessing.get_context("fork").Process(target=target, args=arguments)
             process.start()
             stack.callback(_stop, process)
             return process
@@ -98,7 +100,7 @@ def started(nodes: Nodes, sites: int) -> Iterator[float]:
         began = time.monotonic()
         nodes.coordinators = [start(_coordinator, home) for home in nodes.homes]
         for first in range(0, sites, SITES_A_PROCESS):
-            start(_sites, homes[first : first + SITES_A_PROCESS])
+            start(_sites, homes[first : first + SITES_A_PROCESS], took_s)
         yield began
 
 

@@ -85,6 +85,24 @@ async def test_a_slow_call_is_not_given_up_while_its_coordinator_answers_pings(d
     assert await dialler.fetch(api.BUNDLE, study="s") == b"slow"
 
 
+async def test_a_pause_that_has_ended_does_not_make_the_next_one_slower_to_notice(dial):
+    awake = asyncio.Event()
+
+    async def napping(request):
+        await awake.wait()
+        return await sound(request)
+
+    dialler = await dial(napping, sound)
+    await dialler.fetch(api.SITES)
+    napped, other = dialler._lines
+    awake.set()
+    while not napped._slowness_s:
+        await asyncio.sleep(0.01)
+    pause_s = napped._slowness_s
+    await napped.request("GET", "/", lambda response: response.read())
+    assert max(napped._slowness_s, other._slowness_s) < pause_s
+
+
 async def test_a_refusal_is_final(dial):
     dialler = await dial(says_no, says_no)
     with pytest.raises(Rejected, match="no such study") as refusal:

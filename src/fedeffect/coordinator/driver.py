@@ -96,7 +96,7 @@ class Driver:
                 queued.append(live)
                 continue
             elif live.published:
-                # Timing its late work keeps a slow site known as slow, so that no round waits behind that work.
+                # Timing its late work keeps a slow site known as slow, so no round waits behind it.
                 live.pace.expects_any(slow & live.silent, parts.presence, time)
                 action = self._after_publishing(live, time)
             elif not self._expects_more(live, time):

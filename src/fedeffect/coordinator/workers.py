@@ -31,6 +31,8 @@ class Pool:
     """Worker processes, started as they are needed, and again if one dies."""
 
     def __init__(self, size: int) -> None:
+        # After kill -9, multiprocessing's helper tidies up, and would say so in the middle of a JSON log.
+        os.environ.setdefault("PYTHONWARNINGS", "ignore:resource_tracker")
         self._size = size
         self._executor = self._new()
 
@@ -51,9 +53,9 @@ class Pool:
 
     def close(self) -> None:
         """Jobs have no effect until a stage is written, so nothing is lost by ending them."""
-        self._executor.shutdown(wait=False, cancel_futures=True)
         for child in multiprocessing.active_children():
             child.kill()
+        self._executor.shutdown(cancel_futures=True)
 
     def _new(self) -> ProcessPoolExecutor:
         return ProcessPoolExecutor(self._size, multiprocessing.get_context("spawn"), jobs.begin)

@@ -1,56 +1,35 @@
 """Calls to whichever coordinator answers.
 
-A dead coordinator refuses at once, but a paused or cut-off one just says nothing, and no timeout is
-both short enough to hide that and long enough for a large upload. So while a call is slow, the dialler
-pings its coordinator, and if the ping goes unanswered it makes the same call on the next one too.
-Every call is idempotent; the first answer wins, and its coordinator is used from then on.
-
-Failing over costs a handshake, so a thousand impatient sites can keep a coordinator down. Coordinators
-therefore tell sites how long to wait before a ping, and say longer in a larger network.
+When a call's coordinator fails or falls silent, the same call is made on the next one too. Every call
+is idempotent; the first answer wins, and its coordinator is used from then on.
 """
 
 import asyncio
-import math
 import random
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import BEAT_HEADER, BEAT_S, PING, Problem, Route
+from fedeffect.wire.api import BEAT_S, Route
 from fedeffect.wire.home import Home
+from fedeffect.wire.line import SILENT_S, Failed, Line, Reader, Rejected
+
+__all__ = ["Body", "Dialler", "Query", "Rejected", "Unreachable"]
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | float | None] | None
 Body = msgspec.Struct | bytes | None
-_Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
 
-SILENT_S = 60.0
 RETRY_AFTER_S = 0.1
-SLOW_PING_S = 5.0
-CONNECT_S = (10.0, 80.0)
-"""The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
-queue of handshakes would only ever reach those whose callers had already left."""
 LARGE_BODY_BYTES = 64 << 10
-
-
-class Rejected(Exception):
-    """A coordinator understood the call and said no. Repeating it will not help, except after a 429."""
-
-    def __init__(self, status: int, message: str) -> None:
-        super().__init__(message)
-        self.status = status
 
 
 class Unreachable(Exception):
     """No coordinator that has a majority answered in time."""
-
-
-class _Failed(Exception):
-    """One coordinator could not serve the call; another may."""
 
 
 class Dialler:
@@ -65,24 +44,19 @@ class Dialler:
         self._context = home.client_context()
         self._patience_s = patience_s
         self._preferred = 0
-        self._beat_s = BEAT_S[1] if home.credential().identity.role == "site" else BEAT_S[0]
-        self._connect_s = CONNECT_S[0]
-        self._pings: dict[int, asyncio.Task[bool]] = {}
-        self._ping_took_s = 0.0
-        self._timed_out: dict[int, bool] = {}
-        self._pinged_at = [-math.inf] * len(self._urls)
+        self._first_beat_s = BEAT_S[1] if home.credential().identity.role == "site" else BEAT_S[0]
 
     async def __aenter__(self) -> Self:
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=SILENT_S)
         self._session = aiohttp.ClientSession(connector=connector)
+        self._lines = [Line(url, self._session, self._first_beat_s) for url in self._urls]
         return self
 
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        for ping in self._pings.values():
-            ping.cancel()
-        await asyncio.gather(*self._pings.values(), return_exceptions=True)
+        for line in self._lines:
+            await line.close()
         await self._session.close()
 
     async def call(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> Any:
@@ -119,126 +93,74 @@ class Dialler:
 
         await self._race(route.method, route.url(**parts), None, query, save)
 
-    async def _race(
-        self,
-        method: str,
-        path: str,
-        body: Body,
-        query: Query,
-        read: _Reader[T],
-    ) -> T:
+    async def _race(self, method: str, path: str, body: Body, query: Query, read: Reader[T]) -> T:
         is_message = isinstance(body, msgspec.Struct)
         options: dict[str, Any] = {
             "data": msgspec.json.encode(body) if is_message else body,
             "headers": {"Content-Type": "application/json" if is_message else "application/octet-stream"},
             "params": {name: value for name, value in (query or {}).items() if value is not None},
         }
-
-        async def attempt(index: int) -> T:
-            return await self._request(method, self._urls[index] + path, read, SILENT_S, **options)
-
-        attempts: dict[asyncio.Task[T], int] = {}
+        race = _Race(
+            lambda line: line.request(method, path, read, **options),
+            is_large=len(options["data"] or b"") > LARGE_BODY_BYTES,
+        )
         try:
-            return await self._first_answer(attempt, attempts, len(options["data"] or b"") > LARGE_BODY_BYTES)
+            winner, answer = await race.run(self._lines, self._preferred, self._patience_s)
         finally:
-            for task in attempts:
-                task.cancel()
-            await asyncio.gather(*attempts, return_exceptions=True)
+            await race.stop()
+        self._preferred = self._lines.index(winner)
+        for line in self._lines:
+            line.beat_s = winner.beat_s
+        return answer.result()
 
-    async def _first_answer(
-        self, attempt: Callable[[int], Any], attempts: dict["asyncio.Task[T]", int], is_large: bool
-    ) -> T:
+
+class _Race(Generic[T]):
+    """One call, with at most one attempt on each line."""
+
+    def __init__(self, attempt: Callable[[Line], Coroutine[Any, Any, T]], *, is_large: bool) -> None:
+        self._attempt, self._is_large = attempt, is_large
+        self._running: dict[Line, tuple[asyncio.Task[T], int]] = {}
+        self._causes: dict[str, str] = {}
+
+    async def run(self, lines: list[Line], index: int, patience_s: float) -> tuple[Line, "asyncio.Task[T]"]:
+        """The first attempt to be answered, with a yes or a no."""
         clock = asyncio.get_running_loop().time
         began, rest_s = clock(), RETRY_AFTER_S
-        causes: dict[str, str] = {}
-        index = self._preferred
         while True:
-            if index not in attempts.values():
-                attempts[asyncio.create_task(attempt(index))] = index
-            watch = asyncio.create_task(self._until_silent(index))
-            try:
-                await asyncio.wait([*attempts, watch], return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                watch.cancel()
-            if watch.done():
-                causes.setdefault(self._urls[index], "no answer")
-            for task in [task for task in attempts if task.done()]:
-                finished = attempts.pop(task)
-                if not isinstance(error := task.exception(), _Failed):
-                    self._preferred = finished
-                    return task.result()
-                causes[self._urls[finished]] = str(error)
-            if watch.done() and watch.result() and not is_large:
-                _abandon(attempts, index)
-            index = (index + 1) % len(self._urls)
-            if len(causes) == len(self._urls):
-                last_sign = max([began, *(self._pinged_at[working] for working in attempts.values())])
-                if clock() > last_sign + self._patience_s:
-                    details = "; ".join(f"{url}: {cause}" for url, cause in sorted(causes.items()))
+            line = lines[index]
+            await self._try(line)
+            for finished, (task, _) in list(self._running.items()):
+                if task.done():
+                    if not isinstance(error := task.exception(), Failed):
+                        return finished, task
+                    self._causes[finished.url] = str(error)
+                    del self._running[finished]
+            index = (index + 1) % len(lines)
+            if len(self._causes) == len(lines):
+                if clock() > max([began, *(working.pinged_at for working in self._running)]) + patience_s:
+                    details = "; ".join(f"{url}: {cause}" for url, cause in sorted(self._causes.items()))
                     raise Unreachable(f"no majority of coordinators answers ({details})")
                 await asyncio.sleep(rest_s * random.uniform(0.5, 1.5))
-                rest_s = min(1.5 * rest_s, self._beat_s / 2)
+                rest_s = min(1.5 * rest_s, line.beat_s / 2)
 
-    async def _request(self, method: str, url: str, read: _Reader[T], silent_s: float, **options: Any) -> T:
-        connect_s = self._connect_s
-        timeout = aiohttp.ClientTimeout(sock_connect=connect_s, sock_read=silent_s)
+    async def stop(self) -> None:
+        tasks = [task for task, _ in self._running.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _try(self, line: Line) -> None:
+        """Returns when any attempt ends, or this line falls silent."""
+        task, cuts = self._running.get(line, (None, line.cuts))
+        if task is not None and line.cuts > cuts and not self._is_large and task.cancel():
+            task = None  # after a long cut TCP may not resend for a minute, but a new connection works
+        if task is None:
+            self._running[line] = asyncio.create_task(self._attempt(line)), line.cuts
+        watch = asyncio.create_task(line.until_silent(suspicious="no answer" in self._causes.values()))
         try:
-            async with self._session.request(method, url, timeout=timeout, **options) as response:
-                self._connect_s = CONNECT_S[0]
-                self._beat_s = float(response.headers.get(BEAT_HEADER, self._beat_s))
-                await _raise_for_status(response)
-                return await read(response)
-        except (aiohttp.ClientError, TimeoutError) as error:
-            if isinstance(error, aiohttp.ConnectionTimeoutError):
-                self._connect_s = min(2 * connect_s, CONNECT_S[1])
-            raise _Failed(str(error) or type(error).__name__) from error
-
-    async def _until_silent(self, index: int) -> bool:
-        """Returns when a ping is late or fails; true if one timed out altogether.
-
-        A late ping is left to finish, as dropping its connection would add a handshake to an overload.
-        """
-        while True:
-            await asyncio.sleep(self._beat_s)
-            last = self._pings.get(index)
-            if last is None or last.done():
-                self._pings[index] = asyncio.create_task(self._ping(index))
-            ping = self._pings[index]
-            await asyncio.wait(
-                [ping], timeout=max(1.2 * self._beat_s, min(2 * self._ping_took_s, SLOW_PING_S))
-            )
-            if not (ping.done() and ping.result()):
-                return self._timed_out.pop(index, False)
-
-    async def _ping(self, index: int) -> bool:
-        clock = asyncio.get_running_loop().time
-        sent = clock()
-        try:
-            await self._request(
-                "GET", self._urls[index] + PING.path, aiohttp.ClientResponse.read, self._connect_s
-            )
-        except (_Failed, Rejected) as error:
-            self._timed_out[index] = isinstance(error.__cause__, aiohttp.SocketTimeoutError)
-            return False
-        self._timed_out[index] = False
-        self._pinged_at[index], self._ping_took_s = clock(), clock() - sent
-        return True
-
-
-def _abandon(attempts: dict["asyncio.Task[T]", int], index: int) -> None:
-    """After a long cut, TCP may not resend for a minute, while a new connection would work at once."""
-    for task in [task for task, working in attempts.items() if working == index]:
-        task.cancel()
-        del attempts[task]
-
-
-async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
-    if response.status < 400:
-        return
-    is_problem = response.content_type == "application/json"
-    message = (
-        msgspec.json.decode(await response.read(), type=Problem).error if is_problem else response.reason
-    )
-    if response.status >= 500:
-        raise _Failed(message)
-    raise Rejected(response.status, str(message))
+            attempts = [task for task, _ in self._running.values()]
+            await asyncio.wait([*attempts, watch], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            watch.cancel()
+        if watch.done():
+            self._causes.setdefault(line.url, "no answer")

@@ -22,7 +22,7 @@ def describe() -> Json:
     kinds = [kind for kind in dict.fromkeys(bodies) if kind and issubclass(kind, msgspec.Struct)]
     kinds += [api.Problem, Publication, Estimate, Study]
     references, schemas = msgspec.json.schema_components(kinds, ref_template=_REFERENCE)
-    named = dict(zip(kinds, references, strict=True))
+    named: dict[type, Json] = dict(zip(kinds, references, strict=True))
     for schema in schemas.values():
         if "description" in schema:
             schema["description"] = inspect.cleandoc(schema["description"])

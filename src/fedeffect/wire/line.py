@@ -1,0 +1,112 @@
+"""The connections to one coordinator, and whether it seems to be there.
+
+A dead coordinator refuses at once, but a paused or cut-off one just says nothing, and no timeout is
+both short enough to hide that and long enough for a large upload. So a slow call is judged by pings.
+
+Failing over costs a handshake, so a thousand impatient sites can keep a coordinator down. Coordinators
+therefore tell sites their `beat`: how long to wait before a ping, and for its answer.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from fedeffect.wire.api import BEAT_HEADER, PING, Problem
+
+T = TypeVar("T")
+Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
+
+SILENT_S = 60.0
+SLOWEST_PING_S = 5.0
+CONNECT_S = (10.0, 80.0)
+"""The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
+queue of handshakes would only ever reach those whose callers had already left."""
+
+
+class Rejected(Exception):
+    """A coordinator understood the call and said no. Repeating it will not help, except after a 429."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Failed(Exception):
+    """One coordinator could not serve the call; another may."""
+
+
+class Line:
+    def __init__(self, url: str, session: aiohttp.ClientSession, beat_s: float) -> None:
+        self.url, self._session, self.beat_s = url, session, beat_s
+        self.pinged_at = -math.inf
+        self.cuts = 0
+        """Pings that were never answered at all."""
+        self._clock = asyncio.get_running_loop().time
+        self._connect_s = CONNECT_S[0]
+        self._slowness_s = 0.0
+        self._ping: asyncio.Task[None] | None = None
+        self._silent = asyncio.Event()
+
+    async def request(
+        self, method: str, path: str, read: Reader[T], silent_s: float = SILENT_S, **options: Any
+    ) -> T:
+        connect_s, began = self._connect_s, self._clock()
+        timeout = aiohttp.ClientTimeout(sock_connect=connect_s, sock_read=silent_s)
+        try:
+            async with self._session.request(method, self.url + path, timeout=timeout, **options) as response:
+                self._connect_s = CONNECT_S[0]
+                self._slowness_s = min(self._slowness_s, self._clock() - began)
+                self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
+                await _raise_for_status(response)
+                return await read(response)
+        except (aiohttp.ClientError, TimeoutError) as error:
+            if isinstance(error, aiohttp.ConnectionTimeoutError):
+                self._connect_s = min(2 * connect_s, CONNECT_S[1])
+            raise Failed(str(error) or type(error).__name__) from error
+
+    async def until_silent(self, *, suspicious: bool) -> None:
+        """Returns when a ping is late or fails. All calls on the line share its pings."""
+        while True:
+            if suspicious and (self._ping is None or self._ping.done()):
+                self._ping = asyncio.create_task(self._send_ping())
+            with suppress(TimeoutError):
+                async with asyncio.timeout(self.beat_s):
+                    await self._silent.wait()
+                return
+            suspicious = True
+
+    async def close(self) -> None:
+        if self._ping is not None:
+            self._ping.cancel()
+            await asyncio.wait([self._ping])
+
+    async def _send_ping(self) -> None:
+        """A late ping is left to finish, as dropping its connection would add a handshake to an overload.
+
+        It also makes the next one wait longer, until any quick answer shows that the link is not slow.
+        """
+        sent, late_s = self._clock(), max(1.1 * self.beat_s, min(2 * self._slowness_s, SLOWEST_PING_S))
+        alarm = asyncio.get_running_loop().call_later(late_s, self._silent.set)
+        try:
+            await self.request("GET", PING.path, aiohttp.ClientResponse.read, self._connect_s)
+            self.pinged_at, self._slowness_s = self._clock(), self._clock() - sent
+        except (Failed, Rejected) as error:
+            self.cuts += isinstance(error.__cause__, aiohttp.SocketTimeoutError)
+            self._silent.set()
+        finally:
+            alarm.cancel()
+            self._silent.clear()
+
+
+async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
+    if response.status < 400:
+        return
+    message = response.reason or ""
+    if response.content_type == "application/json":
+        message = msgspec.json.decode(await response.read(), type=Problem).error
+    raise Failed(message) if response.status >= 500 else Rejected(response.status, message)
