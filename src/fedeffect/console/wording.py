@@ -18,6 +18,7 @@ _STEPS = {
     "profile": "Counting the cohort",
     "map": "Learning shared features",
     "fit": "Fitting the models",
+    "bridge": "Relating the proxies",
     "score": "Scoring every patient",
 }
 

@@ -7,6 +7,7 @@ from fedeffect.estimation.cohort import profile
 from fedeffect.estimation.cohort.absent import WithBlanks
 from fedeffect.estimation.cohort.encoded import encoded_cohort
 from fedeffect.estimation.protocol import Draft, Limits, NotEstimable, Workspace
+from fedeffect.estimation.proximal import bridge_round
 from fedeffect.estimation.request import ScoreRequest, header_of
 from fedeffect.estimation.score import scoring
 from fedeffect.estimation.score import summary as score_summary
@@ -25,6 +26,8 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
         with encoded_cohort(header.question, header.encoding, table, limits, workspace) as cohort:
             if header.step == "score":
                 return scoring.answer(ScoreRequest.read(request), cohort, limits, workspace)
+            if header.step == "bridge":
+                return bridge_round.answer(request, cohort, limits)
             return nuisance.answer(request, site, cohort, limits)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
@@ -36,6 +39,8 @@ def _shapes(request: Message, site: str) -> layout.Shapes:
         return profile.shapes(header.question)
     if header.step == "score":
         return _score_shapes(request)
+    if header.step == "bridge":
+        return bridge_round.shapes(request)
     return nuisance.shapes(request, site)
 
 
@@ -57,6 +62,8 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
         profile.check(summary)
     elif step == "score":
         score_summary.check(ScoreRequest.read(request), summary)
+    elif step == "bridge":
+        bridge_round.check(summary)
     else:
         nuisance.check(request, site, summary)
 

@@ -1,4 +1,7 @@
-"""The order of a study's rounds: Profile, then those that the nuisance models ask for, then Score."""
+"""The order of a study's rounds: Profile, then those that the nuisance models ask for, then Score.
+
+A study with proxies has a Bridge round before Score.
+"""
 
 from collections.abc import Mapping
 
@@ -9,15 +12,15 @@ from fedeffect.estimation.cohort.consensus import agree
 from fedeffect.estimation.cohort.encoded import problem
 from fedeffect.estimation.cohort.profile import read_profile
 from fedeffect.estimation.protocol import Step
+from fedeffect.estimation.proximal import bridge_round
+from fedeffect.estimation.proximal.terms import plan_kinds
 from fedeffect.estimation.request import Header, header_of
 from fedeffect.estimation.score.basis import plan_basis
 from fedeffect.exact.message import Message
-from fedeffect.study.model import Question, StudyError
+from fedeffect.study.model import Question
 
 
 def first_step(question: Question) -> Step:
-    if question.proxies:
-        raise StudyError("This version has no estimator for a latent confounder. Remove [proxies].")
     return Step("profile", Header("profile", question).request())
 
 
@@ -26,6 +29,9 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     if step.final:
         raise ValueError("No round follows the Score round.")
     header = header_of(step.request)
+    if header.step == "bridge":
+        models = bridge_round.pooled(step.request, summaries)
+        return Step("score", replace(header, step="score").request(models), final=True)
     if header.encoding is not None:
         return _step(header, nuisance.advance(step.request, step.memo, summaries))
     profiles = {site: read_profile(summaries[site]) for site in sorted(summaries)}
@@ -34,6 +40,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     header = replace(
         header, encoding=encoding, basis=plan_basis(header.question, encoding, list(sizes.values()))
     )
+    header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return _step(header, nuisance.begin(problem(header.question, encoding), sizes))
 
 
@@ -42,6 +49,5 @@ def _step(header: Header, models: nuisance.Round | nuisance.Shared) -> Step:
         return Step(
             models.name, replace(header, step=models.name).request(models.request), models.asked, models.memo
         )
-    return Step(
-        "score", replace(header, step="score", features=models.features).request(models.message), final=True
-    )
+    header = replace(header, step="bridge" if header.question.proxies else "score", features=models.features)
+    return Step(header.step, header.request(models.message), final=header.step == "score")

@@ -17,11 +17,12 @@ CURVE_POINTS = 10
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """Each round adds to what the rounds before it knew."""
 
-    step: Literal["profile", "map", "fit", "score"]
+    step: Literal["profile", "map", "fit", "bridge", "score"]
     question: Question
     encoding: Encoding | None = None
     basis: BasisPlan | None = None
     features: int = 0
+    bridge_kinds: int = 0
 
     def request(self, models: Message | None = None) -> Message:
         models = models or Message()

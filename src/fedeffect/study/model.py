@@ -59,6 +59,11 @@ class Question(_Section, frozen=True, kw_only=True):
     proxies: Proxies | None = None
     follow_up: FollowUp | None = None
 
+    @property
+    def described(self) -> tuple[str, ...]:
+        """The columns that sites describe and encode: the covariates, then each side's proxies."""
+        return self.covariates + (self.proxies.treatment + self.proxies.outcome if self.proxies else ())
+
 
 class Study(Question, frozen=True, kw_only=True):
     """With no coverage rule, a study waits for every site and must cover 80% of patients."""

@@ -33,6 +33,7 @@ def parse_study(document: object) -> Study:
     _check_sizes(study)
     _check_follow_up(study)
     _check_roles(study)
+    _check_proxies(study)
     if study.coverage:
         _check_coverage(study.coverage)
     return study
@@ -116,6 +117,19 @@ def _check_roles(study: Study) -> None:
             raise StudyError(
                 f"Column {column!r} defines the {role}, so it cannot be a {adjusted_for[column]}."
             )
+
+
+def _check_proxies(study: Study) -> None:
+    if study.proxies and study.follow_up:
+        raise StudyError(
+            '[proxies] cannot be used with outcome_type = "survival". If few are censored, study the event '
+            "by the horizon as a binary outcome."
+        )
+    if study.proxies and study.negative_controls:
+        raise StudyError(
+            "[proxies] cannot be used with `negative_controls`. A negative control can serve as an outcome "
+            "proxy: list it in `proxies.outcome`, or check it as the outcome of a study of its own."
+        )
 
 
 def _check_coverage(coverage: Coverage) -> None:

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from fedeffect.study.memory import MemoryTable
-from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.wards import (
     BINARY,
     check,
@@ -205,8 +204,3 @@ def test_a_study_with_no_covariates_is_a_difference_in_means():
     days, treated = columns["days"], columns["treated"] == 1
     estimate = run({"only": columns}, covariates=[]).estimate
     assert estimate.effect.estimate == pytest.approx(days[treated].mean() - days[~treated].mean(), abs=0.03)
-
-
-def test_proxies_are_refused_before_any_site_works():
-    with pytest.raises(StudyError, match="proxies"):
-        run({}, proxies={"treatment": ["z"], "outcome": ["w"]})

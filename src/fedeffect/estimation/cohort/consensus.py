@@ -28,16 +28,19 @@ _REACH = 3.9
 
 def agree(question: Question, profiles: Sequence[Profile]) -> Encoding:
     """`profiles` has the largest site first, which settles ties."""
-    columns = tuple(
+    described = tuple(
         _column(name, [profile.covariates[index] for profile in profiles])
-        for index, name in enumerate(question.covariates)
+        for index, name in enumerate(question.described)
     )
+    columns, proxies = described[: len(question.covariates)], described[len(question.covariates) :]
     unknown = any(profile.outcomes_unknown for profile in profiles)
     if question.outcome_type != "continuous":
-        return Encoding(columns, Outcome(unknown=unknown))
+        return Encoding(columns, Outcome(unknown=unknown), proxies)
     outcome = _number(question.outcome, [profile.outcome for profile in profiles], blanks=False)
     return Encoding(
-        columns, Outcome(outcome.mean, min(max(outcome.scale, 1e-12), 1e18), outcome.typical, unknown)
+        columns,
+        Outcome(outcome.mean, min(max(outcome.scale, 1e-12), 1e18), outcome.typical, unknown),
+        proxies,
     )
 
 

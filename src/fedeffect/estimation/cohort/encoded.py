@@ -18,6 +18,7 @@ from fedeffect.estimation.cohort.sample import Sample
 from fedeffect.estimation.cohort.selection import Census, Ending, first_rows, select, take_census, truth
 from fedeffect.estimation.nuisance.inputs import LOTS, Model, Problem, Rows
 from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.proximal.measures import Measures
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import hash64, mix
@@ -43,6 +44,7 @@ def problem(question: Question, encoding: Encoding) -> Problem:
     elif encoding.outcome.unknown:
         models += [Model("observed", "logistic", by_arm=True)]
     models += [Model(f"control {index}", "logistic") for index in range(len(question.negative_controls))]
+    models += Measures(question, encoding).models
     covariates = tuple(column.covariate() for column in encoding.columns)
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
     return Problem(covariates, tuple(models), question.features, seed)
@@ -62,6 +64,7 @@ class Block:
     subgroups: Mask
     controls: Mask
     controls_known: Mask
+    proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
 
     def labelled(self, models: Sequence[Model]) -> Rows:
         survival = any(model.name == "censored" for model in models)
@@ -72,12 +75,11 @@ class Block:
             "censored": self.ending == Ending.CENSORED,
             "competing": self.ending == Ending.COMPETING,
         }
-        labels = np.array(
-            [special[model.name] for model in models if model.name in special] + [*self.controls], float
-        )
+        leading = [special[model.name] for model in models if model.name in special]
+        labels = np.array([*leading, *self.controls, *np.nan_to_num(self.proxies)], float)
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
-        known[len(known) - len(self.controls) :] = self.controls_known
+        known[len(leading) :] = np.vstack([self.controls_known, ~np.isnan(self.proxies)])
         return Rows(self.codes, self.treated, labels, known, self.lots, self.first)
 
 
@@ -88,7 +90,7 @@ class _Note(msgspec.Struct, frozen=True):
 
 def _field(encoding: Encoding) -> list[int]:
     """Where each covariate is stored: a bit for a flag, a byte for a level, two for a number."""
-    sizes = [column.covariate().levels for column in encoding.columns]
+    sizes = [column.covariate().levels for column in encoding.described]
     return [_NUMBERS if size == 0 else _FLAGS if size == 2 else _LEVELS for size in sizes]
 
 
@@ -96,7 +98,7 @@ class EncodedCohort:
     def __init__(
         self, question: Question, encoding: Encoding, stored: spill.Spill, workspace: Workspace
     ) -> None:
-        self._checkpoint = workspace.checkpoint
+        self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
         note = msgspec.msgpack.decode(stored.note, type=_Note)
         self.census, self.odd_columns, self.rows = note.census, note.odd, sum(note.census.rows)
         self.models = problem(question, encoding).models
@@ -106,7 +108,7 @@ class EncodedCohort:
             self._places[self._fields == field] = np.arange(np.count_nonzero(self._fields == field))
 
     def read(self, start: int, stop: int) -> Rows:
-        self._checkpoint()
+        self.checkpoint()
         return self.block(start, stop).labelled(self.models)
 
     def spans(self) -> Iterator[blocks.Span]:
@@ -138,8 +140,12 @@ class EncodedCohort:
                     field, slice(None) if columns is None else self._places[chosen[here]].tolist()
                 )
         subgroups, holds, known = np.split(facts[4:], [groups, groups + controls])
+        proxies = np.empty((0, stop - start))
+        if columns is None:
+            codes, proxy_codes = np.split(codes, [len(self._question.covariates)])
+            proxies = self._measures.labels(proxy_codes)
         return Block(
-            codes, facts[0], facts[1], facts[2], outcome, small[1], small[0], subgroups, holds, known
+            codes, facts[0], facts[1], facts[2], outcome, small[1], small[0], subgroups, holds, known, proxies
         )
 
 
@@ -189,7 +195,7 @@ def _write(
             members = [index for index in range(len(fields)) if fields[index] == field]
             stored.append(np.empty((len(members), (rows + 7) // 8 if field == _FLAGS else rows), dtype))
             for place, index in enumerate(members):
-                codes = encoder.encode(index, table.read(encoding.columns[index].name, start, stop))[kept]
+                codes = encoder.encode(index, table.read(encoding.described[index].name, start, stop))[kept]
                 stored[-1][place] = np.packbits(codes.astype(bool)) if field == _FLAGS else codes
         return stored
 

@@ -28,7 +28,7 @@ class Encoder:
     @classmethod
     def of(cls, encoding: Encoding, sample: Sample, limits: Limits) -> "Encoder":
         moves, odd = {}, []
-        for index, column in enumerate(encoding.columns):
+        for index, column in enumerate(encoding.described):
             values = sample.read(column.name)
             if isinstance(column, Category):
                 odd += [index] * _has_odd_levels(column, values, limits)
@@ -41,11 +41,11 @@ class Encoder:
                 moves[index] = move
                 odd += [index] * (column.typical is not None)
         if encoding.outcome.typical and _move(encoding.outcome.typical, sample.outcome, limits):
-            odd.append(len(encoding.columns))
+            odd.append(len(encoding.described))
         return cls(encoding, moves, tuple(odd))
 
     def encode(self, index: int, values: Values) -> Codes:
-        column = self.encoding.columns[index]
+        column = self.encoding.described[index]
         if isinstance(column, Category):
             return column.encode(values)
         assert isinstance(column, Number) and not isinstance(values, Labels)

@@ -133,6 +133,11 @@ class Outcome(Struct, frozen=True):
     """Whether some site has missing outcomes, so that being observed needs a model."""
 
 
-class Encoding(Struct, frozen=True):
+class Encoding(Struct, frozen=True, omit_defaults=True):
     columns: tuple[Number | Category, ...]
     outcome: Outcome
+    proxies: tuple[Number | Category, ...] = ()
+
+    @property
+    def described(self) -> tuple[Number | Category, ...]:
+        return self.columns + self.proxies

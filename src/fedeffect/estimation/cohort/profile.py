@@ -62,7 +62,7 @@ class Profile:
 
 def shapes(question: Question) -> layout.Shapes:
     """The last column is the outcome. `levels` is padded JSON: (column, level, count), commonest first."""
-    columns = len(question.covariates) + 1
+    columns = len(question.described) + 1
     return {
         "rows": ("int64", (2,)),
         "attrition": ("int64", (len(STEPS),)),
@@ -84,7 +84,7 @@ def answer(question: Question, table: Table, limits: Limits, workspace: Workspac
     outcome = sample.outcome if question.outcome_type == "continuous" else sample.outcome[:0]
     levels: _Levels = []
     cells, entries = [], 0
-    for index, name in enumerate([*question.covariates, None]):
+    for index, name in enumerate([*question.described, None]):
         workspace.checkpoint()
         column, groups = _describe(outcome if name is None else sample.read(name), limits)
         arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.spread

@@ -13,6 +13,7 @@ import numpy as np
 from fedeffect.estimation.estimate.attrition import attrition
 from fedeffect.estimation.estimate.intervals import reach
 from fedeffect.estimation.estimate.types import Balance, Diagnostic, Overlap
+from fedeffect.estimation.proximal.diagnostics import proxy_diagnostics
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.checks import BALANCE_ROWS, BINS, balance_terms
 from fedeffect.estimation.score.moments import pooled
@@ -57,6 +58,7 @@ def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
         _loss(request, sites),
     ]
     checks += [_follow_up(sites)] if request.times else []
+    checks += proxy_diagnostics(sites) if request.question.proxies else []
     return checks + [_controls(request, sites)] * bool(request.question.negative_controls)
 
 

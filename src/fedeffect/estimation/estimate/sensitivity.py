@@ -28,6 +28,8 @@ def negative_controls(network: Network) -> dict[str, Interval | None]:
 
 
 def sensitivity(network: Network, headline: Interval, risk_ratio: Interval | None) -> Sensitivity:
+    if network.request.question.proxies:  # these figures start from adjustment for the covariates alone
+        return Sensitivity(None, None, (), None, None, None)
     parts = [site.sensitivity for site in network.agreeing if site.sensitivity is not None]
     moments = reduce(add, parts) if parts else None
     calibrated = _calibrated(network, headline)

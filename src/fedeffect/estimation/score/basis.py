@@ -81,7 +81,11 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
     products = _products(numbers, flags)[: min(room // 2, _MOST_PRODUCTS)]
     count = min(room - len(products), 8 * len(smooth))
     waves = tuple(_wave(number, smooth, flags, question.seed) for number in range(count))
-    by_arm = 0 < len(question.modifiers) == len(question.covariates) and 0 < sum(sizes) < _FEW_ROWS
+    by_arm = (
+        not question.proxies
+        and 0 < len(question.modifiers) == len(question.covariates)
+        and 0 < sum(sizes) < _FEW_ROWS
+    )
     return BasisPlan(
         tuple(terms), tuple(products), waves, by_arm and len(terms) < _FULL_SIZE and not question.follow_up
     )

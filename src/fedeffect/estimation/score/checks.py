@@ -22,6 +22,8 @@ BINS = 20
 BALANCE_ROWS = 1 << 18
 """Enough to measure a standardised difference to about 0.005, where the usual limit is 0.1."""
 
+PROXY_FIGURES = 3
+
 WITHHELD = np.iinfo(np.int16).min
 THOUSAND = 1000
 
@@ -72,7 +74,7 @@ def support_sums(block: Block, scores: Scores, census: Census, survival: bool) -
     ]
     events = block.ending == Ending.EVENT if survival else block.outcome == 1
     bins = np.minimum((e * BINS).astype(np.intp), BINS - 1) + BINS * treated
-    weight, outcome = in_own_arm(scores.inverse, treated), scores.outcome
+    weight, outcome = in_own_arm(scores.inverse, treated), scores.regression or scores.outcome
     mean = in_own_arm(outcome.means, treated)
     terms = [weight, weight * weight, (treated - e) * (treated - e), outcome.squared, mean + outcome.residual]
     terms.append(mean * (mean + 2 * outcome.residual))  # with `squared`, this makes the outcome's square

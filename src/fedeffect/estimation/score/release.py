@@ -62,9 +62,15 @@ def _offers(request: ScoreRequest, survey: Survey, census: Census) -> Iterator[t
                 for arm, n in enumerate(census.rows)
             ],
         )
-    yield effects("treated", ["treated"])
-    yield effects("overlap", ["overlap"])
-    yield ["sensitivity"], [Part("sensitivity: totals", 4, rows), Part("sensitivity: products", 10, values)]
+    if question.proxies:  # the other three would assume that there is no hidden confounder
+        yield ["proxies"], [Part("proxies", checks.PROXY_FIGURES, rows)]
+    else:
+        yield effects("treated", ["treated"])
+        yield effects("overlap", ["overlap"])
+        yield (
+            ["sensitivity"],
+            [Part("sensitivity: totals", 4, rows), Part("sensitivity: products", 10, values)],
+        )
     yield ["support", "explained"], [Part("support", 10, rows), Part("explained", 2, rows)]
     yield effects("negative controls", [f"control {index}" for index in np.flatnonzero(survey.controls)])
     yield effects("curve", [name for name in request.effects if name.startswith("curve")])
@@ -114,6 +120,7 @@ def draft(
         "sensitivity": np.clip(sums["sensitivity"] / ONE, -1e100, 1e100),
         "vectors": np.vstack([sums["gram"][0] / (UNIT * UNIT), sums["vectors"] / (UNIT * ONE)]),
         "matrices": np.array([sums["gram"][triangle], variance[triangle]]) / (UNIT * UNIT),
+        "proxies": sums.get("proxies"),
         "explained": checks.explained(sums, census),
         "support": checks.support(sums, request.encoding, census, limits),
         "histogram": rounded(sums["histogram"], limits),

@@ -38,6 +38,7 @@ class Scores:
     inverse: Floats  # (2, n): 1 / e_a(x), capped
     outcome: Response
     others: dict[str, Response]  # by their names in `ScoreRequest.effects`
+    regression: Response | None = None  # for the checks, where `outcome` is not the plain regression's
 
 
 Scorer = Callable[[Block], Scores]
@@ -89,22 +90,30 @@ def control_responses(block: Block, predictions: nuisance.Predictions, survey: S
     return responses
 
 
+def plain_response(
+    block: Block, predictions: nuisance.Predictions, cohort: EncodedCohort
+) -> tuple[Response, Floats]:
+    """A binary or continuous outcome, and its chance of being recorded in each arm."""
+    census, means = cohort.census, predictions.means
+    chance = 1 - np.array(census.unknown)[:, None] / np.array(census.rows)[:, None]
+    if "observed" in means and any(census.unknown):
+        chance = np.maximum(means["observed"], least_chance(cohort.rows) * 2 * chance)
+    bias = nuisance.bias_terms(predictions, treatment="treatment", outcome="outcome")
+    risk = any(model.name == "outcome" and model.link == "logistic" for model in cohort.models)
+    outcome = observed_response(
+        block.outcome, block.known, block.treated, means["outcome"], chance, bias, risk=risk
+    )
+    return outcome, chance
+
+
 def plain_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
     """For a binary or continuous outcome, with no hidden confounding."""
-    predictor, census = nuisance.correct(request.message, cohort), cohort.census
-    recorded = 1 - np.array(census.unknown)[:, None] / np.array(census.rows)[:, None]
+    predictor = nuisance.correct(request.message, cohort)
 
     def score(block: Block) -> Scores:
         predictions = predictor.predict(block.labelled(cohort.models))
-        means, chance = predictions.means, recorded
-        if "observed" in means and any(census.unknown):
-            chance = np.maximum(means["observed"], least_chance(cohort.rows) * 2 * recorded)
-        bias = nuisance.bias_terms(predictions, treatment="treatment", outcome="outcome")
-        risk = request.question.outcome_type == "binary"
-        outcome = observed_response(
-            block.outcome, block.known, block.treated, means["outcome"], chance, bias, risk=risk
-        )
-        inverse = inverse_propensities(means["treatment"], census)
-        return Scores(means["treatment"], inverse, outcome, control_responses(block, predictions, survey))
+        outcome, propensity = plain_response(block, predictions, cohort)[0], predictions.means["treatment"]
+        inverse = inverse_propensities(propensity, cohort.census)
+        return Scores(propensity, inverse, outcome, control_responses(block, predictions, survey))
 
     return score

@@ -3,6 +3,7 @@
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
+from fedeffect.estimation.proximal.score import ProximalScorer
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import checks, estimands, release
 from fedeffect.estimation.score.fixed import Integers, add_up
@@ -13,7 +14,8 @@ from fedeffect.estimation.score.survival import survival_scorer
 
 def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
     survey, survival = take_survey(request, cohort, limits, workspace), bool(request.times)
-    scorer = (survival_scorer if survival else plain_scorer)(request, cohort, survey)
+    proximal = ProximalScorer(request, cohort, limits) if request.question.proxies else None
+    scorer = proximal or (survival_scorer if survival else plain_scorer)(request, cohort, survey)
 
     def sum_block(start: int, stop: int) -> dict[str, Integers]:
         block = cohort.block(start, stop)
@@ -26,4 +28,6 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         return sums
 
     sums = add_up(blocks.each_block(sum_block, cohort.spans(), workspace))
+    if proximal:
+        sums["proxies"] = proximal.evidence
     return release.draft(request, cohort, survey, sums, limits)

@@ -13,7 +13,7 @@ from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
-from fedeffect.estimation.score.checks import BINS, THOUSAND, WITHHELD, balance_terms
+from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, WITHHELD, balance_terms
 from fedeffect.estimation.score.estimands import (
     ARM_ROWS,
     BIAS,
@@ -34,6 +34,7 @@ OTHER_PARTS = (
     "vectors",
     "matrices",
     "regressions",
+    "proxies",
     "explained",
     "support",
     "histogram",
@@ -56,13 +57,14 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "attrition": ("int64", (len(STEPS),)),
         "unknown": ("int64", (2,)),
         "reached": ("int64", (2,)),
-        "odd": ("uint8", (len(request.encoding.columns) + 1,)),
+        "odd": ("uint8", (len(request.encoding.described) + 1,)),
         "effects": ("float64", (len(request.effects), BIAS.start + BIAS_TERMS)),
         "sensitivity": ("float64", (14,)),
         "vectors": ("float64", (2 + BIAS_TERMS, size)),  # psi times 1, G and each bias term
         "matrices": ("float64", (2, size * (size + 1) // 2)),  # upper triangles of A and C
         "regressions": ("float64", (2, (size + 1) * (size + 2) // 2 * request.basis.by_arm)),
         "levelled": ("uint8", (size,)),
+        "proxies": ("float64", (PROXY_FIGURES * bool(request.question.proxies),)),
         "explained": ("int16", (2,)),
         "support": ("int64", (10,)),
         "histogram": ("int64", (2, BINS)),
@@ -91,6 +93,7 @@ def check(request: ScoreRequest, summary: Message) -> None:
             for name in ("effects", "sensitivity", "vectors", "matrices", "regressions")
         ),
         ("support", 0, layout.MOST_ROWS),
+        ("proxies", 0, layout.MOST_ROWS),
         ("attrition", MASKED, layout.MOST_ROWS),
         ("explained", -9 * THOUSAND, THOUSAND),
     ]:
@@ -238,7 +241,7 @@ def lost_rows(summary: Message) -> tuple[int | None, ...]:
 
 def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) -> Checks:
     arrays, question = summary.arrays, request.question
-    names = [*question.covariates, question.outcome]
+    names = [*question.described, question.outcome]
     n = arrays["support"].tolist()
     causes = tuple(names[index] if rows else None for rows, index in zip(n[6:8], n[8:], strict=True))
     support = Support(n[0], n[1], n[2], n[3], (n[4], n[5]), (n[6], n[7]), causes)
@@ -251,5 +254,6 @@ def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) 
         explained=tuple((arrays["explained"] / THOUSAND).tolist()) if released["explained"] else None,
         support=support if released["support"] else None,
         histogram=arrays["histogram"] if released["histogram"] else None,
+        proxies=arrays["proxies"] if released["proxies"] and question.proxies else None,
         balance=balance if released["balance"] else None,
     )

@@ -51,6 +51,7 @@ class Checks:
     support: Support | None = None
     histogram: NDArray[np.int64] | None = None  # rounded rows by arm and propensity
     balance: Floats | None = None  # standardised differences (before, after) by term; NaN if withheld
+    proxies: Floats | None = None  # their correlation, their strength, and the imbalance left in them
 
 
 @dataclass(frozen=True)
