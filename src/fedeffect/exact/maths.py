@@ -4,6 +4,7 @@ IEEE 754 fixes the result of those five operations, whereas a library's exp, log
 the CPU and the library's version. Stored estimates depend on every bit here: do not reorder anything.
 """
 
+import functools
 import math
 from collections.abc import Callable, Sequence
 
@@ -121,6 +122,12 @@ def chi2_tail(x: float, degrees: int) -> float:
 
 def t_quantile(p: float, degrees: ArrayLike) -> Floats:
     """Student's quantile by the Cornish-Fisher series: at 97.5%, within 0.2% from 3 degrees of freedom."""
+    z, terms = _cornish_fisher(p)
+    return z * _polynomial(terms, 1 / floats(degrees))
+
+
+@functools.cache
+def _cornish_fisher(p: float) -> tuple[float, Sequence[float]]:
     z = float(normal_quantile(p))
     square = floats(z * z)
     terms = [
@@ -130,7 +137,7 @@ def t_quantile(p: float, degrees: ArrayLike) -> Floats:
         float(_polynomial([-15, 17, 19, 3], square)) / 384,
         float(_polynomial([-945, -1920, 1482, 776, 79], square)) / 92160,
     ]
-    return z * _polynomial(terms, 1 / floats(degrees))
+    return z, terms
 
 
 def bisect(rising: Callable[[Floats], Floats], low: ArrayLike, high: ArrayLike, steps: int = 60) -> Floats:
