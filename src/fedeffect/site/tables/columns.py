@@ -1,5 +1,6 @@
 """A snapshot's columns on disk: one flat file each, in the narrowest type that holds its values."""
 
+import errno
 import os
 from pathlib import Path
 from typing import Any
@@ -42,7 +43,7 @@ def widen(numbers: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
 
 def write_at(path: Path, pieces: list[tuple[int, NDArray[Any]]]) -> None:
     """Write each array at its row."""
-    with path.open("r+b") as file:
+    with path.open("r+b", buffering=0) as file:
         for row, values in pieces:
-            file.seek(row * values.itemsize)
-            file.write(values.data)
+            if os.pwrite(file.fileno(), values.data, row * values.itemsize) != values.nbytes:
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), path)

@@ -4,7 +4,6 @@ Keys are uniform hashes, so their leading bits cut the table into buckets of abo
 deals rows into buckets, and a second sorts each bucket.
 """
 
-import functools
 import itertools
 from collections.abc import Mapping
 from concurrent.futures import Executor
@@ -32,24 +31,27 @@ class Sorter:
     pool: Executor
 
     def sort_by_identifier(self) -> None:
-        for span in self._deal():
-            keys = KEYS.load(self.folder, *span)
-            order = np.argsort(keys)
-            if (np.diff(keys[order]) == 0).any():
-                order = np.lexsort((self._content(span), keys))
-            self._reorder(span, order)
+        list(self.pool.map(self._sort_bucket, self._deal()))
 
     def sort_by_content(self) -> None:
         list(self.pool.map(self._store_content, self._runs()))
-        has_twins = False
-        for span in self._deal():
-            self._reorder(span, np.argsort(KEYS.load(self.folder, *span)))
-            ranked = KEYS.load(self.folder, *span)
-            separated = separate_twins(ranked)
-            has_twins |= not np.array_equal(ranked, separated)
-            write_at(self.folder / KEYS.file, [(span[0], separated)])
-        if has_twins:
+        if any(list(self.pool.map(self._number_twins, self._deal()))):
             self.sort_by_identifier()
+
+    def _sort_bucket(self, span: Span) -> None:
+        keys = KEYS.load(self.folder, *span)
+        order = np.argsort(keys)
+        if (np.diff(keys[order]) == 0).any():
+            order = np.lexsort((self._content(span), keys))
+        self._reorder(span, order)
+
+    def _number_twins(self, span: Span) -> bool:
+        """Sort a bucket of content hashes, and say whether any had to be changed."""
+        self._reorder(span, np.argsort(KEYS.load(self.folder, *span)))
+        ranked = KEYS.load(self.folder, *span)
+        separated = separate_twins(ranked)
+        write_at(self.folder / KEYS.file, [(span[0], separated)])
+        return not np.array_equal(ranked, separated)
 
     def _runs(self) -> list[Span]:
         return [(start, min(start + RUN_ROWS, self.rows)) for start in range(0, self.rows, RUN_ROWS)]
@@ -73,29 +75,25 @@ class Sorter:
         counts = np.array([np.bincount(self._buckets(run), minlength=len(runs)) for run in runs])
         edges = np.r_[0, counts.sum(0).cumsum()]
         targets = edges[:-1] + counts.cumsum(0) - counts
-        stored = [KEYS, *self.columns.values()]
-        for column in stored:
+        for column in self._stored():
             (self.folder / f"{column.file}.dealt").touch()
-        for run, sizes, rows in zip(runs, counts, targets, strict=True):
-            order = np.argsort(self._buckets(run), kind="stable")
-            list(self.pool.map(functools.partial(self._deal_run, run, order, sizes, rows), stored))
-        for column in stored:
-            (self.folder / f"{column.file}.dealt").replace(self.folder / column.file)
+        list(self.pool.map(self._deal_run, runs, counts, targets))
+        for column in self._stored():
+            (self.folder / column.file).unlink()  # ext4 writes a file out at once if it replaces another
+            (self.folder / f"{column.file}.dealt").rename(self.folder / column.file)
         return list(itertools.pairwise(edges.tolist()))
 
-    def _deal_run(
-        self,
-        run: Span,
-        order: NDArray[np.intp],
-        sizes: NDArray[np.intp],
-        rows: NDArray[np.intp],
-        column: Column,
-    ) -> None:
-        pieces = np.split(column.load(self.folder, *run).take(order), sizes.cumsum()[:-1])
-        write_at(self.folder / f"{column.file}.dealt", list(zip(rows.tolist(), pieces, strict=True)))
+    def _deal_run(self, run: Span, sizes: NDArray[np.intp], rows: NDArray[np.intp]) -> None:
+        order = np.argsort(self._buckets(run), kind="stable")
+        slices = [slice(*ends) for ends in itertools.pairwise([0, *sizes.cumsum().tolist()])]
+        for column in self._stored():
+            dealt = column.load(self.folder, *run).take(order)
+            pieces = [(row, dealt[piece]) for row, piece in zip(rows.tolist(), slices, strict=True)]
+            write_at(self.folder / f"{column.file}.dealt", pieces)
 
     def _reorder(self, span: Span, order: NDArray[np.intp]) -> None:
-        def reorder(column: Column) -> None:
+        for column in self._stored():
             write_at(self.folder / column.file, [(span[0], column.load(self.folder, *span).take(order))])
 
-        list(self.pool.map(reorder, [KEYS, *self.columns.values()]))
+    def _stored(self) -> list[Column]:
+        return [KEYS, *self.columns.values()]
