@@ -37,7 +37,7 @@ def fit_site(trial: Trial, site: str) -> tuple[int, Fit] | None:
     arm, outcome = (table[name].to_numpy().astype(float) for name in (study.treatment, study.outcome))
     if min(arm.sum(), (1 - arm).sum()) < 2 * FOLDS:
         return None
-    covariates = np.column_stack([column for name in study.covariates for column in _numbers(table[name])])
+    covariates = np.column_stack([column for name in study.covariates for column in numbers(table[name])])
     settings = _settings(len(arm))
     learner = LGBMClassifier if study.outcome_type == "binary" else LGBMRegressor
     with warnings.catch_warnings(
@@ -58,7 +58,7 @@ def _settings(rows: int) -> dict[str, Any]:
     return {"num_leaves": leaves, "learning_rate": rate, "n_jobs": 1, "verbose": -1, "random_state": 0}
 
 
-def _numbers(column: pa.ChunkedArray) -> list[NDArray[np.float32]]:
+def numbers(column: pa.ChunkedArray) -> list[NDArray[np.float32]]:
     if not pa.types.is_string(column.type):
         return [column.to_numpy().astype(np.float32)]
     coded = column.combine_chunks().dictionary_encode(null_encoding="encode")

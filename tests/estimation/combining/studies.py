@@ -16,6 +16,7 @@ STUDY = {
     "modifiers": ["age"],
     "subgroups": {"old": "age >= 70", "frail": "frail = 1", "ancient": "age >= 200"},
 }
+CONTROLS = [f"control_{j}" for j in range(6)]
 
 
 def true_effect(age):
@@ -30,6 +31,17 @@ def patients(seed, rows, shift=0.0):
     y = 0.05 * age + frail + treated * (true_effect(age) + shift) + rng.normal(size=rows)
     event = rng.random(rows) < 0.25 + 0.2 * frail - 0.1 * treated
     return {"age": age, "frail": 1.0 * frail, "treated": 1.0 * treated, "y": y, "event": 1.0 * event}
+
+
+def confounded(seed, rows=6000):
+    """A hidden flag raises treatment and doubles every risk. The treatment itself does nothing."""
+    rng = np.random.default_rng(seed)
+    hidden = rng.random(rows) < 0.5
+    columns = {"age": rng.normal(65, 10, rows), "frail": rng.random(rows) < 0.3}
+    columns["treated"] = rng.random(rows) < 0.25 + 0.5 * hidden
+    for name, risk in {"y": 0.2, **{name: 0.05 + 0.04 * j for j, name in enumerate(CONTROLS)}}.items():
+        columns[name] = rng.random(rows) < risk * (1 + hidden)
+    return {name: values.astype(float) for name, values in columns.items()}
 
 
 def run(sites, *, absent=None, **changes):

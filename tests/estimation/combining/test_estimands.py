@@ -3,7 +3,17 @@ import math
 import numpy as np
 import pytest
 
-from tests.estimation.combining.studies import binary, hospitals, run, sound, true_effect
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.combining.studies import (
+    CONTROLS,
+    binary,
+    confounded,
+    hospitals,
+    patients,
+    run,
+    sound,
+    true_effect,
+)
 
 
 def width(interval):
@@ -65,20 +75,18 @@ def test_the_robustness_value_is_where_the_bound_reaches_zero():
     assert found.calibrated is None
 
 
-def confounded(seed, rows=6000):
-    """A hidden flag raises treatment and doubles every risk. The treatment itself does nothing."""
-    rng = np.random.default_rng(seed)
-    hidden = rng.random(rows) < 0.5
-    columns = {"age": rng.normal(65, 10, rows), "frail": rng.random(rows) < 0.3}
-    columns["treated"] = rng.random(rows) < 0.25 + 0.5 * hidden
-    for name, risk in {"y": 0.2, **{f"control_{j}": 0.05 + 0.04 * j for j in range(6)}}.items():
-        columns[name] = rng.random(rows) < risk * (1 + hidden)
-    return {name: values.astype(float) for name, values in columns.items()}
-
-
 def test_negative_controls_calibrate_away_a_bias_that_they_share():
-    controls = [f"control_{j}" for j in range(6)]
-    estimate = run([confounded(0), confounded(1)], outcome_type="binary", negative_controls=controls).estimate
+    estimate = run([confounded(0), confounded(1)], outcome_type="binary", negative_controls=CONTROLS).estimate
     calibrated = estimate.sensitivity.calibrated
     assert estimate.effect.low > 0.07 and all(found.low > 0 for found in estimate.negative_controls.values())
     assert calibrated.low < 0 < calibrated.high < 0.05
+
+
+def test_a_tiny_network_of_modifiers_gets_regression_points_inside_robust_intervals():
+    study = run([patients(seed, 400) for seed in range(3)], modifiers=["age", "frail"], subgroups={})
+    profiles = MemoryTable.of({"age": np.linspace(45, 85, 9), "frail": np.zeros(9)})
+    found = study.predict(profiles)
+    points = np.array([each.estimate for each in found])
+    assert np.abs(points - true_effect(profiles.read("age", 0, 9))).max() < 0.25
+    assert all(each.low <= each.estimate <= each.high for each in found)
+    assert any(each.estimate != pytest.approx((each.low + each.high) / 2) for each in found)
