@@ -12,7 +12,7 @@ from rich.console import Console
 from rich.progress import track
 from rich.table import Table
 
-from benchmarks.accuracy import real
+from benchmarks.accuracy import pooled, real
 from benchmarks.accuracy.cases import CASES, Check
 from benchmarks.accuracy.draws import Job, Store, run
 from benchmarks.accuracy.figures import Figure
@@ -20,11 +20,12 @@ from benchmarks.accuracy.records import Peers, Product
 from benchmarks.accuracy.trial import WORLDS, Trial
 
 REAL_CASES = {"real": real.references, "ihdp": real.ihdp}
+SINGLE_RUNS = [*REAL_CASES, "pooled"]
 _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 
 
 @click.command(context_settings={"show_default": True})
-@click.argument("cases", nargs=-1, type=click.Choice([*CASES, *REAL_CASES]))
+@click.argument("cases", nargs=-1, type=click.Choice([*CASES, *SINGLE_RUNS]))
 @click.option("--draws", type=click.IntRange(1), help="Draws of each world. By default, the case's own.")
 @click.option(
     "--workers", type=click.IntRange(1), default=os.cpu_count(), help="Processes, of one thread each."
@@ -73,7 +74,7 @@ def main(
         )
         for case, check in _checks(cases or tuple(CASES), only, held_out)
     ]
-    if not plan and not REAL_CASES.keys() & cases:
+    if not plan and not set(SINGLE_RUNS) & set(cases):
         raise click.UsageError("These cases have none of these worlds. Held-out worlds need --held-out.")
     wanted = (
         Job(trial, kind, records.path(kind, trial))
@@ -89,6 +90,8 @@ def main(
     for case, measure in REAL_CASES.items():
         if case in cases or (not cases and not only and data.is_dir()):
             figures.extend(measure(data))
+    if "pooled" in cases or not (cases or only):
+        figures.extend(pooled.agreement())
     _report(figures, store, {"scale": scale, "first_seed": first_seed, "held_out": held_out})
     raise SystemExit(any(figure.verdict in ("near", "missed") for figure in figures))
 
