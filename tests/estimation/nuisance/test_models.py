@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.bias import unseen_share
@@ -49,6 +50,16 @@ def test_the_allowance_is_slight_where_confounding_is_linear():
     sites = make_sites([6000, 6000])
     terms = nuisance.bias_terms(predictions(share(problem(), sites), sites["site 0"]), "treatment", "outcome")
     assert np.abs(terms.mean(axis=1)).sum() < 0.3 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
+
+
+@pytest.mark.parametrize(("floor", "low", "high"), [(0.03, 0.012, 0.05), (0.0, 0.0, 0.001)])
+def test_the_least_propensities_level_off_only_where_the_true_ones_do(floor, low, high):
+    site, rng = make_site(40_000, 0), np.random.default_rng(1)
+    codes = site.all_rows.codes / CODE_UNIT
+    treated = rng.random(site.rows) < floor + (1 - floor) * expit(1.3 * (codes[0] + codes[1] + codes[2]) - 1)
+    site = site.changed(treated=treated, labels=np.array([treated, site.all_rows.labels[1]]))
+    fitted = predictions(share(problem(features=1), {"only": site}), site).means["treatment"]
+    assert low < np.quantile(fitted, 0.001) < high
 
 
 def test_a_small_site_gains_by_borrowing():

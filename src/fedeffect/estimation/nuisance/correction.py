@@ -7,6 +7,7 @@ import numpy as np
 
 from fedeffect.estimation.nuisance import tail
 from fedeffect.estimation.nuisance.basis import prior_of_correction, seeded_terms
+from fedeffect.estimation.nuisance.bends import Bend, fit_bends
 from fedeffect.estimation.nuisance.bias import PARTS, Predictions, parts_of
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort, Model, Rows
@@ -25,39 +26,40 @@ _MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
 
 
 @dataclass(frozen=True)
-class Predictor:
-    """Each fold has two linear maps of the features. The first has a row for each model, or two if it is
-    by arm. The second has each guiding model's parts, and leaves out the seeded features."""
+class _Fold:
+    outputs: Linear  # a row for each model, or two if it is by arm
+    bends: Sequence[Bend | None]  # for each of those rows
+    parts: Linear  # each guiding model's, over the features before the seeded ones
 
+
+@dataclass(frozen=True)
+class Predictor:
     fmap: FeatureMap
-    fitted: int
+    unseeded: int
     models: Sequence[Model]
-    folds: Sequence[tuple[Linear, Linear]]
+    folds: Sequence[_Fold]
 
     def predict(self, rows: Rows) -> Predictions:
         guides = [model.name for model in self.models if model.guides]
         codes = np.pad(rows.codes, ((0, 1), (0, 0)), constant_values=1)
-        predictors = np.empty((sum(1 + model.by_arm for model in self.models), len(rows.lots)))
-        parts = np.empty((len(guides) * PARTS, len(rows.lots)))
-        for fold, (whole, partial) in enumerate(self.folds):
-            members = np.flatnonzero(rows.lots % len(self.folds) == fold)
+        outputs = np.empty((len(self.folds[0].bends), len(rows.lots)))
+        parts = np.empty((len(guides), PARTS, len(rows.lots)))
+        for number, fold in enumerate(self.folds):
+            members = np.flatnonzero(rows.lots % len(self.folds) == number)
             for start in range(0, len(members), BLOCK_ROWS):
                 block = members[start : start + BLOCK_ROWS]
                 features = exact.features(self.fmap, codes.take(block, axis=1))
-                predictors[:, block], parts[:, block] = whole(features), partial(features[: self.fitted])
+                parts[:, :, block] = fold.parts(features[: self.unseeded]).reshape(len(guides), PARTS, -1)
+                for output, bend, predictor in zip(outputs, fold.bends, fold.outputs(features), strict=True):
+                    output[block] = bend(predictor) if bend else predictor
         means, slopes, at = {}, {}, 0
         for model in self.models:
-            predictor, logistic = (
-                predictors[at : at + 2] if model.by_arm else predictors[at],
-                model.link == "logistic",
-            )
-            mean = means[model.name] = expit(predictor) if logistic else predictor
+            output, logistic = outputs[at : at + 2] if model.by_arm else outputs[at], model.link == "logistic"
+            mean = means[model.name] = expit(output) if logistic else output
             if model.guides:
                 slopes[model.name] = mean * (1 - mean) if logistic else np.ones_like(mean)
             at += 1 + model.by_arm
-        return Predictions(
-            means, slopes, dict(zip(guides, parts.reshape(len(guides), PARTS, len(rows.lots)), strict=True))
-        )
+        return Predictions(means, slopes, dict(zip(guides, parts, strict=True)))
 
 
 def correct(request: Message, cohort: Cohort) -> Predictor:
@@ -69,9 +71,10 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
     control = np.array([-1 if columns.arm in term else 1 for term in terms])
     folds = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
 
-    def fold_of(fold: int) -> tuple[Linear, Linear]:
+    def fold_of(fold: int) -> _Fold:
         sample = Sample(cohort, tuple(range(len(models))), FIT_ROWS, folds, fold)
-        result = _fit(design, Likelihood(sample, models, head), fold % plan.folds)
+        likelihood = Likelihood(sample, models, head)
+        result = _fit(design, likelihood, fold % plan.folds)
         coefficients = np.pad(result.coefficients, ((0, 0), (0, len(whole) - len(head))))
         if len(whole) > len(head):
             guiding = Likelihood(replace(sample, models=tuple(guides)), [models[m] for m in guides], whole)
@@ -84,7 +87,12 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
         parts = [
             parts_of(design, design.used[m], result.coefficients[m], result.curvature[m]) for m in guides
         ]
-        return Linear(np.concatenate(rows)), Linear(np.concatenate(parts))
+        bends = zip(fit_bends(likelihood, result.coefficients), rows, strict=True)
+        return _Fold(
+            Linear(np.concatenate(rows)),
+            [bend for bend, own in bends for _ in own],
+            Linear(np.concatenate(parts)),
+        )
 
     return Predictor(whole, len(head), models, [fold_of(fold) for fold in range(folds)])
 

@@ -24,7 +24,7 @@ _ROWS_PER_DIRECTION = 1000
 _MOST_LADDERS, _MOST_LEARNED = 300, 1000
 _LEAST_POOLED = 5  # sites, so that a bad one is outvoted
 _LEAST_FEATURES = 16
-_CURVATURE_BYTES = 16_000_000  # from all sites together
+_CURVATURE_BYTES = 6_000_000  # from all sites together
 
 
 class Plan(msgspec.Struct, frozen=True):

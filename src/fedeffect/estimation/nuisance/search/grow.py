@@ -25,7 +25,7 @@ from fedeffect.exact.random import Stream
 _NEW_DIRECTIONS = (6, 0, 4, 0, 0, 0)  # at each stage
 _FIRST_MIXED_STAGE = 3  # until directions are well aimed, products with them would only patch their errors
 _MOST_SCREENED = 96
-_MOST_ADDED = 100
+_MOST_ADDED, _MOST_GUESSES = 100, 100
 _TOLL_TO_ENTER, _TOLL_TO_FILL = 10.0, 2.0
 _PROGRESS = 30.0  # a stage that finds no term worth this is the last but one
 _LEAST_POOL, _MOST_POOL = 250, 900
@@ -72,7 +72,7 @@ def grow(
             if not state.learned:
                 break
             last = stage + 1
-    filled = add(state, offered, min(count - len(state.learned), _MOST_ADDED), _TOLL_TO_FILL)
+    filled = add(state, offered, min(count - len(state.learned), _MOST_GUESSES), _TOLL_TO_FILL)
     return dict.fromkeys(filled.learned, 0.0) | dict(zip(state.learned, worth, strict=True))
 
 

@@ -1,0 +1,74 @@
+"""Bending the ends of a logistic model towards what the site's rows show there.
+
+Real chances level off short of 0 and 1, where a linear predictor keeps going. The few rows that it
+overshoots hardly matter to the likelihood, but they get huge weights in the score, and both models overshoot
+together. So beyond a few knots, placed by how many events lie past them, the predictor's slope is refitted.
+It may only flatten, and with no evidence it flattens a little.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.likelihood import Index, Likelihood, Linear
+from fedeffect.exact import features as exact
+from fedeffect.exact import linalg
+from fedeffect.exact.maths import Floats, expit, total
+
+_STEPS, _END = 32, 16  # bins to a logit, and logits either side
+_GRID = np.arange(-_END * _STEPS, _END * _STEPS + 1) / _STEPS
+_EVENTS_BEYOND = (2000, 250, 30, 4)
+_MOST_BEYOND = 0.25  # as a share of the rarer label
+_PRIOR_MEAN, _PRIOR_VARIANCE = 0.2, 0.09  # of the loss of slope at each knot
+_LABEL_UNIT = 2**16
+
+
+@dataclass(frozen=True)
+class Bend:
+    shift: Floats  # at each point of the grid
+
+    def __call__(self, predictor: Floats) -> Floats:
+        held = predictor.clip(-_END, _END)
+        return held + self.shift[_bins(held)]
+
+
+def fit_bends(likelihood: Likelihood, coefficients: Floats) -> list[Bend | None]:
+    """None for a model that is not logistic."""
+    linear, logistic = Linear(coefficients), np.flatnonzero(likelihood.logistic)
+    rows, events = np.zeros((2, len(coefficients), len(_GRID)))
+    for block in likelihood.sample:
+        bins = _bins(linear(exact.features(likelihood.fmap, block.codes)).clip(-_END, _END))
+        for m in logistic:
+            rows[m] += np.bincount(bins[m], block.known[m], len(_GRID))
+            events[m] += np.bincount(
+                bins[m], np.rint(block.labels[m] * block.known[m] * _LABEL_UNIT), len(_GRID)
+            )
+    bends: list[Bend | None] = [None] * len(coefficients)
+    for m in logistic:
+        ones = events[m] / _LABEL_UNIT
+        bends[m] = Bend(_lift(rows[m], ones) - _lift(rows[m, ::-1], (rows[m] - ones)[::-1])[::-1])
+    return bends
+
+
+def _bins(predictor: Floats) -> Index:
+    return (np.rint(predictor * _STEPS) + _END * _STEPS).astype(np.intp)
+
+
+def _lift(rows: Floats, events: Floats) -> Floats:
+    """How far to raise the lower end, from the rows and events in each bin."""
+    expected = np.add.accumulate(rows * expit(_GRID))
+    most = _MOST_BEYOND * min(expected[-1], float(total(rows)) - expected[-1])
+    knots = _GRID[np.searchsorted(expected, [count for count in _EVENTS_BEYOND if count < most])]
+    if not len(knots):
+        return np.zeros(len(_GRID))
+    hinges = np.maximum(knots[:, None] - _GRID, 0)
+    beyond = np.flatnonzero(rows * hinges[0])
+    rows, events, basis, losses = rows[beyond], events[beyond], hinges[:, beyond], np.zeros(len(knots))
+    for _ in range(5):
+        risk = expit(_GRID[beyond] + linalg.matvec(basis.T, losses))
+        score = linalg.matvec(basis, events - rows * risk) + (_PRIOR_MEAN - losses) / _PRIOR_VARIANCE
+        curvature = (
+            total(basis[:, None] * basis * (rows * risk * (1 - risk))) + np.eye(len(knots)) / _PRIOR_VARIANCE
+        )
+        losses = losses + linalg.solve(curvature, score).clip(-0.3, 0.3)
+    return linalg.matvec(hinges.T, np.diff(np.add.accumulate(losses).clip(0, 1), prepend=0))
