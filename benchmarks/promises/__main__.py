@@ -10,15 +10,17 @@ import asyncio
 import os
 import sys
 from pathlib import Path
+from typing import Any
 
 import click
 
 from benchmarks.fleet import Fleet
-from benchmarks.promises import nemesis, outages, run, verdict
+from benchmarks.promises import faults, nemesis, nodes, outages, run, verdict
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record, read_lines
 
 SHOWN = 8
+INSIDE = "PROMISES_IN_PRIVATE_NAMESPACES"
 
 
 @click.group(help=__doc__)
@@ -45,7 +47,7 @@ def record(fleet: Path, out: Path, seconds: float, submitters: int, patience: fl
 def check(fleet: Path, out: Path) -> None:
     """Print the probe's waits and the verdict. Exits with 1 if a promise was broken."""
     record = Record.of(read_lines(out))
-    print(*outages.gaps(record), *verdict.extent(record), sep="\n")
+    print(*outages.gaps(record), *outages.by_fault(record, out), *verdict.extent(record), sep="\n")
     found = verdict.violations(record, Counts.of_each_question(Fleet(fleet).world))
     for name, sentences in found.items():
         print(f"{f'FAILED {len(sentences)}' if sentences else 'ok':10} {name}")
@@ -58,28 +60,30 @@ def check(fleet: Path, out: Path) -> None:
 @click.argument("out", type=Path)
 @click.option("--coordinators", default=3)
 @click.option("--scenario", default="demo")
-@click.option("--scale", default=0.1)
-@click.option("--faults", default=20, help="How many strike the coordinators, one after another.")
+@click.option("--scale", default=0.05)
+@click.option("--arbiter", default="etcd")
+@click.option("--hosts", is_flag=True, help="Give each node its own network, disk and clock. Needs root.")
+@click.option("--faults", "count", default=20, help="How many strike the coordinators, one after another.")
+@click.option("--seconds", default=float("inf"), help="Start no fault after this long.")
+@click.option("--only", multiple=True, type=click.Choice([*faults.ON_HOSTS]), help="A kind of fault to use.")
+@click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
 @click.option("--submitters", default=3)
 @click.option("--seed", default=0)
-@click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
-@click.pass_context
 def local(
-    context: click.Context,
-    out: Path,
-    coordinators: int,
-    scenario: str,
-    scale: float,
-    faults: int,
-    submitters: int,
-    seed: int,
-    too_much: bool,
+    out: Path, count: int, only: tuple[str, ...], too_much: bool, submitters: int, seed: int, **trial: Any
 ) -> None:
-    """Start a network on loopback, record it under faults, and check the record."""
-    kinds = nemesis.schedule(faults, seed) + (["kill all", "pause", nemesis.TOO_MUCH] if too_much else [])
-    with nemesis.local_fleet(out / "fleet", scenario, scale, coordinators) as fleet:
-        asyncio.run(nemesis.torment(fleet, out, kinds, run.Settings(submitters, seed)))
-    context.invoke(check, fleet=fleet.path, out=out)
+    """Start a network on this machine, record it under faults, and check the record."""
+    if trial["hosts"]:
+        if INSIDE not in os.environ:
+            reaper = ["sh", "-c", '"$@"; exit $?', "sh"]
+            os.execvpe("unshare", [*nodes.PRIVATE, *reaper, *sys.orig_argv], os.environ | {INSIDE: "1"})
+        nodes.make_hub()
+    kinds = nemesis.schedule(
+        only or [*(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK)], count, seed
+    )
+    kinds += ["kill-all", "pause", faults.TOO_MUCH] if too_much else []
+    fleet = asyncio.run(nemesis.torment(out, nemesis.Trial(kinds, **trial), run.Settings(submitters, seed)))
+    click.get_current_context().invoke(check, fleet=fleet.path, out=out)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,18 @@
 """When the probe had to wait. These are measurements, and no part of the verdict."""
 
+import statistics
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
+from pathlib import Path
+
+import msgspec
 
 from benchmarks.promises.record import Call, Record
 
-SLOW_S = 1.0
+EPISODES = "faults.jsonl"
+SLOW_S, TARGET_S = 1.0, 2.0
 KINDS = {"reads": ("show",), "writes": ("submit", "cancel")}
 
 
@@ -58,3 +64,35 @@ def _gaps(record: Record, kind: str) -> Iterator[Gap]:
             silent_s=max(later - earlier for earlier, later in pairwise(marks)),
             stalled_s=sum(max(0, min(end, stall.end) - max(start, stall.start)) for stall in record.stalls),
         )
+
+
+@dataclass(frozen=True)
+class Episode:
+    """One fault, in Unix time: it struck, it ended, and every coordinator served again."""
+
+    kind: str
+    victims: tuple[str, ...]
+    start: float
+    ended: float
+    whole: float
+
+
+def by_fault(record: Record, folder: Path) -> Iterator[str]:
+    """A table of the probe's longest call in each fault and each return, if the faults were logged."""
+    if not (folder / EPISODES).exists():
+        return
+    zero, calls = record.began.unix, [call for call in record.calls if call.actor == "probe"]
+    waits = defaultdict(list)
+    for each in msgspec.json.Decoder(Episode).decode_lines((folder / EPISODES).read_bytes()):
+        start, ended, whole = each.start - zero, each.ended - zero, each.whole - zero
+        during = [call for call in calls if call.end > start and call.start < ended]
+        after = [call for call in calls if ended <= call.start < whole + SLOW_S]
+        longest = [max((call.end - call.start for call in some), default=0) for some in (during, after)]
+        waits[each.kind, len(each.victims)].append((*longest, whole - ended))
+    yield f"{'fault':16} victims times | during: median worst over 2 s | on return: the same | whole after"
+    for (kind, victims), rows in sorted(waits.items()):
+        cells = [
+            f"{statistics.median(column):6.2f} {max(column):6.2f} {sum(s > TARGET_S for s in column):3}"
+            for column in zip(*rows, strict=True)
+        ]
+        yield f"{kind:16} {victims:7} {len(rows):5} | {cells[0]:>29} | {cells[1]:>19} | {cells[2][:-4]}"

@@ -8,12 +8,12 @@ from fedeffect.ledger import find_etcd
 
 pytestmark = pytest.mark.skipif(not find_etcd(), reason="etcd is not on the PATH")
 
-FAULTS = ("kill", "cut", "old disk", "pause", "empty disk")
+FAULTS = ("pause", "kill", "old-disk", "empty-disk")
 
 
-async def test_every_promise_holds_through_kills_pauses_cuts_and_bad_disks(tmp_path):
-    with nemesis.local_fleet(tmp_path / "fleet", "demo", 0.03, coordinators=3) as fleet:
-        await nemesis.torment(fleet, tmp_path, FAULTS, run.Settings(submitters=2, auditors=1))
+async def test_every_promise_holds_through_kills_pauses_and_bad_disks(tmp_path):
+    trial = nemesis.Trial(FAULTS, scale=0.03)
+    fleet = await nemesis.torment(tmp_path, trial, run.Settings(submitters=2, auditors=1))
     record = Record.of(read_lines(tmp_path))
     found = verdict.violations(record, estimates.Counts.of_each_question(fleet.world))
     assert {name: sentences for name, sentences in found.items() if sentences} == {}

@@ -1,0 +1,163 @@
+"""A node's process, and the machine that it runs on."""
+
+import asyncio
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+SUBNET = "10.77.0"
+CLIENTS = f"{SUBNET}.254"
+PRIVATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
+"""Whatever runs under this leaves no link, mount or process behind, however it ends."""
+
+_EXT4_SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2
+_MOUNT = ("mount", "-o", "loop,discard,noinit_itable")
+
+
+class Node:
+    """A process on loopback, with a plain folder for its home."""
+
+    def __init__(self, role: str, home: Path) -> None:
+        self.role, self.home, self.name = role, home, home.name
+        # Sites would not share a coordinator's cores, so they give way to it.
+        self._launcher = ["nice", "-n", "5"] if role == "site" else []
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        command = [*self._launcher, sys.executable, "-m", "fedeffect", self.role, "--home", str(self.home)]
+        with self.home.with_suffix(".log").open("ab") as log:
+            self._process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+            )
+
+    def signal(self, number: signal.Signals, *, helpers: bool = False) -> None:
+        assert self._process is not None
+        if self._process.poll() is not None:
+            raise RuntimeError(f"{self.name} ended by itself, with code {self._process.returncode}")
+        (os.killpg if helpers else os.kill)(self._process.pid, number)
+
+    def kill(self) -> None:
+        if self._process is not None:
+            self._process.kill()
+            self._process.wait()
+
+    @property
+    def old_disk(self) -> Path:
+        return self.home.with_suffix(".old")
+
+    def keep_disk(self) -> None:
+        shutil.rmtree(self.old_disk, ignore_errors=True)
+        shutil.copytree(self.home / "data", self.old_disk, ignore=shutil.ignore_patterns("arbiter"))
+
+    def swap_disk(self, other: Path | None) -> None:
+        """Renaming, since a dead node's helpers may take a moment to stop writing."""
+        discarded = self.home / f"discarded-{time.monotonic_ns()}"
+        with suppress(FileNotFoundError):
+            (self.home / "data").rename(discarded)
+        if other:
+            shutil.copytree(other, self.home / "data")
+        shutil.rmtree(discarded, ignore_errors=True)
+        self.sync()
+
+    def sync(self) -> None:
+        _run("sync", "--file-system", self.home)
+
+
+class Host(Node):
+    """A node with its own network namespace, ext4 disk and wall clock. It needs root, under `PRIVATE`."""
+
+    def __init__(self, role: str, home: Path, number: int) -> None:
+        super().__init__(role, home)
+        self.address = address(number)
+        self._image, self._clock = home.with_suffix(".img"), home.with_suffix(".clock")
+        self._enter = ["nsenter", f"--net=/run/netns/{self.name}"]
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
+        self._launcher += [*self._enter, "env", f"LD_PRELOAD={library}", "NO_FAKE_STAT=1"]
+        self._launcher += [f"FAKETIME_TIMESTAMP_FILE={self._clock}", "FAKETIME_CACHE_DURATION=1"]
+        self._launcher += ["FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
+        home.mkdir(parents=True)
+        self.set_clock(0)
+        _run("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init", self._image, "8G")
+        _run(*_MOUNT, self._image, home)
+        _run("ip", "netns", "add", self.name)
+        _ip(f"link add v{number} master hub up type veth peer name eth0 netns {self.name}")
+        _ip("link set lo up", "link set eth0 up", f"addr add {self.address}/24 dev eth0", via=self._enter)
+
+    def set_clock(self, offset_s: int) -> None:
+        scratch = self._clock.with_suffix(".next")
+        scratch.write_text(f"{offset_s:+}")
+        scratch.replace(self._clock)
+
+    @asynccontextmanager
+    async def dropping(self, *matches: str) -> AsyncIterator[None]:
+        """Drop the arriving packets that match any nftables expression. Their sender is not told."""
+        rules = "".join(f"iifname eth0 {match} drop;" for match in matches)
+        async with self._table("input", rules):
+            yield
+
+    @asynccontextmanager
+    async def unplugged(self) -> AsyncIterator[None]:
+        async with self._table("input", "iifname eth0 drop;"), self._table("output", "oifname eth0 drop;"):
+            yield
+
+    @asynccontextmanager
+    async def _table(self, hook: str, rules: str) -> AsyncIterator[None]:
+        table = f"table ip t{time.monotonic_ns()}"
+        chain = f"chain faults {{ type filter hook {hook} priority 0; {rules} }}"
+        await asyncio.to_thread(_run, *self._enter, "nft", f"{table} {{ {chain}; }}")
+        try:
+            yield
+        finally:
+            await asyncio.to_thread(_run, *self._enter, "nft", f"delete {table}")
+
+    async def cut_power(self) -> None:
+        """End every process at once, and forget all that was not synced."""
+        self.signal(signal.SIGSTOP, helpers=True)
+        await asyncio.to_thread(self._forget_unsynced)
+
+    def _forget_unsynced(self) -> None:
+        folder = os.open(self.home, os.O_RDONLY)
+        fcntl.ioctl(folder, _EXT4_SHUTDOWN, struct.pack("I", _WITHOUT_FLUSHING))
+        os.close(folder)
+        self.signal(signal.SIGKILL, helpers=True)
+        self.kill()
+        while subprocess.run(["umount", self.home], capture_output=True).returncode:
+            time.sleep(0.1)
+        _run(*_MOUNT, self._image, self.home)
+
+    async def stall_disk(self, seconds: float) -> None:
+        stall = f'fsfreeze -f "$0" && sleep {seconds}; fsfreeze -u "$0"'
+        await asyncio.to_thread(_run, "sh", "-c", stall, self.home)
+
+    async def fill_disk(self, seconds: float) -> None:
+        filler = self.home / "filler"
+        await asyncio.to_thread(subprocess.run, ["fallocate", "-l", "8G", filler], capture_output=True)
+        await asyncio.sleep(seconds)
+        await asyncio.to_thread(filler.unlink)
+
+
+def address(number: int) -> str:
+    return f"{SUBNET}.{number + 1}"
+
+
+def make_hub() -> None:
+    """The bridge between hosts, in the private namespace, where the clients are too."""
+    Path("/run/netns").mkdir(exist_ok=True)
+    _run("mount", "-t", "tmpfs", "netns", "/run/netns")
+    _ip("link set lo up", "link add hub up type bridge", f"addr add {CLIENTS}/24 dev hub")
+
+
+def _ip(*commands: str, via: Iterable[str] = ()) -> None:
+    subprocess.run([*via, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def _run(*command: str | Path) -> None:
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
