@@ -1,0 +1,47 @@
+# The effect for one patient
+
+## Intervals when the truth is off the basis
+
+The prototype's profile intervals covered 46-56% when the true effect had steps or ripples that the basis lacked. At
+60M rows sampling error vanishes, so the interval is all about what the basis omits, which no sum over the basis measures.
+
+What can be measured is how fast the signal dies away along the basis. We tried two rules on simulated sums with the
+product's own basis: 2 to 6 modifiers, 60,000 to 60M rows and eleven shapes of effect, scored on 600 patients.
+
+| Omitted variance | Jumps and kinks | Jagged | Smooth, width over error at 60M rows | Linear, the same |
+|---|---|---|---|---|
+| Half of what all Fourier terms explain | 76-99% | 70-92% | 7-12 | 1.5 |
+| 2 × the last terms, 0.3 × the earlier, 0.01 × the named | 79-100% | 90-99% | 7-10 | 8-10 |
+
+We took the second, with shares of 2.5, 0.4 and 0.005. Its cost is wide intervals for a linear effect in a huge study:
+±14% of the effect's own spread, however many rows there are. We accept that, because a truth that is exactly linear is
+a property of simulations.
+
+Both rules failed on a number-by-flag interaction (59-80% from 600,000 rows): it is nearly orthogonal to every wave, so
+it leaves no trace to extrapolate. No multiplier fixes that, so products of modifiers joined the basis. The allowance is
+still a guess, and the manual says so.
+
+A direct estimate is possible, from products of scores within fine cells of the modifiers. It needs another pass and
+another release from sites, and fails with many modifiers. We did not build it.
+
+## IHDP: 150 patients and 25 modifiers
+
+Root PEHE on CausalRFF's split, for files 1-8 and all ten. The target is 0.9 and 2.1.
+
+| Method | Files 1-8 | All ten |
+|---|---|---|
+| The average effect for everyone | 1.34 | 4.57 |
+| Ridge regression of doubly robust scores | 1.14 | 3.10 |
+| The cross-fitted outcome models' own effect, projected on the basis | 1.20 | 2.80 |
+| Cross-validated ridge for each arm, on pooled rows | 0.91 | 2.10 |
+| Empirical-Bayes ridge, with one noise variance for both arms | 0.90 | 2.10 |
+| The same with a noise variance for each arm | 0.90 | 2.09 |
+| And with the arms' coefficients correlated, as shipped | **0.85** | **2.05** |
+
+With 28 treated patients the weights drown everything. We had planned to shrink towards the outcome models, and sites
+already sent that sum, but those models are corrected at 50-row sites and were no better. Plain regression needs one more
+matrix an arm, and is confounded unless every covariate is in the basis. So it runs only then, only under 1,500 rows,
+and only picks a point inside the doubly robust interval.
+
+The variants were compared on this split and on four other choices of training rows. The correlated prior beat
+cross-validated ridge on all five, by 5-22% on files 1-8, so the gain is not an accident of the benchmark's split.
