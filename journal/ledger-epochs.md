@@ -61,6 +61,10 @@ proves that the release is durable, and needs no clock.
   without it. The simulator found this in 1 of about 4,000 schedules; no process test would have.
 - **A witness that hung between the two rounds** stopped service for 2.2 s, in another of those schedules. Each new seal now
   starts its own second round, and the first to finish wins.
+- **Three more stalls of just over 2 s** appeared in 2,500 further `nuisance` schedules, after a run of 10,000 had passed. In two,
+  a misbehaving replica proposed an epoch, sealed some of the others and got stuck, and they politely waited for it. Now they
+  overtake it after a few round trips, unless a disk that they need is still sealing. In the third, a flapping newcomer was made a source
+  and died. Now only trusted witnesses are used when they suffice. The same 2,500 seeds then passed.
 - **An empty replica did not copy 500,000 records in 90 s** on an overloaded machine. Staged records were indexed by
   their hash, so every insert was a random write. Indexed by bucket, and with a larger page cache, staging and installing
   200,000 fell from 22.6 s to 8.1 s. The empty replica then served after 37 s, and meanwhile no read waited over 0.09 s
@@ -96,5 +100,9 @@ stores), since replicas repair a half-written record within 100 ms. Holding back
 that to 3, 1 and 0 in 80. A scripted opening with a random cast and timing (`lost-race`) catches them in 13, 2 and 14 of 40.
 Likewise our first study scenario seldom published with a site absent, because the storm stalled everything until the sites
 were back; it missed the mutant that drops absences. The mutants are what told us.
+
+A run of 10,000 schedules takes 43 CPU-minutes and covers 25 hours of virtual time: 23,902 crashes and 6,091 whole-cluster
+outages drawn as faults, 9,036 old and 4,543 empty disks, and 8,154 published studies. None failed. That was just before the last
+fix above, which changed only when epochs are proposed and which witnesses are used.
 
 Not simulated: etcd itself, TLS, SQLite's behaviour under power loss, and threads. The process tests cover all but power loss.

@@ -59,3 +59,37 @@ def test_rival_proposers_never_share_a_number():
     numbers = {rank: {next_number(sealed, rank, 5) for sealed in range(50)} for rank in range(5)}
     assert sum(map(len, numbers.values())) == len(set().union(*numbers.values()))
     assert all(next_number(sealed, 0, 5) > sealed for sealed in range(50))
+
+
+def test_a_proposer_that_is_stuck_half_way_is_overtaken():
+    async def scenario(world):
+        clients, (a, _, c, d, e) = Clients(world), world.machines.values()
+        world.boot_all()
+        await world.all_serving(5)
+        world.network.held.update({("Seal", "a", name): 30 for name in "de"})
+        a.disk_s = 30
+        e.crash()
+        e.boot()
+        while c.run.ledger.status().serving:
+            await asyncio.sleep(0.01)
+        began = now()
+        await eventually(world, d, clients.read, 5)
+        assert now() - began < 1
+
+    simulate(scenario, 0, sizes=(5,))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_proposers_do_not_overtake_each_other_for_ever_when_everything_is_slow(seed):
+    async def scenario(world):
+        clients, world.network.mean_s = Clients(world), 0.1
+        for machine in world.machines.values():
+            machine.disk_s = 1
+        world.boot_all()
+        await world.all_serving(15)
+        (machine := world.pick()).crash()
+        machine.boot()
+        await world.all_serving(15)
+        await eventually(world, machine, clients.create, 15)
+
+    simulate(scenario, seed, sizes=(3, 5))

@@ -40,7 +40,8 @@ class Card(Struct, frozen=True):
     """It has installed `epoch`, or is making headway towards that."""
     alive: bool
     """It hears a majority who are `able` in `epoch`."""
-    proposing: bool
+    busy: bool
+    """It is proposing an epoch, or sealing one."""
     hears: tuple[str, ...]
     position: int
 

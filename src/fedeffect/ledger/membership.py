@@ -45,7 +45,8 @@ class Membership:
         self.heard: dict[str, Card] = {}
         self.epoch: Epoch | None = None
         self.able = False
-        self._proposing = False
+        self._busy = 0
+        self._took_s = dict.fromkeys(mesh.others, 0.0)
         self._latest: Epoch | None = None
         self._part: asyncio.Task[None] | None = None
         self._admitted_at: dict[str, float] = {}
@@ -67,7 +68,7 @@ class Membership:
 
     def card(self) -> Card:
         standing, position = self._store.standing(), self._store.rows.position()
-        return Card(standing, self.epoch, self.able, self.alive(), self._proposing, (*self.heard,), position)
+        return Card(standing, self.epoch, self.able, self.alive(), self._busy > 0, (*self.heard,), position)
 
     async def _greet(self, _: Greet) -> Card:
         if self._store.damaged:
@@ -75,13 +76,12 @@ class Membership:
         return self.card()
 
     async def _listen(self, name: str) -> None:
-        took_s = 0.0
         while True:
             asked_at = self._clock()
-            self._expected_by[name] = asked_at + 2 * took_s + BEAT_S
+            self._expected_by[name] = asked_at + 2 * self._took_s[name] + BEAT_S
             try:
                 self.heard[name] = card = await self._mesh.ask(name, Greet(), SILENCE_S)
-                took_s = self._clock() - asked_at
+                self._took_s[name] = self._clock() - asked_at
                 if card.epoch:
                     await self._begin(Begin(card.epoch))
             except Unavailable:
@@ -93,9 +93,8 @@ class Membership:
 
     def _wants_epoch(self, cards: dict[str, Card]) -> bool:
         """Only a replica that is working may disturb an epoch that works, and only to admit another."""
-        if not rules.enough([card.standing for card in cards.values()], len(self._mesh.names)):
-            return False
-        if any(card.proposing for card in cards.values()):
+        idle = {name: card.standing for name, card in cards.items() if not card.busy}
+        if self._mesh.name not in idle or not self._enough(idle):
             return False
         if not (self.epoch and self.alive()):
             return not any(card.alive for card in cards.values())
@@ -125,23 +124,26 @@ class Membership:
         return self.alive() and any(name in self.heard for name in late)
 
     def _turn(self, cards: dict[str, Card]) -> float:
-        order = sorted(
-            cards, key=lambda name: (not cards[name].alive, not cards[name].standing.trusted, name)
-        )
-        return TURN_S * (order.index(self._mesh.name) + 0.6 * (len(order) > 1))
+        """Another's proposal gets a few round trips to finish. After that it is taken to be stuck."""
+        idle = [name for name, card in cards.items() if not card.busy]
+        idle.sort(key=lambda name: (not cards[name].alive, not cards[name].standing.trusted, name))
+        wait_s = TURN_S * (idle.index(self._mesh.name) + 0.6 * (len(cards) > 1))
+        if len(idle) < len(cards):
+            wait_s += BEAT_S + 4 * min((self._took_s[name] for name in self.heard), default=0)
+        return wait_s
 
     async def _propose(self, cards: dict[str, Card]) -> None:
         mesh = self._mesh
         sealed = max(card.standing.sealed for card in cards.values())
         number = rules.next_number(sealed, mesh.names.index(mesh.name), len(mesh.names))
         epoch = Epoch(number, mesh.token(), {name: cards[name].standing.ticket for name in sorted(cards)})
-        self._proposing = True
+        self._busy += 1
         try:
             witnesses = await self._find_witnesses(epoch)
             agreed = Begin(replace(epoch, sources=rules.sources_among(witnesses)))
             await mesh.gather(epoch.members, lambda n: mesh.ask(n, agreed), lambda r: len(r) >= mesh.majority)
         finally:
-            self._proposing = False
+            self._busy -= 1
 
     def _enough(self, witnesses: dict[str, Standing]) -> bool:
         return rules.enough(witnesses.values(), len(self._mesh.names))
@@ -157,7 +159,8 @@ class Membership:
             return await self._confirm(epoch, dict(sealed))
 
         (witnesses,) = (await self._mesh.gather(epoch.members, seal, until=bool)).values()
-        return witnesses
+        trusted = {name: witness for name, witness in witnesses.items() if witness.trusted}
+        return trusted if self._enough(trusted) else witnesses  # a newcomer may soon be gone again
 
     async def _confirm(self, epoch: Epoch, sealed: dict[str, Standing]) -> dict[str, Standing]:
         """Those that answer again were all sealed at one moment: none had lost its seal with its disk."""
@@ -174,7 +177,11 @@ class Membership:
 
     async def _move_fence(self, epoch: Epoch) -> Standing:
         ticket = epoch.members.get(self._mesh.name)
-        standing = await self._disk(self._store.seal, epoch.number, epoch.nonce, ticket)
+        self._busy += 1
+        try:
+            standing = await self._disk(self._store.seal, epoch.number, epoch.nonce, ticket)
+        finally:
+            self._busy -= 1
         if self._part and self._latest and self._latest.number < epoch.number:
             self._part.cancel()
             self.epoch, self.able = None, False
