@@ -19,6 +19,7 @@ PRIVATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--
 """Whatever runs under this leaves no link, mount or process behind, however it ends."""
 
 _EXT4_SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2
+_SKEW = "/run/netns/skew.so"
 _MOUNT = ("mount", "-o", "loop,discard,noinit_itable")
 
 
@@ -79,12 +80,9 @@ class Host(Node):
         self.address = address(number)
         self._image, self._clock = home.with_suffix(".img"), home.with_suffix(".clock")
         self._enter = ["nsenter", f"--net=/run/netns/{self.name}"]
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
-        self._launcher += [*self._enter, "env", f"LD_PRELOAD={library}", "NO_FAKE_STAT=1"]
-        self._launcher += [f"FAKETIME_TIMESTAMP_FILE={self._clock}", "FAKETIME_CACHE_DURATION=1"]
-        self._launcher += ["FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
+        self._launcher += [*self._enter, "env", f"LD_PRELOAD={_SKEW}", f"SKEW_FILE={self._clock}"]
         home.mkdir(parents=True)
-        self.set_clock(0)
+        self._clock.write_bytes(bytes(8))
         _run("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init", self._image, "8G")
         _run(*_MOUNT, self._image, home)
         _run("ip", "netns", "add", self.name)
@@ -92,9 +90,8 @@ class Host(Node):
         _ip("link set lo up", "link set eth0 up", f"addr add {self.address}/24 dev eth0", via=self._enter)
 
     def set_clock(self, offset_s: int) -> None:
-        scratch = self._clock.with_suffix(".next")
-        scratch.write_text(f"{offset_s:+}")
-        scratch.replace(self._clock)
+        with self._clock.open("r+b") as file:
+            file.write(struct.pack("q", offset_s))
 
     @asynccontextmanager
     async def dropping(self, *matches: str) -> AsyncIterator[None]:
@@ -139,7 +136,7 @@ class Host(Node):
 
     async def fill_disk(self, seconds: float) -> None:
         filler = self.home / "filler"
-        await asyncio.to_thread(subprocess.run, ["fallocate", "-l", "8G", filler], capture_output=True)
+        await asyncio.to_thread(_run, "sh", "-c", '! fallocate -l 9G "$0" 2>/dev/null', filler)
         await asyncio.sleep(seconds)
         await asyncio.to_thread(filler.unlink)
 
@@ -152,6 +149,7 @@ def make_hub() -> None:
     """The bridge between hosts, in the private namespace, where the clients are too."""
     Path("/run/netns").mkdir(exist_ok=True)
     _run("mount", "-t", "tmpfs", "netns", "/run/netns")
+    _run("cc", "-shared", "-fPIC", "-O2", "-o", _SKEW, Path(__file__).with_name("skew.c"))
     _ip("link set lo up", "link add hub up type bridge", f"addr add {CLIENTS}/24 dev hub")
 
 
