@@ -22,6 +22,7 @@ from fedeffect.study.model import Question
 
 _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
 _FEW_VALUES = 12
+_MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
 
@@ -34,14 +35,15 @@ def agree(question: Question, profiles: Sequence[Profile]) -> Encoding:
     )
     columns, proxies = described[: len(question.covariates)], described[len(question.covariates) :]
     unknown = any(profile.outcomes_unknown for profile in profiles)
-    if question.outcome_type != "continuous":
-        return Encoding(columns, Outcome(unknown=unknown), proxies)
-    outcome = _number(question.outcome, [profile.outcome for profile in profiles], blanks=False)
-    return Encoding(
-        columns,
-        Outcome(outcome.mean, min(max(outcome.scale, 1e-12), 1e18), outcome.typical, unknown),
-        proxies,
-    )
+    outcome = Outcome(unknown=unknown)
+    if question.outcome_type == "continuous":
+        found = _number(question.outcome, [profile.outcome for profile in profiles], blanks=False)
+        outcome = Outcome(found.mean, min(max(found.scale, 1e-12), 1e18), found.typical, unknown)
+    skewed = [
+        at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
+    ]
+    plain = skewed[:_MOST_PLAIN] if sum(profile.rows for profile in profiles) < _ROWS_TO_LEARN_SHAPES else []
+    return Encoding(columns, outcome, proxies, tuple(plain))
 
 
 def _column(name: str, sites: Sequence[ColumnProfile]) -> Number | Category:
@@ -77,8 +79,11 @@ def _number(name: str, sites: Sequence[ColumnProfile], blanks: bool) -> Number:
     values = np.unique([site.quantiles for site in sites])
     few = len(values) <= _FEW_VALUES and all(site.patients >= 30 * len(values) for site in sites[:1])
     below, above = mean - quantiles[0], quantiles[-1] - mean
+    lopsided = 1.3 + 12 / math.sqrt(
+        sum(site.patients for site in sites)
+    )  # few patients make any column look so
     if len(values) == 1 or (
-        not few and max(below, above) <= min(_REACH * scale, 2.5 * min(below, above) + scale)
+        not few and max(below, above) <= min(_REACH * scale, lopsided * min(below, above))
     ):
         knots, scores = np.array([mean, mean + max(scale, abs(mean) * 1e-9)]), np.array([0.0, 1.0])
     else:

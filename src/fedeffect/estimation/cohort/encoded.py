@@ -13,10 +13,19 @@ from numpy.typing import NDArray
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort import spill
 from fedeffect.estimation.cohort.encoder import Encoder
-from fedeffect.estimation.cohort.encoding import Codes, Encoding
+from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
 from fedeffect.estimation.cohort.sample import Sample
 from fedeffect.estimation.cohort.selection import Census, Ending, first_rows, select, take_census, truth
-from fedeffect.estimation.nuisance.inputs import LOTS, Model, Problem, Rows
+from fedeffect.estimation.nuisance.inputs import (
+    BLANK,
+    CODE_LIMIT,
+    CODE_UNIT,
+    LOTS,
+    Covariate,
+    Model,
+    Problem,
+    Rows,
+)
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.proximal.measures import Measures
 from fedeffect.exact.maths import Floats
@@ -46,6 +55,7 @@ def problem(question: Question, encoding: Encoding) -> Problem:
     models += [Model(f"control {index}", "logistic") for index in range(len(question.negative_controls))]
     models += Measures(question, encoding).models
     covariates = tuple(column.covariate() for column in encoding.columns)
+    covariates += (Covariate(),) * len(encoding.plain)
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
     return Problem(covariates, tuple(models), question.features, seed)
 
@@ -65,6 +75,7 @@ class Block:
     controls: Mask
     controls_known: Mask
     proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
+    plain: Codes  # the covariates in `Encoding.plain`, on their own scale
 
     def labelled(self, models: Sequence[Model]) -> Rows:
         survival = any(model.name == "censored" for model in models)
@@ -80,7 +91,8 @@ class Block:
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
         known[len(leading) :] = np.vstack([self.controls_known, ~np.isnan(self.proxies)])
-        return Rows(self.codes, self.treated, labels, known, self.lots, self.first)
+        codes = np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes
+        return Rows(codes, self.treated, labels, known, self.lots, self.first)
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -94,6 +106,15 @@ def _field(encoding: Encoding) -> list[int]:
     return [_NUMBERS if size == 0 else _FLAGS if size == 2 else _LEVELS for size in sizes]
 
 
+def _line(encoding: Encoding, index: int) -> Codes:
+    """A table from code to value, at half the usual gain so that a long tail fits. A blank gives 0."""
+    column, line = encoding.columns[index], np.zeros(-2 * BLANK, np.int16)
+    assert isinstance(column, Number)
+    values = np.clip(np.rint(column.standard_values() * CODE_UNIT / 2), -CODE_LIMIT, CODE_LIMIT)
+    line[np.arange(-CODE_LIMIT, CODE_LIMIT + 1)] = values
+    return line
+
+
 class EncodedCohort:
     def __init__(
         self, question: Question, encoding: Encoding, stored: spill.Spill, workspace: Workspace
@@ -103,6 +124,7 @@ class EncodedCohort:
         self.census, self.odd_columns, self.rows = note.census, note.odd, sum(note.census.rows)
         self.models = problem(question, encoding).models
         self._question, self._stored, self._fields = question, stored, np.array(_field(encoding), int)
+        self._lines = {index: _line(encoding, index) for index in encoding.plain}
         self._places = np.zeros(len(self._fields), int)
         for field in (_FLAGS, _LEVELS, _NUMBERS):
             self._places[self._fields == field] = np.arange(np.count_nonzero(self._fields == field))
@@ -140,12 +162,24 @@ class EncodedCohort:
                     field, slice(None) if columns is None else self._places[chosen[here]].tolist()
                 )
         subgroups, holds, known = np.split(facts[4:], [groups, groups + controls])
-        proxies = np.empty((0, stop - start))
+        proxies, plain = np.empty((0, stop - start)), codes[:0]
         if columns is None:
             codes, proxy_codes = np.split(codes, [len(self._question.covariates)])
             proxies = self._measures.labels(proxy_codes)
+            plain = np.array([line.take(codes[index]) for index, line in self._lines.items()], np.int16)
         return Block(
-            codes, facts[0], facts[1], facts[2], outcome, small[1], small[0], subgroups, holds, known, proxies
+            codes,
+            facts[0],
+            facts[1],
+            facts[2],
+            outcome,
+            small[1],
+            small[0],
+            subgroups,
+            holds,
+            known,
+            proxies,
+            plain,
         )
 
 

@@ -67,6 +67,10 @@ class Number(Struct, frozen=True, tag=True):
     def decode(self, codes: ArrayLike) -> Floats:
         return through(floats(codes), self.codes, self.knots)
 
+    def standard_values(self) -> Floats:
+        """(value - mean) / scale for every code, from -CODE_LIMIT up."""
+        return (self.decode(np.arange(-CODE_LIMIT, CODE_LIMIT + 1)) - self.mean) / self.scale
+
 
 class Category(Struct, frozen=True, tag=True):
     """The named levels, then one for all others, then one for a blank.
@@ -137,6 +141,8 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
     columns: tuple[Number | Category, ...]
     outcome: Outcome
     proxies: tuple[Number | Category, ...] = ()
+    plain: tuple[int, ...] = ()
+    """Skewed covariates that the models also see on their own scale, on which their effect may be linear."""
 
     @property
     def described(self) -> tuple[Number | Category, ...]:

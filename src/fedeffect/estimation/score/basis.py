@@ -151,13 +151,11 @@ class Basis:
     @cached_property
     def _lines(self) -> dict[int, Floats]:
         """Each numeric modifier's standardised value, by code."""
-        lines, codes = {}, np.arange(-CODE_LIMIT, CODE_LIMIT + 1)
-        for index in self.covariates:
-            if isinstance(column := self._columns[index], Number):
-                lines[index] = np.rint(
-                    UNIT * np.clip((column.decode(codes) - column.mean) / column.scale, -_REACH, _REACH)
-                )
-        return lines
+        return {
+            index: np.rint(UNIT * np.clip(column.standard_values(), -_REACH, _REACH))
+            for index in self.covariates
+            if isinstance(column := self._columns[index], Number)
+        }
 
     def flag(self, column: int, codes: Mapping[int, Codes], subgroups: Mask) -> Mask:
         term = self.terms[column - 1]

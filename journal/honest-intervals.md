@@ -1,0 +1,48 @@
+# Intervals with few events, heavy tails and poor overlap
+
+## The problem
+
+The textbook interval takes the scores' own variance. That is smallest in just those samples that miss the events of
+the heavily weighted patients, which are also the samples furthest from the truth. With no events it is zero.
+
+## What was tried
+
+Three sites of 1,500, 400 and 100 rows through the whole pipeline, 300 to 400 draws. Each cell is the coverage for the
+network, then for the site of 400.
+
+| World | Textbook | With the models' variance as a floor | **And Student's t** |
+|---|---|---|---|
+| A common event | 95.8%, 94.3% | 95.8%, 95.0% | 95.8%, 95.3% |
+| A 1% event, a fifth treated | 91.0%, 85.8% | 98.8%, 100% | 99.0%, 100% |
+| Lognormal costs (log SD 1.5) | 95.8%, 96.0% | 97.0%, 97.0% | 98.5%, 97.8% |
+| Poor overlap | 90.3%, 92.7% | 92.0%, 95.3% | 93.7%, 95.7% |
+
+The floor costs 1% of width for a common event, and a third when an arm expects five events. It sums over all rows, and
+not only those in the arm, so it also grows for patients whom nobody treats.
+
+The floor includes one event's worth of variance. I first meant to add that at each site. In the stroke trial 32 sites
+would have added 10% to the variance, and 1,000 small sites would swamp a rare outcome. It is added once, after pooling.
+
+A first run showed a bias of 0.6 standard deviations on costs. The test world had drawn its noise and its ages from
+the same stream: NumPy's seeds `7` and `[7, 0]` are equal.
+
+## Capping weights
+
+The same world of poor overlap, for the network:
+
+| Least propensity | Error | Coverage |
+|---|---|---|
+| None | 0.399 | 98.0% |
+| 0.01, as is usual | 0.258 | 95.7% |
+| **5 / (sqrt(n) log n), at most 0.05** | 0.214 | 93.7% |
+
+At the site of 100 the errors were 1.67, 1.31 and 0.66. A fixed 0.01 is too loose there, and at 8M rows it would leave a
+bias that never shrinks. The chosen cap trades two points of coverage for the smaller error, in a world where the
+overlap check is meant to fail anyway.
+
+## Patients whom nobody treats
+
+I first counted fitted propensities under 2%. In a network of 18,000 where nobody over 85 is treated, that check
+passed: the model had found only part of the rule. Sites now also look, with no model, for a level or an end of a
+number's range where one arm is empty though 20 patients were expected. That finds the rule in a network of 9,000, and
+names the column.

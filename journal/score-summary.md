@@ -1,0 +1,79 @@
+# What a site may say in its Score summary
+
+## The problem
+
+The summary must have one size at every site, and hold no sum over fewer than 11 patients, directly or by
+subtraction. It must also let a site with 11 patients an arm contribute: in the International Stroke Trial
+(Sandercock and others, doi:10.7488/ds/104), 19 of 36 countries have under 200 rows.
+
+## One shape for every estimand
+
+Each estimand is a ratio of sums, sum G / sum w. The weight is 1, a subgroup's flag, the treatment, or (T - e)^2.
+So an effect is one row of 18 numbers, and the clustered variance, its floor and its degrees of freedom are written
+once. Subgroups, negative controls and survival curves added no code to the reader.
+
+The alternative was one Gram matrix of nine scores. It has 45 entries that go together or not at all, and a 22-row
+site may release 7 in a vector. Separate parts can be withheld one at a time. With them, 32 countries contribute.
+
+## Overlapping subgroups
+
+Each of "under 50", "50 to 79" and "over 80" is large, and together they isolate the 80-year-olds. Deciding whether
+any combination of flags isolates a few patients is the sparsest-vector problem, which is NP-hard.
+`journal/paths/subgroup_rules.py` tries four rules on ten ordinary subgroups, and on four bands that omit one patient.
+
+| Rule | Kept of 10, in an arm of 100 | 300 | 1,000 | 10,000 | Isolates the patient |
+|---|---|---|---|---|---|
+| Each flag and its complement | 9.1 | 10 | 10 | 10 | always |
+| Every pair's four cells | 2.0 | 5.4 | 9.7 | 10 | always |
+| Every pattern of flags has 11 patients | 2.0 | 4.0 | 5.0 | 6.2 | never |
+| **Leverage** | 5.0 | 10 | 10 | 10 | never |
+
+If a combination of flags is zero outside a set of patients, their leverages add up to at least 1. So it is enough that
+the ten largest add up to less. That holds under any weights, so patterns with 11 patients get a huge weight, which
+leaves leverage only where a small set could be isolated. A property test checks it against every subset.
+
+I had expected to check pairs. That is both stricter on ordinary studies and unsafe. Pairs are still needed for the
+basis, whose Gram matrix holds each pair's count outright.
+
+## A flag that fails
+
+| Option | Trouble |
+|---|---|
+| Zero its row and column | The site's other terms absorb the flag, and the combiner needs a likelihood for each pattern of gaps |
+| Move the few patients into the majority | The basis's sum then differs from the subgroup's by exactly those patients |
+| **Replace it by its rounded mean at the site** | None found: the sums stay complete, and the site's mix is still transported |
+
+These were reasoned through, not measured.
+
+## Diagnostics are rounded, not tested
+
+Balance has a sum for each of up to 2,000 flags, so the leverage test would cost a Gram matrix. Counts and differences
+are rounded to what 11 patients could move them. For a count over 11 that error is under the sampling error.
+The first attrition step is rounded too: with the cohort's exact size it gave the table's, and then any study could
+count the few patients that another had masked.
+
+## Exact sums without a range
+
+Fixed point needs a largest value, and costs have none. Clipping would bias the very outcomes that need care. So a row
+of sums whose values are too large for one exact BLAS product is split into digits, and blocks are added as Python
+integers. An outcome of 1e15 among others near 10 comes through whole. Ordinary blocks need one product.
+
+## Agreement
+
+| 20,000 rows, three sites | Federated | DoubleML on the pooled rows |
+|---|---|---|
+| Continuous: effect (SE) | 1.860 (0.0308) | 1.858 (0.0307) |
+| On the treated | 2.008 (0.0326) | 2.006 (0.0317) |
+| Bounds at a strength of 0.03 | 1.729 to 1.991 | 1.726 to 1.989 |
+| Robustness value | 0.348 | 0.348 |
+| Binary: effect | -0.1184 (0.0057) | -0.1185 (0.0057) |
+| On the treated | -0.1369 (0.0067) | -0.1370 (0.0066) |
+| Bounds | -0.1444 to -0.0924 | -0.1445 to -0.0925 |
+
+The rows are those of `tests/estimation/pipeline/wards.py`, and DoubleML had the true model's form.
+
+## What is not protected
+
+An arm's event total can be derived however small it is, since withholding it would select sites by their outcomes.
+So can the events between two points of a survival curve. A sum of squares shows roughly how large one extreme outcome
+was. Cosines of a modifier with few distinct values could count its rare values, so such a modifier gets none.

@@ -1,0 +1,44 @@
+"""Intervals cover as often as they should, and not by being wide."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.estimation.estimate.intervals import reach
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.summary import read_summary
+from tests.estimation.pipeline.wards import run
+
+DRAWS, ROWS = 150, 500
+
+
+def common(risk, treated, random):
+    return random.random(ROWS) < expit(risk - 0.8 * treated), np.mean(expit(risk - 0.8) - expit(risk))
+
+
+def rare(risk, treated, random):
+    return random.random(ROWS) < 0.015 * np.exp(0.5 * risk), 0.0
+
+
+def costs(risk, treated, random):
+    mean = np.exp(0.5 * risk)
+    return mean * (1 + 0.5 * treated) * random.lognormal(-1.125, 1.5, ROWS), 0.5 * mean.mean()
+
+
+@pytest.mark.parametrize(
+    ("law", "outcome_type", "widest"),
+    [(common, "binary", 1.15), (rare, "binary", 1.6), (costs, "continuous", 1.3)],
+)
+def test_coverage_and_width(law, outcome_type, widest):
+    errors, reaches = np.zeros((2, DRAWS))
+    for seed in range(DRAWS):
+        random = np.random.default_rng(seed)
+        risk = random.normal(size=ROWS)
+        treated = random.random(ROWS) < expit(0.7 * risk - 1)
+        outcome, truth = law(risk, treated, random)
+        columns = {"risk": risk, "treated": treated, "y": outcome}
+        finished = run({"only": columns}, covariates=["risk"], outcome="y", outcome_type=outcome_type)
+        effect = read_summary(ScoreRequest.read(finished.request), finished.summaries["only"]).everyone
+        errors[seed], reaches[seed] = effect.estimate - truth, reach(effect)
+    assert np.mean(np.abs(errors) < reaches) >= 0.91  # two Monte Carlo errors under 95%
+    assert np.median(reaches) < widest * 1.96 * errors.std()
