@@ -25,7 +25,7 @@ def test_a_site_may_lack_a_level_and_one_with_a_strange_level_is_named():
     assert {site.status for site in estimate.sites} == {"included"}
     assert check(entry(estimate, "site_1"), "coding").verdict == "pass"
     assert "'payer'" in check(entry(estimate, "site_2"), "coding").sentence
-    assert any("'payer' at site_2" in warning for warning in estimate.warnings)
+    assert any("'payer' at 'site_2'" in warning for warning in estimate.warnings)
     assert covers(estimate.effect, true_effect(sites))
 
 
@@ -140,7 +140,7 @@ def test_the_largest_site_in_other_units_is_flagged_and_spoils_nothing(recode):
     sites["site_0"]["lab"] = recode(sites["site_0"]["lab"])
     estimate = run(sites).estimate
     assert check(sound, "coding").verdict == "pass"
-    assert "column 'lab' at site_0" in check(estimate, "coding").sentence
+    assert "column 'lab' at 'site_0'" in check(estimate, "coding").sentence
     assert check(estimate, "coding").value == 1
     assert estimate.effect.estimate == pytest.approx(sound.effect.estimate, abs=sound.standard_error)
     assert estimate.standard_error == pytest.approx(sound.standard_error, rel=0.1)
@@ -151,8 +151,8 @@ def test_a_flag_coded_one_and_two_and_an_outcome_in_other_units_are_flagged():
     sites["site_1"]["diabetes"] += 1
     sites["site_2"]["days"] *= 24
     sentence = check(run(sites).estimate, "coding").sentence
-    assert "'diabetes' at site_1" in sentence
-    assert "'days' at site_2" in sentence
+    assert "'diabetes' at 'site_1'" in sentence
+    assert "'days' at 'site_2'" in sentence
 
 
 def test_a_site_whose_columns_cannot_be_used_says_which():

@@ -7,6 +7,7 @@ or small sites would fail most of them.
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import cache
 
 import numpy as np
 
@@ -44,7 +45,7 @@ def site_diagnostics(request: ScoreRequest, site: SiteSums) -> tuple[Diagnostic,
 
 def network_diagnostics(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> tuple[Diagnostic, ...]:
     odd = [
-        f"column {column!r} at {name}" for name, site in sites.items() for column in site.checks.odd_columns
+        f"column {column!r} at {name!r}" for name, site in sites.items() for column in site.checks.odd_columns
     ]
     return (*_shared(request, list(sites.values())), _coding(len(odd), _listed(odd)))
 
@@ -80,6 +81,7 @@ def _listed(items: Sequence[str]) -> str:
     )
 
 
+@cache
 def _critical(tests: int) -> float:
     return float(normal_quantile(1 - FALSE_ALARM / (2 * tests)))
 

@@ -5,6 +5,7 @@ Sums are in the outcome's standardised units. A withheld part is zeros, with a 0
 
 import math
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 
@@ -72,9 +73,12 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     }
 
 
+_upper = lru_cache(np.triu_indices)
+
+
 def _square(triangle: Floats) -> Floats:
     size = math.isqrt(2 * len(triangle))
-    rows, columns = np.triu_indices(size)
+    rows, columns = _upper(size)
     square = np.empty((size, size))
     square[rows, columns] = square[columns, rows] = triangle
     return square
