@@ -1,7 +1,9 @@
 """Integer features of coded rows, and the exact sums that a regression takes of them.
 
-These NumPy routines are the definition. Each works on one block of rows, held feature by feature, so
-that a block is (features, rows). Single precision appears in two ways only, and both give the same bits
+The NumPy code is the definition, and the compiled kernels are its twins. Each routine works on one block
+of rows, held feature by feature, so that a block is (features, rows).
+
+Single precision appears in two ways only, and both give the same bits
 on every machine: elementwise operations in the order written, never fused; and matrix products of whole
 numbers whose partial sums stay under 2**24, so that nothing rounds.
 """
@@ -9,9 +11,12 @@ numbers whose partial sums stay under 2**24, so that nothing rounds.
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from fedeffect.exact import native
 
 FULL_SCALE = 127
 """Features lie within plus or minus this."""
@@ -72,8 +77,11 @@ class FeatureMap:
 
 def features(fmap: FeatureMap, codes: NDArray[np.int16]) -> NDArray[np.int8]:
     """(features, rows): ((first x second) x third) x gain, rounded to even and held within FULL_SCALE."""
-    atoms = _atoms(fmap, _sources(fmap, codes))
     block = np.empty((len(fmap), codes.shape[1]), np.int8)
+    if native.kernels:
+        native.kernels.features(*_dense(*vars(fmap).values(), codes), block)
+        return block
+    atoms = _atoms(fmap, _sources(fmap, codes))
     for at in range(0, len(fmap), _TILE):
         first, *others = fmap.factors[at : at + _TILE].T
         product = atoms[first]
@@ -88,6 +96,10 @@ def features(fmap: FeatureMap, codes: NDArray[np.int16]) -> NDArray[np.int8]:
 
 def predict(block: NDArray[np.int8], coefficients: NDArray[np.int16]) -> NDArray[np.int64]:
     """(models, rows): coefficients (models, features) times the block."""
+    if native.kernels:
+        sums = np.zeros((len(coefficients), block.shape[1]), np.int64)
+        native.kernels.predict(*_dense(block, coefficients), sums)
+        return sums
     planes = _planes(coefficients)
     total = np.zeros((len(planes), block.shape[1]))
     for at in range(0, len(block), 2 * _TILE):
@@ -95,8 +107,23 @@ def predict(block: NDArray[np.int8], coefficients: NDArray[np.int16]) -> NDArray
     return _joined(total)
 
 
+def predict_codes(
+    fmap: FeatureMap, codes: NDArray[np.int16], coefficients: NDArray[np.int16]
+) -> NDArray[np.int64]:
+    """`predict` of `features`. The kernels do it without the block ever leaving the cache."""
+    if native.kernels:
+        sums = np.empty((len(coefficients), codes.shape[1]), np.int64)
+        native.kernels.predict_codes(*_dense(*vars(fmap).values(), codes, coefficients), sums)
+        return sums
+    return predict(features(fmap, codes), coefficients)
+
+
 def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray[np.int64]:
     """(models, features): residuals (models, rows) times the block's transpose."""
+    if native.kernels:
+        sums = np.zeros((len(residuals), len(block)), np.int64)
+        native.kernels.accumulate(*_dense(block, residuals), sums)
+        return sums
     planes = _planes(residuals)
     total = np.zeros((len(block), len(planes)))
     for row in range(0, block.shape[1], _EXACT_TERMS):
@@ -109,6 +136,9 @@ def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray
 
 def curvature(left: NDArray[np.int8], right: NDArray[np.int8], total: NDArray[np.int64]) -> None:
     """Add left times right's transpose to `total`. Passing one block twice takes half the work."""
+    if native.kernels:
+        native.kernels.curvature(*(_dense(left) * 2 if right is left else _dense(left, right)), total)
+        return
     for row in range(0, left.shape[1], _EXACT_TERMS):
         first = left[:, row : row + _EXACT_TERMS].astype(np.float32)
         second = first if right is left else right[:, row : row + _EXACT_TERMS].astype(np.float32)
@@ -120,6 +150,10 @@ def weigh(block: NDArray[np.int8], weights: NDArray[np.int16], dither: NDArray[n
 
     A dither that is uniform and unrelated to the rows makes the rounding unbiased, however small the weights.
     """
+    if native.kernels:
+        weighed = np.empty(block.shape, np.int8)
+        native.kernels.weigh(*_dense(block, weights, dither), weighed)
+        return weighed
     product = block * weights
     product += dither
     product >>= 8
@@ -139,6 +173,9 @@ def histogram(
     The two sums are of residual x feature and of weight x feature x feature. A row's bin is its code plus
     BINS / 2, and a blank counts as zero.
     """
+    if native.kernels:
+        native.kernels.histogram(*_dense(codes, covariate, block, residuals, weights), total)
+        return
     bins = (codes * (codes != _BLANK)).astype(np.intp) + BINS // 2
     for sums, feature, source in zip(total, block, covariate, strict=True):
         rows = np.flatnonzero(feature)
@@ -146,6 +183,10 @@ def histogram(
         for model, (residual, weight) in enumerate(zip(residuals, weights, strict=True)):
             np.add.at(sums[:, 0, model], at, value * residual[rows])
             np.add.at(sums[:, 1, model], at, value * value * weight[rows])
+
+
+def _dense(*arrays: NDArray[Any]) -> list[NDArray[Any]]:
+    return [np.ascontiguousarray(array) for array in arrays]
 
 
 def _sources(fmap: FeatureMap, codes: NDArray[np.int16]) -> NDArray[np.float32]:

@@ -2,12 +2,15 @@
 
 Every inner product runs from its first term to its last, and rounds each product before adding it.
 BLAS and LAPACK choose their order by CPU and thread count, so they cannot be used. Stored estimates
-depend on every bit here.
+depend on every bit here. The NumPy code is the definition, and the compiled kernels are its twins.
 """
+
+import math
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedeffect.exact import native
 from fedeffect.exact.maths import Floats, floats, log, total
 
 _PANEL = 32
@@ -26,6 +29,13 @@ def diagonal(a: Floats) -> Floats:
     return np.diagonal(a, axis1=-2, axis2=-1)
 
 
+def _layers(a: Floats, stack: tuple[int, ...]) -> Floats:
+    """The matrices of `a`, broadcast to `stack`, along one axis. A dense stack is not copied."""
+    if a.shape[:-2] != stack or not a.flags.aligned:
+        a = np.broadcast_to(np.require(a, requirements="A"), stack + a.shape[-2:])
+    return a.reshape(math.prod(stack), *a.shape[-2:])
+
+
 def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
     """(..., m, k) times (..., k, n)."""
     left, right = floats(a), floats(b)
@@ -33,6 +43,10 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
         raise ValueError(f"cannot multiply shapes {left.shape} and {right.shape}")
     stack = np.broadcast_shapes(left.shape[:-2], right.shape[:-2])
     product = np.zeros((*stack, left.shape[-2], right.shape[-1]))
+    if native.kernels:
+        dense = np.ascontiguousarray(_layers(right, stack))
+        native.kernels.matmul(_layers(left, stack), dense, _layers(product, stack))
+        return product
     for k in range(left.shape[-1]):
         product += left[..., :, k, None] * right[..., k, None, :]
     return product
@@ -51,6 +65,10 @@ def cholesky(a: ArrayLike) -> Floats:
     """The lower-triangular L with L L' = a. Only the lower triangle of `a` counts."""
     upper = transpose(floats(a)).copy()
     size = upper.shape[-1]
+    if native.kernels:
+        if (sound := native.kernels.cholesky(_layers(upper, upper.shape[:-2]))) < size:
+            raise NotPositiveDefinite(f"pivot {sound} of {size} is not positive")
+        return transpose(upper)
     for start in range(0, size, _PANEL):  # a panel of rows stays in cache while earlier rows update it
         stop = min(start + _PANEL, size)
         panel = upper[..., start:stop, start:].copy()
@@ -71,6 +89,9 @@ def solve_lower(lower: ArrayLike, b: ArrayLike) -> Floats:
     factor, right = floats(lower), floats(b)
     stack = np.broadcast_shapes(factor.shape[:-2], right.shape[:-2])
     x = np.broadcast_to(right, (*stack, *right.shape[-2:])).copy()
+    if native.kernels:
+        native.kernels.solve_lower(_layers(factor, stack), _layers(x, stack))
+        return x
     for k in range(factor.shape[-1]):
         x[..., k, :] /= factor[..., k, k, None]
         x[..., k + 1 :, :] -= factor[..., k + 1 :, k, None] * x[..., k, None, :]

@@ -1,0 +1,40 @@
+/* The kernels for x86-64 with AVX-512 and its byte dot products (VNNI). */
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#define KERNELS avx512_kernels
+#define TARGET __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
+#define WIDTH 64
+#define REGISTERS 32
+#include "vectors.h"
+
+INLINE Floats lesser(Floats a, Floats b) { return _mm512_min_ps(a, b); }
+INLINE Floats greater(Floats a, Floats b) { return _mm512_max_ps(a, b); }
+INLINE Floats fraction(Floats t) { return _mm512_reduce_ps(t, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC); }
+INLINE Floats add_exact_product(Floats sum, Floats a, Floats b) { return _mm512_fmadd_ps(a, b, sum); }
+
+INLINE Bytes rounded(const Floats v[4]) {
+    __m512i low = _mm512_packs_epi32(_mm512_cvtps_epi32(v[0]), _mm512_cvtps_epi32(v[1]));
+    __m512i high = _mm512_packs_epi32(_mm512_cvtps_epi32(v[2]), _mm512_cvtps_epi32(v[3]));
+    __m512i order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+    __m512i bytes = _mm512_permutexvar_epi32(order, _mm512_packs_epi16(low, high));
+    return (Bytes)_mm512_max_epi8(bytes, _mm512_set1_epi8(-FULL_SCALE));
+}
+
+/* Assembly, because GCC 12 copies the sum to another register around each of the intrinsics. */
+INLINE Ints add_pairs(Ints sum, Shorts a, Shorts b) {
+    __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+    return sum;
+}
+
+INLINE Ints add_quads(Ints sum, Bytes unsigned_a, Bytes b) {
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(unsigned_a), "v"(b));
+    return sum;
+}
+#define HAS_QUADS
+
+INLINE Shorts widened(const int8_t *at) { return (Shorts)_mm512_cvtepi8_epi16(_mm256_loadu_si256((void *)at)); }
+INLINE int32_t lane_sum(Ints v) { return _mm512_reduce_add_epi32((__m512i)v); }
+
+#include "table.h"
+#endif

@@ -1,0 +1,47 @@
+/* What each instruction set provides. features.py and linalg.py define the results, to the bit. */
+#include <stddef.h>
+#include <stdint.h>
+
+typedef ptrdiff_t Size;
+
+enum { BINS = 4096, BLANK = -32768, NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127 };
+enum { LINE, RAMP, WAVE, SIGMOID, SHAPES };
+
+typedef enum { DONE, NO_MEMORY, OUT_OF_RANGE } Status;
+
+typedef struct {
+    Size columns, mixes, directions, atoms, features; /* `atoms` leaves out the constant */
+    const int32_t *covariate, *level, *mixed;
+    const int16_t *weights;
+    const int32_t *source;
+    const uint8_t *shape;
+    const float *start, *slope;
+    const int32_t *factors;
+    const float *gain;
+} FeatureMap;
+
+/* A matrix in any layout: entry (i, k) is at[i * down + k * across]. */
+typedef struct {
+    const double *at;
+    Size down, across;
+} Strided;
+
+typedef struct {
+    Status (*features)(const FeatureMap *, const int16_t *codes, Size rows, int8_t *block);
+    Status (*predict_codes)(const FeatureMap *, const int16_t *codes, Size rows, const int16_t *coefficients,
+                            Size models, int64_t *total);
+    Status (*predict)(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
+                      int64_t *total);
+    Status (*accumulate)(const int8_t *block, Size features, Size rows, const int16_t *residuals, Size models,
+                         int64_t *total);
+    Status (*curvature)(const int8_t *left, Size lefts, const int8_t *right, Size rights, Size rows, int64_t *total);
+    void (*weigh)(const int8_t *block, Size features, Size rows, const int16_t *weights, const int16_t *dither,
+                  int8_t *weighed);
+    Status (*histogram)(const int16_t *codes, const int8_t *feature, Size rows, const int16_t *residuals,
+                        const int16_t *weights, Size models, int64_t *total);
+    void (*matmul)(Strided a, const double *b, Size m, Size k, Size n, double *product);
+    Size (*cholesky)(double *upper, Size n); /* how many pivots were positive before the first that was not */
+    void (*solve_lower)(Strided lower, Size n, Size m, double *x);
+} Kernels;
+
+extern const Kernels avx512_kernels, avx2_kernels, portable_kernels;

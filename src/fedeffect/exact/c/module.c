@@ -1,0 +1,193 @@
+/* The Python face of the kernels. Every type, shape and index is checked here, so a kernel trusts its input. */
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <string.h>
+
+#include "kernels.h"
+
+enum {
+    INTERFACE = 1, /* native.py expects this number; raise both when a signature changes */
+    MOST_ARRAYS = 16,
+    LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
+};
+
+static const Kernels *kernels = &portable_kernels;
+
+typedef struct {
+    Py_buffer array[MOST_ARRAYS];
+    Size size[128]; /* by the letter that names an axis */
+    Size result;
+} Call;
+
+#define ARRAY(i) (call->array[i].buf)
+#define SIZE(letter) (call->size[letter])
+
+static int has_type(const Py_buffer *array, char type) {
+    const char *format = array->format ? array->format : "B";
+    const char found = *format == 'l' ? (array->itemsize == 8 ? 'q' : 'i') : *format;
+    return found == type && format[1] == 0 && (uintptr_t)array->buf % array->itemsize == 0;
+}
+
+/* `word` is a struct module's type code, a letter or a digit for each axis, and then perhaps "!" for an
+ * array that is written or "~" for one in any layout. Axes with the same letter must be equally long. */
+static int fits(Call *call, const Py_buffer *array, const char *word) {
+    const int axes = (int)strcspn(word, "!~ ") - 1;
+    const char mark = word[axes + 1];
+    if (!has_type(array, *word) || array->ndim != axes || (mark == '!' && array->readonly)) return 0;
+    for (int axis = 0; axis < axes; axis++) {
+        const int letter = word[axis + 1];
+        if (SIZE(letter) < 0) SIZE(letter) = letter <= '9' ? letter - '0' : array->shape[axis];
+        if (SIZE(letter) != array->shape[axis] || array->strides[axis] % array->itemsize) return 0;
+    }
+    return mark == '~' || PyBuffer_IsContiguous(array, 'C');
+}
+
+static PyObject *run(PyObject *arguments, const char *signature, Status (*body)(Call *)) {
+    Call call = {.result = 0};
+    memset(call.size, -1, sizeof call.size);
+    Size held = 0, bytes = 0;
+    for (const char *word = signature; *word; word += strcspn(word, " "), word += *word == ' ') {
+        PyObject *argument = PyTuple_GetItem(arguments, held);
+        if (!argument || PyObject_GetBuffer(argument, call.array + held, PyBUF_RECORDS_RO) < 0) break;
+        bytes += call.array[held].len;
+        if (!fits(&call, call.array + held++, word)) {
+            PyErr_Format(PyExc_ValueError, "array %zd of \"%s\" has the wrong type, shape or layout", held, signature);
+            break;
+        }
+    }
+    if (!PyErr_Occurred()) {
+        PyThreadState *thread = bytes < LONG_CALL ? NULL : PyEval_SaveThread();
+        const Status status = body(&call);
+        if (thread) PyEval_RestoreThread(thread);
+        if (status == NO_MEMORY) PyErr_NoMemory();
+        if (status == OUT_OF_RANGE) PyErr_SetString(PyExc_IndexError, "an index or a code is out of range");
+    }
+    while (held) PyBuffer_Release(call.array + --held);
+    return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(call.result);
+}
+
+#define FUNCTION(name, signature)                                                                             \
+    static Status name##_body(Call *call);                                                                    \
+    static PyObject *py_##name(PyObject *module, PyObject *arguments) {                                       \
+        return run(arguments, signature, name##_body);                                                        \
+    }                                                                                                         \
+    static Status name##_body(Call *call)
+
+static int all_below(const int32_t *indices, Size count, Size limit) {
+    int sound = 1;
+    for (Size i = 0; i < count; i++) sound &= (indices[i] >= 0) & (indices[i] < limit);
+    return sound;
+}
+
+#define MAP_AND_CODES "ic ic ix hdx ia Ba fa fa if3 ff hvr "
+
+static int read_map(Call *call, FeatureMap *map) {
+    *map = (FeatureMap){SIZE('c'), SIZE('x'), SIZE('d'), SIZE('a'), SIZE('f'), ARRAY(0), ARRAY(1), ARRAY(2),
+                        ARRAY(3),  ARRAY(4),  ARRAY(5),  ARRAY(6),  ARRAY(7),  ARRAY(8), ARRAY(9)};
+    return all_below(map->covariate, map->columns, SIZE('v')) && all_below(map->mixed, map->mixes, map->columns) &&
+           all_below(map->source, map->atoms, map->columns + map->directions) &&
+           all_below(map->factors, 3 * map->features, map->atoms + 1);
+}
+
+FUNCTION(features, MAP_AND_CODES "bfr!") {
+    FeatureMap map;
+    return read_map(call, &map) ? kernels->features(&map, ARRAY(10), SIZE('r'), ARRAY(11)) : OUT_OF_RANGE;
+}
+
+FUNCTION(predict_codes, MAP_AND_CODES "hmf qmr!") {
+    FeatureMap map;
+    if (!read_map(call, &map)) return OUT_OF_RANGE;
+    return kernels->predict_codes(&map, ARRAY(10), SIZE('r'), ARRAY(11), SIZE('m'), ARRAY(12));
+}
+
+FUNCTION(predict, "bfr hmf qmr!") {
+    return kernels->predict(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1), SIZE('m'), ARRAY(2));
+}
+
+FUNCTION(accumulate, "bfr hmr qmf!") {
+    return kernels->accumulate(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1), SIZE('m'), ARRAY(2));
+}
+
+FUNCTION(curvature, "bfr bgr qfg!") {
+    return kernels->curvature(ARRAY(0), SIZE('f'), ARRAY(1), SIZE('g'), SIZE('r'), ARRAY(2));
+}
+
+FUNCTION(weigh, "bfr hr hr bfr!") {
+    kernels->weigh(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1), ARRAY(2), ARRAY(3));
+    return DONE;
+}
+
+FUNCTION(histogram, "hvr if bfr hmr hmr qfb2m!") {
+    const int16_t *codes = ARRAY(0);
+    const int32_t *covariate = ARRAY(1);
+    const int8_t *block = ARRAY(2);
+    int64_t *total = ARRAY(5);
+    const Size rows = SIZE('r'), models = SIZE('m');
+    Status status = SIZE('b') == BINS && all_below(covariate, SIZE('f'), SIZE('v')) ? DONE : OUT_OF_RANGE;
+    for (Size f = 0; status == DONE && f < SIZE('f'); f++)
+        status = kernels->histogram(codes + covariate[f] * rows, block + f * rows, rows, ARRAY(3), ARRAY(4), models,
+                                    total + f * BINS * 2 * models);
+    return status;
+}
+
+/* One matrix of a stack. */
+static double *layer(const Py_buffer *stack, Size at) { return (double *)((char *)stack->buf + at * stack->strides[0]); }
+
+static Strided strided(const Py_buffer *stack, Size at) {
+    return (Strided){layer(stack, at), stack->strides[1] / stack->itemsize, stack->strides[2] / stack->itemsize};
+}
+
+FUNCTION(matmul, "dsmk~ dskn dsmn!") {
+    for (Size s = 0; s < SIZE('s'); s++)
+        kernels->matmul(strided(call->array, s), layer(call->array + 1, s), SIZE('m'), SIZE('k'), SIZE('n'),
+                        layer(call->array + 2, s));
+    return DONE;
+}
+
+FUNCTION(cholesky, "dsnn!") {
+    call->result = SIZE('n');
+    for (Size s = 0; s < SIZE('s'); s++) {
+        const Size done = kernels->cholesky(layer(call->array, s), SIZE('n'));
+        if (done < call->result) call->result = done;
+    }
+    return DONE;
+}
+
+FUNCTION(solve_lower, "dsnn~ dsnm!") {
+    for (Size s = 0; s < SIZE('s'); s++)
+        kernels->solve_lower(strided(call->array, s), SIZE('n'), SIZE('m'), layer(call->array + 1, s));
+    return DONE;
+}
+
+static const Kernels *path_named(const char *name) {
+#ifdef __x86_64__
+#define HAS __builtin_cpu_supports
+    if (!strcmp(name, "avx512") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl") && HAS("avx512vnni"))
+        return &avx512_kernels;
+    if (!strcmp(name, "avx2") && HAS("avx2") && HAS("fma")) return &avx2_kernels;
+#endif
+    return strcmp(name, "portable") ? NULL : &portable_kernels;
+}
+
+/* Switch to the named path, if this processor can run it. */
+static PyObject *py_use(PyObject *module, PyObject *arguments) {
+    const char *name;
+    if (!PyArg_ParseTuple(arguments, "s", &name)) return NULL;
+    const Kernels *path = path_named(name);
+    if (path) kernels = path;
+    return PyBool_FromLong(path != NULL);
+}
+
+#define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
+
+static PyMethodDef methods[] = {
+    METHOD(use),   METHOD(features),  METHOD(predict_codes), METHOD(predict),  METHOD(accumulate),  METHOD(curvature),
+    METHOD(weigh), METHOD(histogram), METHOD(matmul),        METHOD(cholesky), METHOD(solve_lower), {NULL},
+};
+
+PyMODINIT_FUNC PyInit__kernels(void) {
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernels", NULL, -1, methods};
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddIntConstant(module, "INTERFACE", INTERFACE) < 0) Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,178 @@
+/* Integer sums over a block of features. They are exact, so their order is free. */
+
+enum {
+    SAFE_TERMS = 256, /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
+    STRIP = 32,       /* features that `predict` pairs up at a time */
+    SPAN = 2048,      /* rows that `curvature` takes at a time */
+    PANEL = 64,       /* features of `curvature`'s right block that stay in the second-level cache */
+};
+
+/* Lane i of pairs[k] gets row 4 i + k of the two features, as shorts. */
+INLINE void pair_up(Bytes first, Bytes second, Shorts pairs[4]) {
+    Words a = (Words)first, b = (Words)second;
+    Words halves[2] = {(a & 0xffff) | b << 16, a >> 16 | (b & 0xffff0000)};
+    EACH(h, 2) {
+        pairs[2 * h] = (Shorts)((Halves)halves[h] << 8) >> 8;
+        pairs[2 * h + 1] = (Shorts)halves[h] >> 8;
+    }
+}
+
+/* Add to `sums`, (rows / WIDTH, models, 4), the terms of up to STRIP features. */
+INLINE void predict_strip(const int8_t *block, Size count, Size rows, const int32_t *coefficients, Size models,
+                          Ints *sums) {
+    for (Size row = 0; row < rows; row += WIDTH) {
+        Shorts pairs[STRIP / 2][4];
+        for (Size f = 0; f < count; f += 2) {
+            const int8_t *first = block + f * rows + row, *second = f + 1 < count ? first + rows : first;
+            pair_up(load_some(first, rows - row), load_some(second, rows - row), pairs[f / 2]);
+        }
+        for (Size m = 0; m < models; m++, sums += 4) {
+            Ints sum[4];
+            EACH(k, 4) sum[k] = sums[k];
+            for (Size p = 0; 2 * p < count; p++) {
+                Shorts both = (Shorts)(coefficients[m * (STRIP / 2) + p] + (Ints){0});
+                EACH(k, 4) sum[k] = add_pairs(sum[k], pairs[p][k], both);
+            }
+            EACH(k, 4) sums[k] = sum[k];
+        }
+    }
+}
+
+KERNEL Status predict(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
+                      int64_t *total) {
+    Size bytes = round_up(rows, WIDTH) * models * sizeof(int32_t);
+    int32_t *sums = scratch(bytes + models * STRIP * sizeof(int16_t));
+    if (!sums) return NO_MEMORY;
+    int32_t *strip = sums + bytes / sizeof(int32_t);
+    for (Size start = 0; start < features; start += SAFE_TERMS) {
+        memset(sums, 0, bytes);
+        for (Size f = start; f < least(start + SAFE_TERMS, features); f += STRIP) {
+            Size count = least(STRIP, features - f);
+            memset(strip, 0, models * STRIP * sizeof(int16_t));
+            for (Size m = 0; m < models; m++)
+                memcpy(strip + m * (STRIP / 2), coefficients + m * features + f, count * sizeof(int16_t));
+            predict_strip(block + f * rows, count, rows, strip, models, (Ints *)sums);
+        }
+        for (Size row = 0; row < rows; row += WIDTH)
+            for (Size m = 0; m < models; m++)
+                for (Size i = 0; i < least(WIDTH, rows - row); i++)
+                    total[m * rows + row + i] += sums[row * models + m * WIDTH + i % 4 * LANES + i / 4];
+    }
+    free(sums);
+    return DONE;
+}
+
+/* Add the sums of four features, of which `count` are real, to `models` (at most three) rows of `total`. */
+INLINE void accumulate_tile(const int8_t *block, Size count, Size features, Size rows, const int16_t *residuals,
+                            const int models, int64_t *total) {
+    const Size step = WIDTH / 2, whole = rows - rows % step;
+    const int8_t *feature[4];
+    EACH(f, 4) feature[f] = block + least(f, count - 1) * rows;
+    for (Size start = 0; start < whole; start += SAFE_TERMS * LANES) {
+        Ints sums[4][3] = {0};
+        for (Size row = start; row < least(start + SAFE_TERMS * LANES, whole); row += step) EACH(f, 4) {
+            Shorts values = widened(feature[f] + row);
+            EACH(m, models) sums[f][m] = add_pairs(sums[f][m], values, *(const Shorts *)(residuals + m * rows + row));
+        }
+        EACH(f, 4) EACH(m, models) if (f < count)
+            total[m * features + f] += lane_sum(sums[f][m] >> 16) * INT64_C(65536) + lane_sum(sums[f][m] & 0xffff);
+    }
+    for (Size f = 0; f < count; f++) EACH(m, models) {
+        int64_t rest = 0;
+        for (Size row = whole; row < rows; row++) rest += feature[f][row] * residuals[m * rows + row];
+        total[m * features + f] += rest;
+    }
+}
+
+KERNEL Status accumulate(const int8_t *block, Size features, Size rows, const int16_t *residuals, Size models,
+                         int64_t *total) {
+    for (Size f = 0; f < features; f += 4)
+        for (Size m = 0; m < models; m += 3) EACH(more, 3) if (least(models - m, 3) == more + 1)
+            accumulate_tile(block + f * rows, least(4, features - f), features, rows, residuals + m * rows, more + 1,
+                            total + m * features + f);
+    return DONE;
+}
+
+/* `curvature` copies its operands into the form that the path multiplies fastest. */
+#ifdef HAS_QUADS
+typedef int8_t Staged;
+#define OFFSET 128 /* makes the left operand unsigned; taken off again through the right one's sums */
+#define add_products(sum, a, b) add_quads(sum, *(const Bytes *)(a), *(const Bytes *)(b))
+#else
+typedef int16_t Staged;
+#define OFFSET 0
+#define add_products(sum, a, b) add_pairs(sum, *(const Shorts *)(a), *(const Shorts *)(b))
+#endif
+enum { STEP = WIDTH / sizeof(Staged), ACROSS = REGISTERS / 8 };
+
+/* Copy `count` rows of one feature, padded with zeros to `padded`, and return their sum. */
+INLINE int32_t stage(const int8_t *restrict feature, Size count, Size padded, int offset, Staged *restrict copy) {
+    int32_t sum = 0;
+    for (Size row = 0; row < count; row++) sum += feature[row], copy[row] = (Staged)(feature[row] ^ offset);
+    memset(copy + count, 0, (padded - count) * sizeof(Staged));
+    return sum;
+}
+
+/* products[i][j] for four staged features on the left and `count` on the right. */
+INLINE void multiply_staged(const Staged *left, const Staged *right, Size count, Size padded,
+                            int32_t products[4][PANEL]) {
+    for (Size at = 0; at < count; at += ACROSS, right += ACROSS * padded) {
+        Ints sums[4][ACROSS] = {0};
+        for (Size row = 0; row < padded; row += STEP) EACH(i, 4) EACH(j, ACROSS)
+            sums[i][j] = add_products(sums[i][j], left + i * padded + row, right + j * padded + row);
+        EACH(i, 4) EACH(j, ACROSS) products[i][at + j] = lane_sum(sums[i][j]);
+    }
+}
+
+KERNEL Status curvature(const int8_t *left, Size lefts, const int8_t *right, Size rights, Size rows, int64_t *total) {
+    const int symmetric = left == right && lefts == rights;
+    const Size room = round_up(least(rows, SPAN), STEP), tall = round_up(lefts, 4);
+    Staged *lower = scratch((tall + PANEL) * room * sizeof(Staged)), *panel = lower + tall * room;
+    if (!lower) return NO_MEMORY;
+    for (Size row = 0; row < rows; row += SPAN) {
+        const Size count = least(SPAN, rows - row), padded = round_up(count, STEP);
+        for (Size i = 0; i < tall; i++)
+            stage(left + least(i, lefts - 1) * rows + row, count, padded, OFFSET, lower + i * padded);
+        for (Size start = 0; start < rights; start += PANEL) {
+            const Size wide = least(PANEL, rights - start);
+            int32_t excess[PANEL], products[4][PANEL];
+            for (Size j = 0; j < round_up(wide, ACROSS); j++)
+                excess[j] = OFFSET * stage(right + (start + least(j, wide - 1)) * rows + row, count, padded, 0,
+                                           panel + j * padded);
+            for (Size top = symmetric ? start : 0; top < lefts; top += 4) {
+                multiply_staged(lower + top * padded, panel, symmetric ? least(wide, top + 4 - start) : wide, padded,
+                                products);
+                for (Size i = top; i < least(top + 4, lefts); i++) {
+                    for (Size j = 0; j < (symmetric ? least(wide, i + 1 - start) : wide); j++)
+                        total[i * rights + start + j] += products[i - top][j] - excess[j];
+                    for (Size j = 0; symmetric && j < least(wide, i - start); j++)
+                        total[(start + j) * rights + i] += products[i - top][j] - excess[j];
+                }
+            }
+        }
+    }
+    free(lower);
+    return DONE;
+}
+
+KERNEL void weigh(const int8_t *restrict block, Size features, Size rows, const int16_t *restrict weights,
+                  const int16_t *restrict dither, int8_t *restrict weighed) {
+    for (Size f = 0; f < features; f++, block += rows, weighed += rows)
+        for (Size row = 0; row < rows; row++)
+            weighed[row] = (int8_t)((uint16_t)(block[row] * weights[row] + dither[row]) >> 8);
+}
+
+/* One feature's sums, by the codes of its own covariate. */
+KERNEL Status histogram(const int16_t *codes, const int8_t *feature, Size rows, const int16_t *residuals,
+                        const int16_t *weights, Size models, int64_t *total) {
+    for (Size row = 0; row < rows; row++) {
+        const int32_t value = feature[row], bin = (codes[row] == BLANK ? 0 : codes[row]) + BINS / 2;
+        if (bin < 0 || bin >= BINS) return OUT_OF_RANGE;
+        int64_t *sums = total + bin * 2 * models;
+        for (Size m = 0; m < models; m++) {
+            sums[m] += value * residuals[m * rows + row];
+            sums[models + m] += value * value * weights[m * rows + row];
+        }
+    }
+    return DONE;
+}

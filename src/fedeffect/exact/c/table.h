@@ -1,0 +1,9 @@
+/* The kernels are written once, and compiled for each path. */
+#include "sums.h"
+
+#include "features.h"
+#include "linalg.h"
+
+const Kernels KERNELS = {
+    features, predict_codes, predict, accumulate, curvature, weigh, histogram, matmul, cholesky, solve_lower,
+};

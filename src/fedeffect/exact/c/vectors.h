@@ -1,0 +1,51 @@
+/* Vectors of WIDTH bytes. A path defines these few operations on them, and then includes table.h:
+ *
+ *   lesser, greater     lane by lane
+ *   fraction            t - rint(t)
+ *   add_exact_product   sum + a b, where nothing rounds, so that it may be fused
+ *   rounded             four vectors of floats as one of bytes: to even, and within FULL_SCALE
+ *   add_pairs           adds to each 32-bit lane the products of its two 16-bit halves
+ *   add_quads           likewise for its four bytes, the first operand's being unsigned (optional)
+ *   widened             bytes read as shorts
+ *   lane_sum            the sum of the lanes
+ */
+#include <float.h>
+#include <math.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "kernels.h"
+
+#if FLT_EVAL_METHOD > 0 && FLT_EVAL_METHOD != 16 || defined(__FAST_MATH__) || __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "This compiler's arithmetic would not give the same bits as NumPy's."
+#endif
+
+#define VECTOR(type, name) typedef type name __attribute__((vector_size(WIDTH), aligned(1), may_alias))
+VECTOR(int8_t, Bytes);
+VECTOR(int16_t, Shorts);
+VECTOR(uint16_t, Halves);
+VECTOR(int32_t, Ints);
+VECTOR(uint32_t, Words);
+VECTOR(float, Floats);
+VECTOR(double, Doubles);
+
+enum { LANES = WIDTH / 4 };
+
+#define KERNEL static TARGET
+#define INLINE static inline __attribute__((always_inline)) TARGET
+/* A loop of fixed length that is unrolled, so that the arrays it indexes can live in registers. */
+#define EACH(i, count) _Pragma("GCC unroll 16") for (int i = 0; i < (count); i++)
+
+INLINE Size least(Size a, Size b) { return a < b ? a : b; }
+INLINE Size round_up(Size count, Size step) { return (count + step - 1) / step * step; }
+INLINE Floats all(float x) { return x - (Floats){0}; }
+INLINE Floats magnitude(Floats t) { return (Floats)((Ints)t & INT32_MAX); }
+INLINE void *scratch(Size bytes) { return aligned_alloc(64, round_up(bytes + 1, 64)); }
+
+/* The first `count` bytes, or a whole vector if there are that many. The rest count as zero. */
+INLINE Bytes load_some(const int8_t *at, Size count) {
+    if (count >= WIDTH) return *(const Bytes *)at;
+    int8_t padded[WIDTH] = {0};
+    memcpy(padded, at, count);
+    return *(Bytes *)padded;
+}

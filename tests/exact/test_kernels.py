@@ -1,0 +1,177 @@
+"""Every compiled path against the NumPy definition, to the bit."""
+
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedeffect.exact import features as exact
+from fedeffect.exact import linalg, native
+from fedeffect.exact.features import BINS, NUMBER, WEIGHT_BUDGET, FeatureMap
+
+pytestmark = pytest.mark.skipif(native.path == "numpy", reason="the kernels are not in use")
+
+thorough = settings(max_examples=100, deadline=None)
+generators = st.integers(0, 2**32).map(np.random.default_rng)
+
+
+def sizes(*edges):
+    """Small sizes, and those on either side of the kernels' tiles."""
+    return st.integers(0, 20) | st.builds(int.__add__, st.sampled_from(edges), st.integers(-3, 3))
+
+
+ROWS, FEATURES, MODELS = (
+    sizes(32, 64, 128, 700, 2048, 4096, 8300),
+    sizes(32, 64, 130, 256, 520),
+    st.integers(0, 7),
+)
+
+
+@contextmanager
+def on_path(name):
+    before = native.path
+    try:
+        yield native.use(name)
+    finally:
+        native.use(before)
+
+
+def assert_twins(compute):
+    with on_path("numpy"):
+        expected = compute()
+    for name in native.PATHS[:-1]:
+        with on_path(name) as runs:
+            if runs:
+                found = compute()
+                assert (found.dtype, found.shape) == (expected.dtype, expected.shape), name
+                assert found.tobytes() == expected.tobytes(), name
+
+
+def whole(rng, shape, dtype, low=None, high=None):
+    """Uniform numbers, or the worst cases for overflow: all at one limit, or each at either."""
+    low, high = (np.iinfo(dtype).min, np.iinfo(dtype).max) if low is None else (low, high)
+    pool = [np.arange(low, high + 1), np.arange(low, high + 1), [low], [high], [low, high]][rng.integers(5)]
+    return rng.choice(np.array(pool, dtype), shape)
+
+
+def block_of(rng, features, rows):
+    return whole(rng, (features, rows), np.int8, -127, 127)
+
+
+def codes_of(rng, covariates, rows):
+    codes = whole(rng, (covariates, rows), np.int16, -2047, 2047)
+    codes[::2] %= 3
+    codes[rng.random(codes.shape) < 0.1] = -32768
+    return codes
+
+
+def map_of(rng, covariates, features):
+    columns, mixes, directions = rng.integers(1, 12), rng.integers(0, 9), rng.integers(0, 6)
+    atoms, heaviest = rng.integers(0, 2 * features + 2), WEIGHT_BUDGET // max(mixes, 1)
+    weights = whole(rng, (directions, mixes), np.int16, -heaviest, heaviest)
+    widths = rng.choice([1 / 64, 1, 2, 3, 512, 700, 2048], atoms) * rng.choice([-1, 1], atoms)
+    factors = rng.integers(0, atoms + 1, (features, 3)) * (rng.random((features, 3)) < 0.6)
+    return FeatureMap(
+        covariate=rng.integers(0, covariates, columns, np.int32),
+        level=rng.choice(np.array([NUMBER, NUMBER, NUMBER, 0, 1, -32768], np.int32), columns),
+        mixed=rng.integers(0, columns, mixes, np.int32),
+        weights=weights * (rng.random(weights.shape) < 0.8),
+        source=rng.integers(0, columns + directions, atoms, np.int32),
+        shape=rng.integers(0, 4, atoms, np.uint8),
+        start=rng.choice([0, 1, -300.5, 1000, 2**16], atoms, p=[0.3, 0.2, 0.2, 0.2, 0.1]).astype(np.float32),
+        slope=(1 / widths).astype(np.float32),
+        factors=factors.astype(np.int32),
+        gain=rng.choice(np.array([127, 127, 254, -508, 0.5, 2.5, 2**16], np.float32), features),
+    )
+
+
+@thorough
+@given(generators, FEATURES, sizes(32, 64, 128, 700), MODELS)
+def test_features(rng, features, rows, models):
+    fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows)
+    coefficients = whole(rng, (models, features), np.int16)
+    assert_twins(lambda: exact.features(fmap, codes))
+    assert_twins(lambda: exact.predict_codes(fmap, codes, coefficients))
+
+
+@thorough
+@given(generators, FEATURES, ROWS, MODELS)
+def test_products_with_shorts(rng, features, rows, models):
+    block = block_of(rng, features, rows)
+    coefficients, residuals = whole(rng, (models, features), np.int16), whole(rng, (models, rows), np.int16)
+    weights, dither = whole(rng, rows, np.int16, -256, 256), whole(rng, rows, np.int16, 0, 255)
+    assert_twins(lambda: exact.predict(block, coefficients))
+    assert_twins(lambda: exact.accumulate(block, residuals))
+    assert_twins(lambda: exact.weigh(block, weights, dither))
+
+
+@thorough
+@given(generators, sizes(64, 130), st.none() | sizes(64, 130), ROWS)
+def test_curvature(rng, lefts, rights, rows):
+    left = block_of(rng, lefts, rows)
+    right = left if rights is None else block_of(rng, rights, rows)
+    before = rng.integers(-(2**50), 2**50, (len(left), len(right)))
+
+    def added():
+        exact.curvature(left, right, total := before.copy())
+        return total
+
+    assert_twins(added)
+
+
+@thorough
+@given(generators, st.integers(0, 5), sizes(64, 700), st.integers(0, 4))
+def test_histogram(rng, features, rows, models):
+    codes, covariate = codes_of(rng, 4, rows), rng.integers(0, 4, features, np.int32)
+    arrays = block_of(rng, features, rows), *(whole(rng, (models, rows), np.int16) for _ in range(2))
+
+    def added():
+        exact.histogram(codes, covariate, *arrays, total := np.ones((features, BINS, 2, models), np.int64))
+        return total
+
+    assert_twins(added)
+
+
+STACKS = st.sampled_from([((), ()), ((), ()), ((2,), (2,)), ((), (3,)), ((2, 1), (1, 2)), ((0,), ())])
+SIDES = sizes(32, 48, 96, 200)
+
+
+def reals(rng, *shape):
+    """Of many magnitudes, with zeros of both signs, in any layout."""
+    values = rng.normal(size=shape) * 2.0 ** rng.integers(-8, 8, shape) * (rng.random(shape) < 0.9)
+    return [values, np.asfortranarray(values), values[..., ::-1, ::-1]][rng.integers(3)]
+
+
+@thorough
+@given(generators, STACKS, SIDES, SIDES, SIDES)
+def test_matmul(rng, stacks, m, k, n):
+    a, b = reals(rng, *stacks[0], m, k), reals(rng, *stacks[1], k, n)
+    assert_twins(lambda: linalg.matmul(a, b))
+
+
+@thorough
+@given(generators, STACKS, SIDES, sizes(32, 70))
+def test_factors_and_solves(rng, stacks, n, m):
+    root, b = reals(rng, *stacks[0], n, n), reals(rng, *stacks[1], n, m)
+    a = np.tril(root @ linalg.transpose(root) + np.eye(n)) + np.triu(root, 1)
+    assert_twins(lambda: linalg.cholesky(a))
+    lower = linalg.cholesky(a) + np.triu(root, 1)
+    assert_twins(lambda: linalg.solve_lower(lower, b))
+    assert_twins(lambda: linalg.solve_upper(linalg.transpose(lower), b))
+
+
+@thorough
+@given(generators, st.integers(1, 70), st.sampled_from([0.0, -1.0, np.nan]))
+def test_the_same_pivot_is_refused(rng, n, pivot):
+    a = np.tile(np.eye(n), (3, 1, 1))
+    for layer, at in zip(a[1:], rng.integers(0, n, 2), strict=True):
+        layer[at, at] = pivot
+
+    def refusal():
+        with pytest.raises(linalg.NotPositiveDefinite) as caught:
+            linalg.cholesky(a)
+        return np.array(str(caught.value))
+
+    assert_twins(refusal)
