@@ -1,12 +1,14 @@
 """One coordinator process: its ledger, its workers and its port, started and stopped in order."""
 
 import asyncio
+import gc
 import logging
 import os
 import resource
 import secrets
 import shutil
 import signal
+import sys
 import time
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
@@ -58,7 +60,15 @@ def serve(path: Path) -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    _keep_pauses_short()
     uvloop.run(_until_signalled(home, home.network().coordinator(identity.name), settings))
+
+
+def _keep_pauses_short() -> None:
+    """Every reader waits while the collector walks the heap, or while a thread holds the interpreter."""
+    gc.freeze()
+    gc.set_threshold(20_000)
+    sys.setswitchinterval(0.001)
 
 
 async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:

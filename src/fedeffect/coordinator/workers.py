@@ -16,7 +16,7 @@ from fedeffect.coordinator.compute import ComputeError, Plan
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.records import Round
 from fedeffect.estimation.protocol import BadSummary, Bystander
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.ledger import Ledger, MissingFile, Unavailable
 from fedeffect.study.model import Question
 
@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 REQUEST_CACHE_BYTES = 128 << 20
+PLAN_CACHE_BYTES = 256 << 20
+ESTIMATE_CACHE_BYTES = 64 << 20
 FILES_AT_ONCE = 16
 
 
@@ -62,27 +64,43 @@ class Pool:
 
 
 class Workers:
-    """The real `Compute`."""
+    """The real `Compute`. Plans and estimates follow from hashes, so a repeated study reuses them."""
 
     def __init__(self, ledger: Ledger, pool: Pool) -> None:
         self._ledger, self._pool = ledger, pool
         self._requests: Recent[tuple[Message, int]] = Recent(REQUEST_CACHE_BYTES, lambda pair: pair[1])
+        self._plans: Recent[Plan] = Recent(PLAN_CACHE_BYTES, lambda plan: len(plan.request) + len(plan.memo))
+        self._estimates: Recent[bytes] = Recent(ESTIMATE_CACHE_BYTES, len)
 
     async def first(self, question: Question) -> Plan:
         """In a thread, as it only frames the question, and a submission waits for it."""
         return await asyncio.to_thread(jobs.first, question)
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan:
-        request, memo = await self._ledger.file_path(round.request), await self._ledger.file_path(round.memo)
-        return await self._run(
-            jobs.following, round, request, memo, await file_paths(self._ledger, summaries)
-        )
+        async def plan() -> Plan:
+            request, memo = (
+                await self._ledger.file_path(round.request),
+                await self._ledger.file_path(round.memo),
+            )
+            return await self._run(
+                jobs.following, round, request, memo, await file_paths(self._ledger, summaries)
+            )
+
+        return await self._plans.get(sha256(canonical_json([round, summaries])), plan)
 
     async def combine(
         self, round: Round, summaries: Mapping[str, str], bystanders: Sequence[Bystander]
     ) -> bytes:
-        request = await self._ledger.file_path(round.request)
-        return await self._run(jobs.estimate, request, await file_paths(self._ledger, summaries), bystanders)
+        paths = await file_paths(self._ledger, summaries)  # even for a repeat: a lost one must be asked for
+
+        async def estimate() -> bytes:
+            return await self._run(
+                jobs.estimate, await self._ledger.file_path(round.request), paths, bystanders
+            )
+
+        return await self._estimates.get(
+            sha256(canonical_json([round.request, summaries, bystanders])), estimate
+        )
 
     async def attrition(self, summaries: Mapping[str, str]) -> dict[str, Any]:
         return await self._run(jobs.attrition, await file_paths(self._ledger, summaries))
