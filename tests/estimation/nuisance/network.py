@@ -1,15 +1,17 @@
 """Small coded networks whose true models are known, and the rounds run over them."""
 
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 import numpy as np
 from scipy.special import expit
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT, LOTS, Covariate, Model, Problem, Rows
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.message import Message
 
+ONE_THREAD = Workspace(Path())
 COVARIATES = (*[Covariate()] * 6, Covariate(2), Covariate(2), Covariate(4))
 
 
@@ -18,6 +20,7 @@ class Site:
     all_rows: Rows
     propensity: np.ndarray
     means: np.ndarray
+    workspace: Workspace = ONE_THREAD
 
     @property
     def rows(self):

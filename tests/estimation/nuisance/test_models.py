@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.special import expit
@@ -85,6 +87,15 @@ def test_a_site_does_not_keep_a_borrowed_model_that_is_worse_than_its_own():
     wrong = share(problem(), {name: inverted(site) for name, site in make_sites([3000, 3000]).items()})
     site = make_site(2000, 9)
     assert outcome_error(wrong, site) < 1.2 * outcome_error(share(problem(), {"own": site}), site)
+
+
+def test_threads_change_no_bit():
+    sites = make_sites([9000, 700], network.rule)
+    busy = {name: replace(site, workspace=replace(site.workspace, threads=3)) for name, site in sites.items()}
+    first, second = share(problem(features=200), sites), share(problem(features=200), busy)
+    assert first.message.encode() == second.message.encode()
+    one, three = predictions(first, sites["site 0"]), predictions(first, busy["site 0"])
+    assert all((one.means[name] == three.means[name]).all() for name in one.means)
 
 
 def test_no_row_is_predicted_from_its_own_fold():

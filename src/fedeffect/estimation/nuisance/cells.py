@@ -16,6 +16,7 @@ from fedeffect.estimation.nuisance.inputs import Cohort, Covariate, Rows
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.terms import REACH, Columns, Term
+from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import Shape
 
@@ -46,6 +47,10 @@ class _Recoded:
     @property
     def rows(self) -> int:
         return self.cohort.rows
+
+    @property
+    def workspace(self) -> Workspace:
+        return self.cohort.workspace
 
     def read(self, start: int, stop: int) -> Rows:
         rows = self.cohort.read(start, stop)

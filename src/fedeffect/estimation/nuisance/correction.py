@@ -14,7 +14,7 @@ from fedeffect.estimation.nuisance.inputs import Cohort, Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS
-from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FeatureMap
 from fedeffect.exact.maths import expit
@@ -77,7 +77,11 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
         result = _fit(design, likelihood, fold % plan.folds)
         coefficients = np.pad(result.coefficients, ((0, 0), (0, len(whole) - len(head))))
         if len(whole) > len(head):
-            guiding = Likelihood(replace(sample, models=tuple(guides)), [models[m] for m in guides], whole)
+            guiding = Likelihood(
+                sample if len(guides) == len(models) else replace(sample, models=tuple(guides)),
+                [models[m] for m in guides],
+                whole,
+            )
             coefficients[guides] = tail.extend(
                 guiding, result.coefficients[guides], result.dispersion[guides]
             )
@@ -94,7 +98,7 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
             Linear(np.concatenate(parts)),
         )
 
-    return Predictor(whole, len(head), models, [fold_of(fold) for fold in range(folds)])
+    return Predictor(whole, len(head), models, each_fold(fold_of, folds, cohort))
 
 
 def _fit(design: Design, likelihood: Likelihood, fold: int) -> Fit:

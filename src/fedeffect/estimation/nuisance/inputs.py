@@ -7,6 +7,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.protocol import Workspace
+
 CODE_UNIT = 512
 """A numeric code is about this many times the value's normal score."""
 
@@ -71,10 +73,13 @@ class Rows:
 class Cohort(Protocol):
     """A site's encoded cohort, in an order in which every prefix is a uniform sample.
 
-    It is read many times over, so `read` should be little more than a copy.
+    It is read many times over and from several threads, so `read` should be little more than a copy.
     """
 
     @property
     def rows(self) -> int: ...
+
+    @property
+    def workspace(self) -> Workspace: ...
 
     def read(self, start: int, stop: int) -> Rows: ...

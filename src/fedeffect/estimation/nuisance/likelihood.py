@@ -4,20 +4,21 @@ A feature is its integer divided by FULL_SCALE, and feature 0 is the constant. T
 likelihood of a logistic model, or half the squared error (Huber's, beyond 30 standard deviations).
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import Model
-from fedeffect.estimation.nuisance.sample import Block, Sample
+from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE, FeatureMap
 from fedeffect.exact.maths import Floats, exp, expit, log, total
 from fedeffect.exact.random import Stream
 
 Index = NDArray[np.intp]
+Features = NDArray[np.int8]
 
 _STEPS = 256  # of the link's tables, to a logit
 _LOGITS = np.arange(-16 * _STEPS, 16 * _STEPS + 1) / _STEPS
@@ -35,7 +36,7 @@ class Linear:
         step = np.maximum(np.abs(coefficients).max(axis=1, keepdims=True), 1e-9) / 32767
         self._whole, self._unit = np.rint(coefficients / step).astype(np.int16), step / FULL_SCALE
 
-    def __call__(self, features: NDArray[np.int8]) -> Floats:
+    def __call__(self, features: Features) -> Floats:
         return exact.predict(features, self._whole) * self._unit
 
 
@@ -67,7 +68,7 @@ class Likelihood:
     def first(self, rows: int) -> "Likelihood":
         return Likelihood(self.sample.first(rows), self.models, self.fmap)
 
-    def errors(self, predictor: Floats, labels: Floats, known: NDArray[np.bool_]) -> Errors:
+    def errors(self, predictor: Floats, labels: NDArray[np.float32], known: NDArray[np.bool_]) -> Errors:
         at = (np.rint(predictor * _STEPS).clip(-16 * _STEPS, 16 * _STEPS) + 16 * _STEPS).astype(np.intp)
         risk = _RISK[at]
         loss = np.maximum(predictor, 0) - labels * predictor + _SOFT_PART[at]
@@ -79,13 +80,21 @@ class Likelihood:
             loss[plain] = residual[plain] * (error - residual[plain] / 2)
         return Errors(loss * known, residual * known, weight * known)
 
-    def stream(self, coefficients: Floats) -> Iterator[tuple[Block, NDArray[np.int8], Errors]]:
+    def each(
+        self, coefficients: Floats, work: Callable[[Block, Features, Errors], Result]
+    ) -> Iterator[Result]:
         linear = Linear(coefficients)
-        for block in self.sample:
-            features = exact.features(self.fmap, block.codes)
-            yield block, features, self.errors(linear(features), block.labels, block.known)
 
-    def sums(self, features: NDArray[np.int8], values: Floats) -> NDArray[np.int64]:
+        def on(block: Block) -> Result:
+            features = exact.features(self.fmap, block.codes)
+            return work(block, features, self.errors(linear(features), block.labels, block.known))
+
+        return self.sample.each(on)
+
+    def stream(self, coefficients: Floats) -> Iterator[tuple[Block, Features, Errors]]:
+        return self.each(coefficients, lambda *parts: parts)
+
+    def sums(self, features: Features, values: Floats) -> NDArray[np.int64]:
         """Exact sums of residuals or weights times features; `unscaled` restores their units."""
         return exact.accumulate(features, np.rint(values * self._residual_unit).astype(np.int16))
 
@@ -94,9 +103,11 @@ class Likelihood:
 
     def evaluate(self, coefficients: Floats) -> Evaluation:
         loss, score = np.zeros(len(coefficients), np.int64), np.zeros(coefficients.shape, np.int64)
-        for _, features, errors in self.stream(coefficients):
-            loss += errors.whole_loss()
-            score += self.sums(features, errors.residual)
+        for part in self.each(
+            coefficients, lambda _, block, e: (e.whole_loss(), self.sums(block, e.residual))
+        ):
+            loss += part[0]
+            score += part[1]
         return Evaluation(loss / LOSS_UNIT, self.unscaled(score))
 
     def curvature(self, coefficients: Floats, used: Sequence[Index], rows: int) -> list[Floats]:
@@ -109,7 +120,7 @@ class Likelihood:
         for _, features, errors in subsample.stream(coefficients):
             for gram, index, weight in zip(grams, used, errors.weight, strict=True):
                 if len(index):
-                    gram.add(features[index], weight)
+                    gram.add(features if len(index) == len(features) else features[index], weight)
         seen = np.maximum(subsample.sample.known, 1)
         return [
             gram.matrix(max(known / rows, 1.0), rows) if len(index) else np.zeros((0, 0))
@@ -137,7 +148,7 @@ class Likelihood:
         return best
 
     def _intercepts(
-        self, predictor: Floats, labels: Floats, known: NDArray[np.bool_]
+        self, predictor: Floats, labels: NDArray[np.float32], known: NDArray[np.bool_]
     ) -> tuple[Floats, Floats]:
         """Bounded Newton steps, with a faint prior so that a model with no events stays finite."""
         shift = np.zeros(len(predictor))
@@ -156,7 +167,7 @@ class Gram:
     def __init__(self, size: int) -> None:
         self._sums, self._top = np.zeros((size, size), np.int64), 0.0
 
-    def add(self, features: NDArray[np.int8], weight: Floats) -> None:
+    def add(self, features: Features, weight: Floats) -> None:
         if not self._top:  # the first rows set the scale; the few larger weights of later ones are capped
             self._top = min(
                 1.5 * float(weight.max()), 30 * float(total(weight)) / max((weight > 0).sum(), 1), 1.0
@@ -172,7 +183,7 @@ class Gram:
         return matrix
 
 
-def weigh(features: NDArray[np.int8], weights: Floats) -> NDArray[np.int8]:
+def weigh(features: Features, weights: Floats) -> Features:
     """Features times row weights, which are held within [-1, 1], rounded without bias."""
     whole = np.rint(weights.clip(-1, 1) * 256).astype(np.int16)
     return exact.weigh(features, whole, _DITHER[: len(whole)])

@@ -23,7 +23,7 @@ FREE = 0
 _SLOPE_VARIANCE = 0.09
 _PROBES = 16
 _CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
-_ROWS_PER_FEATURE = 24  # below about 20, steps from subsampled curvature overshoot
+_ROWS_PER_FEATURE = 12
 
 
 @dataclass(frozen=True)

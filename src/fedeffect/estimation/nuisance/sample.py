@@ -1,21 +1,28 @@
 """The rows on which a model is fitted, streamed in blocks."""
 
-from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.blocks import each_block
 from fedeffect.estimation.nuisance.inputs import Cohort
 
+Result = TypeVar("Result")
+
 BLOCK_ROWS = 2048
+_KEPT_BYTES = 48 << 20
+_MOST_THREADS = 4  # more would only queue for the interpreter
 
 
 @dataclass(frozen=True)
 class Block:
+    number: int
     codes: NDArray[np.int16]  # (covariates + 1, n): the treatment is the last row
-    labels: NDArray[np.float64]  # (models, n)
+    labels: NDArray[np.float32]  # (models, n)
     known: NDArray[np.bool_]  # (models, n)
     first: NDArray[np.bool_]  # (n,)
 
@@ -24,7 +31,8 @@ class Block:
 class Sample:
     """The cohort's first `stop` rows, less those of the fold that is held out, with some models' labels.
 
-    A patient's fold is their lot modulo `folds`. With one fold, nothing is held out.
+    A patient's fold is their lot modulo `folds`. With one fold, nothing is held out. The leading blocks are
+    kept in memory once read, and shared with the subsamples that `first` makes.
     """
 
     cohort: Cohort
@@ -32,29 +40,61 @@ class Sample:
     stop: int
     folds: int = 1
     held_out: int = 0
+    _kept: dict[tuple[int, int], Block] = field(default_factory=dict, init=False, compare=False)
 
     def first(self, rows: int) -> "Sample":
-        """A subsample of about so many rows."""
-        stop = rows * self.folds // max(self.folds - 1, 1)
-        return self if stop >= min(self.stop, self.cohort.rows) else replace(self, stop=stop)
+        """A subsample of at least about so many rows, in whole blocks."""
+        stop = -(-rows * self.folds // max(self.folds - 1, 1) // self._stride) * self._stride
+        if stop >= min(self.stop, self.cohort.rows):
+            return self
+        subsample = replace(self, stop=stop)
+        object.__setattr__(subsample, "_kept", self._kept)
+        return subsample
 
     def __iter__(self) -> Iterator[Block]:
-        stop, stride = min(self.stop, self.cohort.rows), BLOCK_ROWS * (2 if self.folds == 2 else 1)
-        for start in range(0, stop, stride):
-            rows = self.cohort.read(start, min(start + stride, stop))
-            codes = np.concatenate([rows.codes, rows.treated[None].astype(np.int16)])
-            labels, known = rows.labels[list(self.models)], rows.known[list(self.models)]
-            if self.folds == 1:
-                yield Block(codes, labels, known, rows.first)
-            elif len(kept := np.flatnonzero(rows.lots % self.folds != self.held_out)):
-                yield Block(
-                    codes.take(kept, axis=1),
-                    labels.take(kept, axis=1),
-                    known.take(kept, axis=1),
-                    rows.first[kept],
-                )
+        return filter(None, (self._block(*span) for span in self._spans()))
+
+    def each(self, work: Callable[[Block], Result]) -> Iterator[Result]:
+        """The work on each block, in order. It takes the threads, unless other folds are using them."""
+        spans = self._spans()
+        if self.folds > 1 or len(spans) < 4:
+            return map(work, self)
+        workspace = self.cohort.workspace
+        workspace = replace(workspace, threads=min(workspace.threads, _MOST_THREADS))
+        return each_block(lambda start, stop: work(self._read(start, stop)), spans, workspace)
 
     @cached_property
     def known(self) -> NDArray[np.int64]:
         """How many rows have each model's label."""
         return sum((block.known.sum(axis=1) for block in self), np.zeros(len(self.models), np.int64))
+
+    @property
+    def _stride(self) -> int:
+        return BLOCK_ROWS * (2 if self.folds == 2 else 1)
+
+    def _spans(self) -> list[tuple[int, int]]:
+        stop = min(self.stop, self.cohort.rows)
+        return [(start, min(start + self._stride, stop)) for start in range(0, stop, self._stride)]
+
+    def _block(self, start: int, stop: int) -> Block | None:
+        self.cohort.workspace.checkpoint()
+        block = self._read(start, stop)
+        return block if len(block.first) else None
+
+    def _read(self, start: int, stop: int) -> Block:
+        if block := self._kept.get((start, stop)):
+            return block
+        rows, models, number = self.cohort.read(start, stop), list(self.models), start // self._stride
+        kept = np.flatnonzero((rows.lots % self.folds != self.held_out) | (self.folds == 1))
+        codes = np.concatenate([rows.codes, rows.treated[None].astype(np.int16)]).take(kept, axis=1)
+        labels = rows.labels[models].take(kept, axis=1).astype(np.float32)
+        block = Block(number, codes, labels, rows.known[models].take(kept, axis=1), rows.first[kept])
+        if (number + 1) * (codes.nbytes + labels.nbytes) <= _KEPT_BYTES:
+            self._kept[start, stop] = block
+        return block
+
+
+def each_fold(work: Callable[[int], Result], folds: int, cohort: Cohort) -> Sequence[Result]:
+    """The folds share nothing, so each can have a thread."""
+    workspace = replace(cohort.workspace, threads=min(cohort.workspace.threads, 2))
+    return list(each_block(lambda fold, _: work(fold), [(fold, fold) for fold in range(folds)], workspace))

@@ -12,9 +12,9 @@ from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_ra
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Index, Likelihood
-from fedeffect.estimation.nuisance.newton import curvature_rows, factorise, fit
+from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, factorise, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, search_room, search_rows
-from fedeffect.estimation.nuisance.sample import Sample
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import MOST_ATOMS, pack, unpack
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part
@@ -125,7 +125,11 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
 def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, list[Part]]:
     """The models that have rows enough behind their sums, each with the sizes of those sums."""
     every, folds, found = tuple(range(len(design.models))), design.plan.folds, {}
-    known = np.array([Sample(cohort, every, FIT_ROWS, folds, fold).known for fold in range(folds)])
+    inside = np.zeros((folds, len(every)), np.int64)
+    for start in range(0, stop := min(cohort.rows, FIT_ROWS), 4 * BLOCK_ROWS):
+        rows = cohort.read(start, min(start + 4 * BLOCK_ROWS, stop))
+        inside += [np.count_nonzero(rows.known & (rows.lots % folds == k), axis=1) for k in range(folds)]
+    known = inside.sum(axis=0) - inside
     values = known.sum(axis=0) // (folds - 1) * len(design.plan.problem.covariates)
     for m, (model, index) in enumerate(zip(design.models, design.pooled, strict=True)):
         parts = [Part(f"{model.name} score", len(index), int(known[:, m].min()))]
@@ -145,10 +149,14 @@ def _expand(
     """
     sent, terms = likelihoods[0].sample.models, design.terms[: design.width]
     used = [np.append(0, design.pooled[m][allowed.own[design.pooled[m]]]) for m in sent]
-    priors, fits = [design.prior] * len(sent), []
-    for likelihood in likelihoods:
-        start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
-        fits.append(fit(likelihood, used, priors, start, borrowed=False, steps=5, refreshes=3))
+
+    def fit_fold(fold: int) -> Fit:
+        start = likelihoods[fold].calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
+        return fit(
+            likelihoods[fold], used, [design.prior] * len(sent), start, borrowed=False, steps=4, refreshes=3
+        )
+
+    fits = each_fold(fit_fold, len(likelihoods), likelihoods[0].sample.cohort)
     whole = replace(likelihoods[0].sample, folds=1)
     needed = max(triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(whole))
     rows = max(
@@ -178,8 +186,9 @@ def _expand(
 def _gradient(design: Design, likelihoods: list[Likelihood], allowed: View, arrays: Arrays) -> None:
     """Each fold's score at the pooled coefficients, with this site's intercept profiled out."""
     sent = list(likelihoods[0].sample.models)
-    for fold, likelihood in enumerate(likelihoods):
-        row, loss = arrays["score"][fold], np.zeros(len(sent), np.int64)
+
+    def fill(fold: int) -> Floats:
+        likelihood, row, loss = likelihoods[fold], arrays["score"][fold], np.zeros(len(sent), np.int64)
         coefficients = design.spread(design.candidates[0, fold])[sent, : design.width]
         coefficients = likelihood.calibrate([coefficients], _CALIBRATION_ROWS)
         sums = np.zeros((2, *coefficients.shape), np.int64)
@@ -191,7 +200,10 @@ def _gradient(design: Design, likelihoods: list[Likelihood], allowed: View, arra
             stand_in = allowed.stand_in[design.pooled[m]]
             centred: Floats = score - weight * score[0] / max(weight[0], 1e-6)
             row[design.parts[m]] = centred[stand_in] * (stand_in > 0)
-            arrays["weight"][m] += weight[0] / len(likelihoods)
+        return likelihood.unscaled(sums[1])[:, 0]
+
+    weights = each_fold(fill, len(likelihoods), likelihoods[0].sample.cohort)
+    arrays["weight"][sent] = total(weights, axis=0) / len(weights)
 
 
 def _rows_per_label(sample: Sample) -> list[tuple[int, float]]:

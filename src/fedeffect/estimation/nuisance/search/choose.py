@@ -17,7 +17,8 @@ from fedeffect.exact.maths import Floats, total
 _TOLL_PER_ATOM = 2.0
 _TOLL_TO_STAY = 12.0
 _TOLL_PER_DIRECTION = 100.0  # a direction has dozens of weights, which could fit noise by that much
-_ROWS_PER_TERM = 14
+_STEPS = 2
+_ROWS_PER_TERM = 10
 
 
 def add(state: State, offered: Sequence[Term], count: int, toll: float) -> State:
@@ -35,7 +36,7 @@ def add(state: State, offered: Sequence[Term], count: int, toll: float) -> State
 
 def prune(state: State, count: int) -> tuple[State, list[float]]:
     """Refit, and keep up to `count` learned terms that earn their place, best first, with their worth."""
-    result, given = state.fit(steps=3, refreshes=1), len(state.given)
+    result, given = state.fit(steps=_STEPS, refreshes=1), len(state.given)
     penalty = 1 / prior_of(state.columns, state.terms).variance
     curvatures = [part / unit for part, unit in zip(result.curvature, result.dispersion, strict=True)]
     order, costs = eliminate(
@@ -64,14 +65,15 @@ def _earning(terms: Sequence[Term], costs: Floats) -> Floats:
 
 def _quadratic(state: State, offered: Sequence[Term]) -> tuple[Floats, Floats, Floats]:
     """One curvature for all the models, their scores standardised to match it, and their mean weights."""
-    _, _, first = next(state.residuals())
+    first = state.residuals(next(iter(state.sample)))[1]
     weight = total(first) / first.shape[1] + 1e-6
-    likelihood = state.likelihood(offered)
-    padded = np.pad(state.coefficients, ((0, 0), (0, len(offered))))
+    likelihood, padded = state.likelihood(offered), np.pad(state.coefficients, ((0, 0), (0, len(offered))))
     gram, score = Gram(padded.shape[1]), np.zeros(padded.shape, np.int64)
     seen = rows = 0
-    for _, block, errors in likelihood.stream(padded):
-        score += likelihood.sums(block, errors.residual)
+    for sums, block, errors in likelihood.each(
+        padded, lambda _, f, e: (likelihood.sums(f, e.residual), f, e)
+    ):
+        score += sums
         rows += block.shape[1]
         if seen < _ROWS_PER_TERM * len(block):
             relative = errors.weight / (weight * state.dispersion)[:, None]

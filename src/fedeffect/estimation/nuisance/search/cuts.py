@@ -37,7 +37,7 @@ def sharpen(state: State, numbers: Sequence[int]) -> tuple[State, list[Term]]:
         for at, atom in enumerate(term)
         if len(atom.source) == 1 and not state.columns.is_indicator(atom.source)
     ]
-    profiles = _running_sums(state, list(dict.fromkeys(wanted))[:_MOST_PROFILES])
+    profiles = _running_sums(state, list(dict.fromkeys(wanted))[:_MOST_PROFILES]) if wanted else {}
     learned, jumps = list(state.learned), []
     for at, term in enumerate(state.learned):
         moved = _moved(term, state.coefficients[:, len(state.given) + at], profiles)
@@ -45,7 +45,7 @@ def sharpen(state: State, numbers: Sequence[int]) -> tuple[State, list[Term]]:
     for (rest, index), sums in profiles.items():
         steps = [Atom(column(index), Shape.RAMP, cut, 1) for cut in _jumps(*sums)]
         jumps += [product(*rest, side) for step in steps for side in (step, opposite(step))[: 1 + bool(rest)]]
-    return replace(state, learned=learned), jumps
+    return state if learned == state.learned else replace(state, learned=learned), jumps
 
 
 def _running_sums(state: State, profiles: Sequence[Profile]) -> dict[Profile, Floats]:
@@ -54,9 +54,11 @@ def _running_sums(state: State, profiles: Sequence[Profile]) -> dict[Profile, Fl
     covariate = state.columns.covariate[[index for _, index in profiles]]
     sums = np.zeros((len(profiles), BINS, 2, len(state.models)), np.int64)
     scale = _UNIT * state.dispersion[:, None]
-    for codes, *errors in state.residuals() if profiles else ():
-        residuals, weights = (np.rint(part * scale).astype(np.int16) for part in errors)
-        exact.histogram(codes, covariate, exact.features(fmap, codes), residuals, weights, sums)
+    blocks = state.each(
+        lambda codes, e: (codes, exact.features(fmap, codes), np.rint(e * scale).astype(np.int16))
+    )
+    for codes, block, (residuals, weights) in blocks:
+        exact.histogram(codes, covariate, block, residuals, weights, sums)
     unit = scale * np.array([FULL_SCALE, FULL_SCALE**2])[:, None, None]
     return dict(zip(profiles, sums.cumsum(axis=1).transpose(0, 2, 3, 1) / unit, strict=True))
 

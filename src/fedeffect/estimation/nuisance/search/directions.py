@@ -6,11 +6,12 @@ directions roughly, and `refine` then aims them.
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain, islice
 
 import numpy as np
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import Linear
+from fedeffect.estimation.nuisance.likelihood import Features, Linear
 from fedeffect.estimation.nuisance.search.state import State
 from fedeffect.estimation.nuisance.terms import Source, Term, directions_of
 from fedeffect.exact import features as exact
@@ -23,7 +24,7 @@ from fedeffect.exact.random import Stream
 _UNITS = 32
 _MOST_STEPS = 900
 _LEAST_STEPS = 200
-_RATE = 0.035
+_RATE, _DECAY = 0.035, 0.03
 _ALIKE = 0.9  # the correlation beyond which two directions count as one
 FAINT = 0.02  # weights well under this are drawn to zero
 
@@ -86,46 +87,55 @@ def discover(state: State, space: Space, count: int, stream: Stream) -> list[Sou
 
 
 def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
-    """Fit one layer of hinges to the residuals by whitened, normalised gradient steps with momentum."""
-    size, models = len(space.indices), len(state.models)
-    whiten = linalg.inverse(space.covariance + 0.05 * np.eye(size))
-    weights = matmul(stream.normal((_UNITS, size)), linalg.cholesky(whiten).T)
-    weights *= 0.3 / space.spread(weights)[:, None]
-    inner = np.column_stack([weights, 0.15 * stream.normal(_UNITS)])  # the last column is the threshold
-    outer = 0.02 * stream.normal((_UNITS, models))
-    direct = np.zeros((models, size + 1))
-    optimisers = _Adam(), _Adam(), _Adam()
-    fmap, step, steps = (
-        state.columns.compile([*space.terms, ()]),
-        0,
-        min(_MOST_STEPS, _LEAST_STEPS + int(state.sample.known.max()) // 512),
-    )
-    mean, unit = np.append(space.mean, 0.0), np.append(space.unit, 1 / FULL_SCALE)
-    whiten = np.block([[whiten, np.zeros((size, 1))], [np.zeros(size), 1.0]])
-    while step < steps:
-        for codes, residual, weight in state.residuals():
-            if step == steps:
-                break
-            block, both = exact.features(fmap, codes), np.vstack([inner, direct])
-            signals = Linear(both * unit * FULL_SCALE)(block) - linalg.matvec(both, mean)[:, None]
-            hidden = np.maximum(signals[:_UNITS], 0)
-            error = (residual - weight * (matmul(outer.T, hidden) + signals[_UNITS:])) * np.sqrt(
-                state.dispersion
-            )[:, None]
-            pushes = np.vstack([matmul(outer, error) * (hidden > 0), error])
-            top = np.abs(pushes).max(axis=1, keepdims=True) / 32767 + 1e-30
-            sums = exact.accumulate(block, np.rint(pushes / top).astype(np.int16)) * top * unit
-            sums -= sums[:, -1:] * mean
-            natural, rate = matmul(sums, whiten), _RATE * min(1.0, 2 - 2 * step / steps)
-            sizes = dot(natural, sums)[:, None] / size
-            inner += rate * (optimisers[0](natural[:_UNITS], sizes[:_UNITS]) / 3 - 0.03 * inner)
-            direct += rate * optimisers[1](natural[_UNITS:], sizes[_UNITS:]) / 3
-            pulls = total(hidden[:, None] * error)
-            outer += rate * (optimisers[2](pulls, pulls * pulls) / 3 - 0.03 * outer)
-            step += 1
-    return inner[:, :size], total(outer * outer) * dot(
-        matmul(inner[:, :size], space.covariance), inner[:, :size]
-    )
+    """Fit one layer of hinges to the residuals. Gives each unit's weights and its share of the fit."""
+    network, fmap = _Network(space, len(state.models), stream), state.columns.compile([*space.terms, ()])
+    steps = min(_MOST_STEPS, _LEAST_STEPS + int(state.sample.known.max()) // 512)
+    scale = np.sqrt(state.dispersion)[:, None]
+    blocks = chain.from_iterable(state.sample for _ in range(steps))
+    for step, block in enumerate(islice(blocks, steps)):
+        residual, weight = state.residuals(block) * scale
+        network.learn(
+            exact.features(fmap, block.codes), residual, weight, _RATE * min(1.0, 2 - 2 * step / steps)
+        )
+    weights = network.inner[:_UNITS, :-1]
+    return weights, total(network.outer * network.outer) * dot(matmul(weights, space.covariance), weights)
+
+
+class _Network:
+    """Hinge units, and then a linear unit for each model. The last inner weight is a unit's threshold.
+
+    Steps are whitened by the columns' covariance, normalised for each unit, and given momentum.
+    """
+
+    def __init__(self, space: Space, models: int, stream: Stream) -> None:
+        size = len(space.indices)
+        self._whiten = np.eye(size + 1)
+        self._whiten[:size, :size] = linalg.inverse(space.covariance + 0.05 * np.eye(size))
+        weights = matmul(stream.normal((_UNITS, size)), linalg.cholesky(self._whiten[:size, :size]).T)
+        hinges = np.column_stack(
+            [0.3 * weights / space.spread(weights)[:, None], 0.15 * stream.normal(_UNITS)]
+        )
+        self.inner, self.outer = np.pad(hinges, ((0, models), (0, 0))), 0.02 * stream.normal((_UNITS, models))
+        self._mean, self._unit = np.append(space.mean, 0.0), np.append(space.unit, 1 / FULL_SCALE)
+        self._inner_steps, self._outer_steps = _Adam(), _Adam()
+
+    def learn(self, block: Features, residual: Floats, weight: Floats, rate: float) -> None:
+        signals = Linear(self.inner * self._unit * FULL_SCALE)(block)
+        signals -= linalg.matvec(self.inner, self._mean)[:, None]
+        hidden = np.maximum(signals[:_UNITS], 0)
+        error = residual - weight * (matmul(self.outer.T, hidden) + signals[_UNITS:])
+        # A unit's gradient is its outer weights times sums of error x column over the rows where it is on.
+        top = float(np.abs(error).max()) / 32767 + 1e-30
+        whole = np.rint(error / top).astype(np.int16)
+        gated = ((hidden > 0)[:, None] * whole).reshape(-1, block.shape[1])
+        sums = exact.accumulate(block, np.vstack([gated, whole])) * (top * self._unit)
+        sums -= sums[:, -1:] * self._mean
+        by_model = sums[: len(gated)].reshape(_UNITS, len(error), -1)
+        pushes = np.vstack([total(by_model * self.outer[:, :, None], axis=1), sums[len(gated) :]])
+        pulls, natural = dot(by_model, self.inner[:_UNITS, None]), matmul(pushes, self._whiten)
+        sizes = dot(natural, pushes)[:, None] / len(self._whiten)
+        self.inner += rate * (self._inner_steps(natural, sizes) / 3 - _DECAY * self.inner)
+        self.outer += rate * (self._outer_steps(pulls, pulls * pulls) / 3 - _DECAY * self.outer)
 
 
 class _Adam:

@@ -22,7 +22,9 @@ from fedeffect.estimation.nuisance.terms import Columns, Term, column, direction
 from fedeffect.exact.maths import total
 from fedeffect.exact.random import Stream
 
-_NEW_DIRECTIONS = (6, 0, 4, 0, 0, 0)  # at each stage
+# At each stage: new directions, and the share of the rows. Strong terms show in few rows.
+_STAGES = ((6, 0.25), (0, 0.25), (4, 0.5), (0, 0.5), (0, 1.0), (0, 1.0))
+_LEAST_STAGE_ROWS = 65536
 _FIRST_MIXED_STAGE = 3  # until directions are well aimed, products with them would only patch their errors
 _MOST_SCREENED = 96
 _MOST_ADDED, _MOST_GUESSES = 100, 100
@@ -42,17 +44,19 @@ def grow(
 ) -> dict[Term, float]:
     """Terms, best first, each with its worth. `room` is the most terms and the most directions."""
     count, directions = room
-    state = _additive(sample, models, columns, ladders)
+    rows = int(sample.known.max())
+    samples = [sample.first(max(int(share * rows), _LEAST_STAGE_ROWS)) for _, share in _STAGES]
+    state = _additive(samples[0], models, columns, ladders)
     relevant = _relevant(state)
     space = Space.of(state, sorted(relevant[: columns.mixable]))
     numbers = sorted(index for index in relevant if index < columns.numbers)
     flags = sorted(index for index in relevant if index >= columns.numbers)
-    pool = min(max(int(sample.known.max()) // 100, _LEAST_POOL), _MOST_POOL)
+    pool = min(max(rows // 100, _LEAST_POOL), _MOST_POOL)
     offered: list[Term] = []
     worth: list[float] = []
-    last = len(_NEW_DIRECTIONS) - 1
-    for stage, wanted in enumerate(_NEW_DIRECTIONS):
-        state, jumps = sharpen(refine(state, space), numbers)
+    last = len(_STAGES) - 1
+    for stage, (wanted, _) in enumerate(_STAGES):
+        state, jumps = sharpen(refine(replace(state, sample=samples[stage]), space), numbers)
         sources = directions_of(state.learned)
         if stage < last and (wanted := min(wanted, directions - len(sources), len(relevant) - 1)) > 0:
             sources += discover(state, space, wanted, stream)
@@ -68,7 +72,10 @@ def grow(
             break
         before = set(state.learned)
         state, worth = prune(add(state, offered, min(count, _MOST_ADDED), _TOLL_TO_ENTER), count)
-        if all(term in before or value < _PROGRESS for term, value in zip(state.learned, worth, strict=True)):
+        found = any(
+            t not in before and value > _PROGRESS for t, value in zip(state.learned, worth, strict=True)
+        )
+        if not found and state.sample is sample:
             if not state.learned:
                 break
             last = stage + 1

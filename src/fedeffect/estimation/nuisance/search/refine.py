@@ -8,11 +8,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.basis import prior_of
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Gram, Linear, weigh
+from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Errors, Features, Gram, Linear, weigh
 from fedeffect.estimation.nuisance.newton import factorise
+from fedeffect.estimation.nuisance.sample import Block
 from fedeffect.estimation.nuisance.search.directions import FAINT, Space
 from fedeffect.estimation.nuisance.search.state import State
 from fedeffect.estimation.nuisance.terms import REACH, Atom, Source, Term, directions_of, product
@@ -25,7 +27,7 @@ _STEEPEST = 2.0  # logits to a standard deviation
 _WEIGHT_DAMPING = 100.0
 _KNOB_DAMPING = 0.5
 _MOST_KNOBS = 200
-_ROWS_PER_PARAMETER = 20
+_ROWS_PER_PARAMETER = 14
 
 
 @dataclass(frozen=True)
@@ -125,20 +127,32 @@ def _linearised(
     size, models, more = len(state.terms), len(state.models), [*turned, *space.terms, *nudged]
     likelihood, width = state.likelihood(more), size + len(knobs) + len(sources) * len(space.terms)
     grams, score = [Gram(width) for _ in range(models)], np.zeros((models, width), np.int64)
-    loss, seen, rows = np.zeros(models, np.int64), 0, 0
-    for _, block, errors in likelihood.stream(np.pad(state.coefficients, ((0, 0), (0, len(more))))):
+
+    def work(_: Block, block: Features, errors: Errors) -> tuple[NDArray[np.int64], Features, Floats, Errors]:
         own, up, down, lines, rest = np.split(
             block, np.cumsum([size, len(knobs), len(knobs), len(space.terms)])
         )
-        own = np.vstack([own, (up.astype(np.int16) - down).clip(-FULL_SCALE, FULL_SCALE).astype(np.int8)])
-        steepness = (
-            slopes(rest).reshape(len(sources), models, -1).clip(-1, 1) if sources else np.zeros((0, models))
-        )
+        up[:] = (up.astype(np.int16) - down).clip(-FULL_SCALE, FULL_SCALE)
+        steepness = slopes(rest).reshape(len(sources), models, len(own[0])).clip(-1, 1)
         along = (likelihood.sums(lines, errors.residual * slope) for slope in steepness)
-        score += np.hstack([likelihood.sums(own, errors.residual), *along])
-        loss, rows = loss + errors.whole_loss(), rows + block.shape[1]
+        return (
+            np.hstack([likelihood.sums(block[: size + len(knobs)], errors.residual), *along]),
+            block,
+            steepness,
+            errors,
+        )
+
+    loss, seen, rows = np.zeros(models, np.int64), 0, 0
+    for sums, block, steepness, errors in likelihood.each(
+        np.pad(state.coefficients, ((0, 0), (0, len(more)))), work
+    ):
+        score, loss, rows = score + sums, loss + errors.whole_loss(), rows + block.shape[1]
         if seen < _ROWS_PER_PARAMETER * width:
-            seen = rows
+            seen, own, lines = (
+                rows,
+                block[: size + len(knobs)],
+                block[size + len(turned) :][: len(space.terms)],
+            )
             for m, gram in enumerate(grams):
                 gram.add(np.vstack([own, *(weigh(lines, slope[m]) for slope in steepness)]), errors.weight[m])
     levers = state.coefficients[:, [len(state.given) + knob.term for knob in knobs]] / 2

@@ -1,8 +1,11 @@
 """Candidate terms: every parent term times every simple atom, ranked by one product of matrices."""
 
+import threading
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.likelihood import weigh
@@ -31,7 +34,7 @@ _FAMILY = (
     (Shape.WAVE, 3 * CODE_UNIT, (0.0, 0.75)),
 )
 _PARENT_ATOMS = (1, 6)  # the central step and hinge
-_MOMENT_ROWS = 16384
+_MOMENT_ROWS = 8192
 _MOST_PARENTS = 320
 
 
@@ -165,12 +168,16 @@ def _residual_sums(
     fmap = state.columns.compile([*parents, *atoms])
     logistic = np.array([model.link == "logistic" for model in state.models])
     scale = np.where(logistic, 1.0, np.sqrt(state.dispersion) / 4)[:, None]
-    sums = np.zeros((len(scale), len(parents), len(atoms)), np.int64)
-    squares, rows = np.zeros(len(scale), np.int64), 0
-    for codes, residuals, _ in state.residuals():
-        block, scaled = exact.features(fmap, codes), (residuals * scale).clip(-1, 1)
-        for row, residual in zip(sums, scaled, strict=True):
-            exact.curvature(weigh(block[: len(parents)], residual), block[len(parents) :], row)
-        squares += np.rint(scaled * scaled * 2**24).astype(np.int64).sum(axis=1)
-        rows += codes.shape[1]
-    return sums.astype(np.float64), np.sqrt((squares + 1) / 2**24 / rows), rows
+    tallies: dict[int, NDArray[np.int64]] = defaultdict(
+        lambda: np.zeros((len(scale), len(parents), len(atoms)), np.int64)
+    )
+
+    def work(codes: NDArray[np.int16], errors: Floats) -> NDArray[np.int64]:
+        block, scaled = exact.features(fmap, codes), (errors[0] * scale).clip(-1, 1)
+        for tally, residual in zip(tallies[threading.get_ident()], scaled, strict=True):
+            exact.curvature(weigh(block[: len(parents)], residual), block[len(parents) :], tally)
+        return np.append(np.rint(scaled * scaled * 2**24).astype(np.int64).sum(axis=1), codes.shape[1])
+
+    *squares, rows = np.sum(list(state.each(work)), axis=0).tolist()
+    sums = np.sum(list(tallies.values()), axis=0)
+    return sums.astype(np.float64), np.sqrt((np.array(squares) + 1) / 2**24 / rows), rows

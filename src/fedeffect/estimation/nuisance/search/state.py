@@ -1,6 +1,6 @@
 """A search's current model, and its residuals."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -11,7 +11,7 @@ from fedeffect.estimation.nuisance.basis import prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, fit
-from fedeffect.estimation.nuisance.sample import Sample
+from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact.maths import Floats
@@ -50,10 +50,14 @@ class State:
             refreshes=refreshes,
         )
 
-    def residuals(self) -> Iterator[tuple[NDArray[np.int16], Floats, Floats]]:
-        """Each block's codes, with its residuals and weights (models, rows) at unit dispersion."""
-        for block, (residual, weight) in zip(self.sample, self._errors, strict=True):
-            yield block.codes, residual / self.dispersion[:, None], weight / self.dispersion[:, None]
+    def residuals(self, block: Block) -> Floats:
+        """(2, models, rows): its residuals and weights, at unit dispersion."""
+        return self._errors[block.number] / self.dispersion[:, None]
+
+    def each(self, work: Callable[[NDArray[np.int16], Floats], Result]) -> Iterator[Result]:
+        """The work on each block's codes and `residuals`."""
+        errors, dispersion = self._errors, self.dispersion[:, None]
+        return self.sample.each(lambda block: work(block.codes, errors[block.number] / dispersion))
 
     def features(self, terms: Sequence[Term], rows: int) -> NDArray[np.int8]:
         """Of the first so many rows."""
@@ -62,5 +66,5 @@ class State:
 
     @cached_property
     def _errors(self) -> list[NDArray[np.float32]]:
-        stream = self.likelihood().stream(self.coefficients)
-        return [np.array([errors.residual, errors.weight], np.float32) for _, _, errors in stream]
+        each = self.likelihood().each
+        return list(each(self.coefficients, lambda _, __, e: np.array([e.residual, e.weight], np.float32)))
