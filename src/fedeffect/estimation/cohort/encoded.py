@@ -121,6 +121,7 @@ class EncodedCohort:
     ) -> None:
         self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
         note = msgspec.msgpack.decode(stored.note, type=_Note)
+        self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.odd, sum(note.census.rows)
         self.models = problem(question, encoding).models
         self._question, self._stored, self._fields = question, stored, np.array(_field(encoding), int)

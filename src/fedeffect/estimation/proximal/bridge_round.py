@@ -10,7 +10,7 @@ from fedeffect.estimation import layout, nuisance
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.disclosure import coarse, fits, is_small
 from fedeffect.estimation.nuisance.inputs import Rows
-from fedeffect.estimation.protocol import Draft, Limits, Part
+from fedeffect.estimation.protocol import Draft, Limits, Part, Workspace
 from fedeffect.estimation.proximal.bridges import Sides
 from fedeffect.estimation.proximal.moments import Moments, leading_blocks, site_moments
 from fedeffect.estimation.proximal.pooling import pool
@@ -53,6 +53,10 @@ class _Leading:
 
     cohort: EncodedCohort
     rows: int
+
+    @property
+    def workspace(self) -> Workspace:
+        return self.cohort.workspace
 
     def read(self, start: int, stop: int) -> Rows:
         return self.cohort.read(start, stop)
