@@ -85,7 +85,7 @@ def by_fault(record: Record, folder: Path) -> Iterator[str]:
     waits = defaultdict(list)
     for each in msgspec.json.Decoder(Episode).decode_lines((folder / EPISODES).read_bytes()):
         start, ended, whole = each.start - zero, each.ended - zero, each.whole - zero
-        during = [call for call in calls if call.end > start and call.start < ended]
+        during = [call for call in calls if call.end > start and start - SLOW_S < call.start < ended]
         after = [call for call in calls if ended <= call.start < whole + SLOW_S]
         longest = [max((call.end - call.start for call in some), default=0) for some in (during, after)]
         waits[each.kind, len(each.victims)].append((*longest, whole - ended))
