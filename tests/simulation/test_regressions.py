@@ -93,3 +93,16 @@ def test_proposers_do_not_overtake_each_other_for_ever_when_everything_is_slow(s
         await eventually(world, machine, clients.create, 15)
 
     simulate(scenario, seed, sizes=(3, 5))
+
+
+def test_a_paused_peer_holds_up_a_download_only_until_it_falls_silent():
+    async def scenario(world):
+        world.boot_all()
+        await world.all_serving(5)
+        a, b, c = world.machines.values()
+        digest = await c.run.files.put(b"summary")
+        b.paused_until, began = now() + 10, now()
+        await a.run.ledger.copies.download(digest, ["b", "c"])
+        assert now() - began < 1.5
+
+    simulate(scenario, 0, sizes=(3,))

@@ -16,6 +16,7 @@ AT_ONCE = 8
 PAGE = 32
 """Files checked in one trip to a thread. The trip costs more than hashing a summary does."""
 MAX_OFFERS = 20_000
+GLANCE_S = 0.25
 RETRY_S = 2.0
 SCRUB_PAUSE_S = 30.0
 SCRUB_REST = 30
@@ -105,12 +106,21 @@ class Copies:
                 with suppress(Unavailable):
                     if name in denied_by:
                         continue
-                    if await self._mesh.transport.copy_file(name, digest):
+                    if await self._copy_from(name, digest):
                         return self._loose.add(digest)
                     denied_by.append(name)
             raise Absent(digest, denied_by)
         finally:
             del self._downloads[digest]
+
+    async def _copy_from(self, name: str, digest: str) -> bool:
+        """Gives up on a peer once it falls silent, which is sooner than the transport would."""
+        copy = self._mesh.tasks.spawn(self._mesh.transport.copy_file(name, digest))
+        while not (await asyncio.wait([copy], timeout=GLANCE_S))[0]:
+            if name not in self._heard():
+                copy.cancel()
+                raise Unavailable(f"{name} has fallen silent")
+        return copy.result()
 
     async def demand(self, digest: str, likely: Sequence[str] = ()) -> None:
         """Downloads a file. Only a majority can say that no record names it."""
