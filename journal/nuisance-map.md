@@ -1,0 +1,85 @@
+# Learning the features
+
+## The problem
+
+At 60M rows a standard error (SE) is 0.0001, and the score's bias is the product of the two models' errors. In the
+prototypes' harsh worlds, 4,000 plain Fourier features left 84 SE, so the first guess, that unlearned features would
+do, was wrong by two orders of magnitude.
+
+Bias here is the remainder against the true models, in SE. The worlds are the prototypes' (smooth, rules, dense: 50
+covariates) and the synthetic ones that are not held out. Each figure is one draw a world unless it says otherwise.
+
+## What the prototypes tried
+
+| Map | Mean bias at 60M rows |
+|---|---|
+| Linear terms | 282 |
+| 1,000 or 4,000 isotropic Fourier features | 153, 84 |
+| 1,000 frequencies in one to three covariates | 74 to 79 |
+| The same, kept by their gradient over 17 rounds | 9.6; with thresholds 7.1; with sites' tuned frequencies 4.4 |
+| One site, one round: cosines, rules and sparse frequencies | 12 to 13 |
+| With directions too (970 features, 8-bit codes) | 3.1 in the median, 1.2 to 11.2 |
+| LightGBM at one site | 21 |
+
+Rules or trees kept at each site removed only 30 to 50% of what a map without rules left. 8-bit codes alone cost 0.6
+to 2.3 SE, so ours have 12.
+
+## One kind of term
+
+The prototype had three kinds of feature and three searches. Here every feature is a product of up to three atoms,
+so one matrix product screens them all, and 4,000 features share a few hundred atoms.
+
+Nine worlds; the map is learned on 600,000 rows of one site, and fitted to the true probabilities at another:
+
+| Step | Terms | Mean bias |
+|---|---|---|
+| Forward selection on one curvature for both models, no directions | 300 | 17.5 |
+| With directions | 300 | 10.7 |
+| Refit before dropping; Gauss-Newton on knots, widths and directions; jumps from full histograms | 58 | 5.3 |
+| The union of four sites' terms, 400,000 rows each | 203 | 1.6 |
+
+What each failure taught:
+
+- **The first maps were four-fifths junk.** One curvature for two models is wrong by tens of percent, and that much
+  of a strong term's statistic spilled onto its neighbours. It is still used to add terms, but dropping now follows a
+  real refit.
+- **Selection cannot tune.** A sigmoid in nearly the right place leaves an error just under the toll, and thirty of
+  those made 4 to 10 SE. A fitted parameter costs a chi-square of 1, where a missed term costs 12.
+- **Smooth terms paper over jumps,** and then no step near them looks useful. One rule so hidden cost 7 SE. The
+  residual's sawtooth gives the jump away in a histogram with a bin for every code.
+- **One site's map fails at other sites.** A conjunction that was rare at the searching site cost 0.4 SE there and 3.1
+  at another. The union was meant as a guard against a corrupt site, and turned out to be the largest gain.
+- Directions start from a network of 32 hinge units. On 15 true indices, the best unit's correlation averaged 0.85
+  after 400 steps and 0.91 after 1,200 slower ones. Sixteen units gave 0.79, and 64 no more than 32.
+
+## Ordinary sizes are harder than 60M
+
+Bias in SE at 60,000 rows, with the largest site 8,000 to 16,000:
+
+| | steps | waves | products | smooth | rules | dense |
+|---|---|---|---|---|---|---|
+| Only terms that a site is sure of | 3.5 | 7.2 | 0.8 | 1.8 | 3.4 | 5.5 |
+| Lower tolls throughout | 2.2 | 5.7 | 0.3 | 1.3 | 2.3 | 3.4 |
+| The same, with a tenth of the pooled penalty | 2.1 | 5.5 | 0.3 | 0.9 | 1.6 | 3.0 |
+| Strict tolls, then guesses; directions at small sites too | 2.3 | 0.35 | 0.15 | 0.9 | 1.5 | 2.8 |
+
+I had assumed that 16,000 rows were too few to find a direction, and planned none. That alone was the 7 SE in `waves`.
+
+With 40 sites of 2,500 rows no site can see much. Asking 8, 20 and 40 of them, the last with votes on sets of
+covariates, left 2.5, 1.2 and 0.5 SE in `products`, and 5.3, 4.5 and 3.7 in `steps`. The design would have pooled
+gradient sums over seeded candidates instead. I did not build that: a site of 400 rows may send 133 numbers, and could
+not then pool what was found. Such networks remain the weak spot (4 to 13 SE in harsh worlds, mostly inside the
+allowance).
+
+Guesses are not free. In RHC (5,735 rows) 27 of them moved the estimate by 0.7 SE, and in IST they widened the interval
+from 1.02 to 1.19 times the trial's. So the smaller the study, the more sites must back a guess.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| Three Gauss-Newton steps a stage, not one | No change |
+| A count of flags as a term, for 1,000 rare flags | 1.35 SE either way |
+| A heavy-tailed prior for each coefficient | IHDP's plug-in root PEHE went from 0.94 to 0.97 |
+
+Both folds share one map. The prototype put that leak at 0.05 SE at 60M rows and 0.2 at 0.6M.
