@@ -1,7 +1,7 @@
 """The Bridge round, just before Score: sites send their moments, and the coordinator pools them."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,11 +11,12 @@ from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.disclosure import coarse, fits, is_small
 from fedeffect.estimation.nuisance.inputs import Rows
 from fedeffect.estimation.protocol import Draft, Limits, Part, Workspace
-from fedeffect.estimation.proximal.bridges import Sides
+from fedeffect.estimation.proximal.bridges import sides_of
 from fedeffect.estimation.proximal.moments import Moments, leading_blocks, site_moments
 from fedeffect.estimation.proximal.pooling import pool
 from fedeffect.estimation.proximal.terms import Expansion, Layout, columns_used
 from fedeffect.estimation.request import header_of
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 _ROWS = 1 << 16
@@ -31,18 +32,20 @@ def layout_of(request: Message) -> Layout:
 
 
 def shapes(request: Message) -> layout.Shapes:
-    """By arm. A site that withholds its moments sends zeros."""
+    """A site that withholds its moments sends zeros."""
     terms = layout_of(request)
     return {
-        "gram": ("float64", (2, terms.entries)),
+        "gram": ("float64", (2, terms.size * (terms.size + 1) // 2)),
         "gram_rows": ("float64", (2,)),
         "gap": ("float64", (2, len(terms.regressors))),
         "gap_rows": ("float64", (2,)),
+        "even": ("float64", (terms.linear * (terms.linear + 1) // 2,)),
+        "even_rows": ("float64", (1,)),
     }
 
 
 def check(summary: Message) -> None:
-    for name in ("gram", "gap"):
+    for name in ("gram", "gap", "even"):
         layout.check_range(summary, name, -_LARGEST, _LARGEST)
         layout.check_range(summary, f"{name}_rows", summary.arrays["gram_rows"].any(), _ROWS)
 
@@ -72,11 +75,14 @@ def answer(request: Message, cohort: EncodedCohort, limits: Limits) -> Draft:
     if (recorded < limits.min_cell).any() or is_small(tables, limits).any() or not fits(parts, limits):
         return Draft(Message(arrays=arrays))
     predictor = nuisance.correct(request, _Leading(cohort, min(cohort.rows, _ROWS)))
-    found = site_moments(Expansion(terms, predictor, cohort), cohort, _ROWS).whole
-    upper = np.triu_indices(terms.size)
-    for name, means in (("gram", found.gram[:, upper[0], upper[1]]), ("gap", found.gap[:, terms.regressors])):
+    site = site_moments(Expansion(terms, predictor, cohort), cohort, _ROWS)
+    for name, means, rows in (
+        ("gram", _triangle(site.whole.gram), site.whole.gram_rows),
+        ("gap", site.whole.gap[:, terms.regressors], site.whole.gap_rows),
+        ("even", _triangle(site.even), np.array(site.even_rows)),
+    ):
         arrays[name][:] = np.clip(coarse(means, _BITS), -_LARGEST, _LARGEST)
-        arrays[f"{name}_rows"][:] = np.clip(coarse(getattr(found, f"{name}_rows"), 3), 1, _ROWS)
+        arrays[f"{name}_rows"][:] = np.clip(coarse(rows, 3), 1, _ROWS)
     cells = {"recorded together": recorded.ravel(), "levels of proxies": tables.ravel()}
     return Draft(Message(arrays=arrays), cells, tuple(parts))
 
@@ -105,11 +111,21 @@ def pooled(request: Message, summaries: Mapping[str, Message]) -> Message:
     sent = [arrays for site in sorted(summaries) if (arrays := summaries[site].arrays)["gram_rows"].any()]
     if not sent:
         return request
-    stacked = {field.name: np.array([site[field.name] for site in sent], float) for field in fields(Moments)}
-    gram, gap = np.zeros((len(sent), 2, terms.size, terms.size)), np.zeros((len(sent), 2, terms.size))
-    rows, columns = np.triu_indices(terms.size)
-    gram[..., rows, columns] = gram[..., columns, rows] = stacked["gram"]
-    gap[..., terms.regressors] = stacked["gap"]
-    linear = Sides(*(side[terms.kind[side] == 0] for side in (terms.instruments, terms.regressors)))
-    network = pool(Moments(gram, stacked["gram_rows"], gap, stacked["gap_rows"]), linear)
+    sites = {name: np.array([arrays[name] for arrays in sent]) for name in shapes(request)}
+    gap = np.zeros((len(sent), 2, terms.size))
+    gap[..., terms.regressors] = sites["gap"]
+    moments = Moments(_square(sites["gram"], terms.size), sites["gram_rows"], gap, sites["gap_rows"])
+    linear = sides_of(terms, 1, np.ones(terms.linear, bool))
+    network = pool(moments, _square(sites["even"], terms.linear), sites["even_rows"][:, 0], linear)
     return Message(request.meta, {**request.arrays, **network.arrays()})
+
+
+def _triangle(squares: Floats) -> Floats:
+    rows, columns = np.triu_indices(squares.shape[-1])
+    return squares[..., rows, columns]
+
+
+def _square(triangles: Floats, size: int) -> Floats:
+    squares, (rows, columns) = np.zeros((*triangles.shape[:-1], size, size)), np.triu_indices(size)
+    squares[..., rows, columns] = squares[..., columns, rows] = triangles
+    return squares

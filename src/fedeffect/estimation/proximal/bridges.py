@@ -7,18 +7,21 @@ With phi the outcome proxies' terms, psi the treatment proxies', S = E psi phi' 
 
 One inverse of S serves both. It is taken along the canonical directions of psi and phi, and fades out in
 those whose correlation could be chance. So the sides need not be equally many, nor as few as the hidden
-confounders. Along a faded direction, beta falls back on plain adjustment for the outcome proxies.
+confounders. A direction too faint for one arm at one site is left to `two_stage`, on the whole network.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.proximal.moments import Moments
+from fedeffect.estimation.proximal.terms import Layout
 from fedeffect.exact.linalg import eigh, matmul, matvec, transpose
 from fedeffect.exact.maths import Floats
+from fedeffect.study.conditions import Mask
 
 Index = NDArray[np.intp]
 
@@ -36,6 +39,10 @@ class Sides:
         return gram[..., self.instruments[:, None], self.regressors]
 
     @property
+    def width(self) -> int:
+        return max(len(self.instruments), len(self.regressors))
+
+    @property
     def chance(self) -> float:
         """About the most that rows x the largest squared canonical correlation reaches by chance."""
         root = math.sqrt(len(self.instruments)) + math.sqrt(len(self.regressors))
@@ -47,12 +54,23 @@ class Sides:
         return 10 + 1.5 * self.chance
 
 
+def sides_of(layout: Layout, kinds: int, usable: Mask) -> Sides:
+    """The first so many kinds of term, of the measures that are `usable`."""
+    chosen = (layout.kind < kinds) & usable[layout.owner]
+    return Sides(*(side[chosen[side]] for side in (layout.instruments, layout.regressors)))
+
+
 @dataclass(frozen=True)
 class Bridges:
     outcome: Floats  # beta
     treatment: Floats  # gamma
     plain: Floats  # beta by least squares
-    unbalanced: Floats  # d - S' gamma
+    inverse: Floats  # of S, as faded
+
+    def unbalanced(self, gap: Floats, gram: Floats, sides: Sides) -> Floats:
+        """What the treatment bridge for this gap would leave of it."""
+        gap = gap[..., sides.regressors]
+        return gap - matvec(transpose(sides.cross(gram)), matvec(transpose(self.inverse), gap))
 
 
 def strength(gram: Floats, sides: Sides) -> Floats:
@@ -61,19 +79,35 @@ def strength(gram: Floats, sides: Sides) -> Floats:
     return np.clip(eigh(matmul(transpose(cross), cross))[0][..., -1], 1e-12, 1.0)
 
 
-def solve(moments: Moments, sides: Sides) -> Bridges:
-    gram, gap = moments.gram, moments.gap[..., sides.regressors]
+def solve(moments: Moments, sides: Sides, start: Floats) -> Bridges:
+    """Along a faded direction, beta is that of least squares plus `start`."""
+    noise = ((sides.chance + 4) / moments.gram_rows)[..., None]
+    inverse, plain = _invert(moments.gram, sides, lambda s2: s2 / (s2 * s2 + noise * noise))
+    treatment = matvec(transpose(inverse), moments.gap[..., sides.regressors])
+    return Bridges(_stepped(plain + start, inverse, moments.gram, sides), treatment, plain, inverse)
+
+
+def two_stage(gram: Floats, rows: float, sides: Sides) -> tuple[Floats, Floats]:
+    """What two-stage least squares adds to least squares, and its inverse of S.
+
+    It hardly fades. A direction that is pure noise adds at most 1 / (4 ridge) of a plain estimate's variance.
+    """
+    ridge = max(2 * min(len(sides.instruments), len(sides.regressors)) - 3, 1)
+    inverse, plain = _invert(gram, sides, lambda s2: 1 / (s2 + ridge / rows))
+    return _stepped(plain, inverse, gram, sides) - plain, inverse
+
+
+def _invert(gram: Floats, sides: Sides, gain: Callable[[Floats], Floats]) -> tuple[Floats, Floats]:
+    """S's inverse, with `gain` for 1 / each squared canonical correlation; and beta by least squares."""
     left, cross, right = _whitened(gram, sides)
     squares, directions = eigh(matmul(transpose(cross), cross))
-    noise = ((sides.chance + 4) / moments.gram_rows)[..., None]
-    gains = np.maximum(squares, 0.0) / (squares * squares + noise * noise)
-    along = matmul(matmul(left, cross), directions)
+    along, gains = matmul(matmul(left, cross), directions), gain(np.maximum(squares, 0.0))
     inverse = matmul(matmul(right, directions) * gains[..., None, :], transpose(along))
-    plain = matvec(right, matvec(transpose(right), gram[..., sides.regressors, 0]))
-    unexplained = gram[..., sides.instruments, 0] - matvec(sides.cross(gram), plain)
-    treatment = matvec(transpose(inverse), gap)
-    unbalanced = gap - matvec(transpose(sides.cross(gram)), treatment)
-    return Bridges(plain + matvec(inverse, unexplained), treatment, plain, unbalanced)
+    return inverse, matvec(right, matvec(transpose(right), gram[..., sides.regressors, 0]))
+
+
+def _stepped(beta: Floats, inverse: Floats, gram: Floats, sides: Sides) -> Floats:
+    return beta + matvec(inverse, gram[..., sides.instruments, 0] - matvec(sides.cross(gram), beta))
 
 
 def _whitened(gram: Floats, sides: Sides) -> tuple[Floats, Floats, Floats]:

@@ -37,6 +37,8 @@ class SiteMoments:
     held_out: Moments  # by fold and arm, from the other folds' rows
     centres: Floats  # (2, terms): taken from each term before it is weighted
     pairs: Floats  # (2, 1 + measures, 1 + measures): the correction for values that are blank together
+    even: Floats  # the linear terms' mean products over both arms, with no weights
+    even_rows: float
 
 
 def leading_blocks(cohort: EncodedCohort, rows: int) -> Iterator[Block]:
@@ -63,12 +65,26 @@ def site_moments(expansion: Expansion, cohort: EncodedCohort, rows: int) -> Site
     centres *= layout.kind > 0  # the models have centred the linear terms, and from more rows
     others = {name: whole[name] - sums for name, sums in by_fold.items()}
     means_of = partial(_means, layout, centres=centres, pairs=pairs)
-    return SiteMoments(means_of(whole), means_of(others), centres, pairs)
+    patients, counted = total(whole["counts"][:, 2:], 0) / ONE
+    even = whole["even"] * _across_sides(layout, pairs)[:, : layout.linear, : layout.linear]
+    even = total(even, 0) / (_UNIT**2 * counted)
+    return SiteMoments(means_of(whole), means_of(others), centres, pairs, even, float(patients))
+
+
+def _across_sides(layout: Layout, pairs: Floats) -> Floats:
+    """(2, terms, terms): `pairs` for an instrument times anything else, and otherwise 1."""
+    instrument = np.isin(np.arange(layout.size), layout.instruments)
+    return np.where(instrument[:, None] != instrument, pairs[:, layout.owner[:, None], layout.owner], 1.0)
+
+
+def _products(values: Floats) -> Integers:
+    whole = np.rint(np.clip(values, -1e6, 1e6) * _UNIT)
+    return product(whole, whole, float(np.abs(whole).max(initial=1.0)))
 
 
 def _sums(expansion: Expansion, block: Block) -> dict[str, Integers]:
     """By fold and arm. The weights for blanks stand before the terms, which can then be centred later."""
-    rows, found = expansion(block), []
+    rows, found = expansion(block, expansion.layout.kinds), []
     for fold in range(FOLDS):
         for arm in (0, 1):
             inside = block.lots % FOLDS == fold
@@ -78,11 +94,11 @@ def _sums(expansion: Expansion, block: Block) -> dict[str, Integers]:
                 for at, weights in ((at, rows.weights.take(at, 1)) for at in (own, other))
             )
             odds = rows.inverse[arm, own] - 1
-            rooted = np.rint(np.clip(mine * np.sqrt(odds), -1e6, 1e6) * _UNIT)
             counts = totals(fixed(np.array([odds, odds * odds, block.first[own], np.ones(len(own))])))
             found.append(
                 {
-                    "gram": product(rooted, rooted, float(np.abs(rooted).max(initial=1.0))),
+                    "gram": _products(mine * np.sqrt(odds)),
+                    "even": _products(mine[len(rows.weights) : 2 * len(rows.weights)]),
                     "own": totals(fixed(mine * odds)),
                     "other": totals(fixed(theirs)),
                     "counts": counts,
@@ -100,8 +116,7 @@ def _means(layout: Layout, sums: dict[str, Floats], centres: Floats, pairs: Floa
         -1,
     )
     gram = matmul(matmul(centring, sums["gram"]), transpose(centring)) / (_UNIT**2 * odds[..., None, None])
-    instrument = np.isin(np.arange(layout.size), layout.instruments)
-    gram *= np.where(instrument[:, None] != instrument, pairs[:, layout.owner[:, None], layout.owner], 1.0)
+    gram *= _across_sides(layout, pairs)
     gap = matvec(centring, sums["other"] - sums["own"]) / (ONE * odds[..., None])
     effective = np.minimum(odds * odds / squares, rows) * np.minimum(patients / rows, 1.0)
     return Moments(gram, effective, gap, 1 / (1 / effective + 1 / patients[..., ::-1]))

@@ -29,10 +29,13 @@ class Pool:
     moments: Moments
     gram_spread: Floats
     gap_spread: Floats
+    even: Floats  # as in SiteMoments
+    even_rows: float
 
     def arrays(self) -> dict[str, Floats]:
         parts = {field.name: getattr(self.moments, field.name) for field in fields(Moments)}
         parts["spreads"] = np.array([self.gram_spread, self.gap_spread])
+        parts |= {"even": self.even, "even_rows": np.array([self.even_rows])}
         return {f"bridge.{name}": part for name, part in parts.items()}
 
     @classmethod
@@ -40,10 +43,11 @@ class Pool:
         if "bridge.gram" not in request.arrays:
             return None
         moments = Moments(*(request.arrays[f"bridge.{field.name}"] for field in fields(Moments)))
-        return cls(moments, *request.arrays["bridge.spreads"])
+        spreads, even, rows = (request.arrays[f"bridge.{name}"] for name in ("spreads", "even", "even_rows"))
+        return cls(moments, spreads[0], spreads[1], even, float(rows[0]))
 
 
-def pool(sites: Moments, linear: Sides) -> Pool:
+def pool(sites: Moments, even: Floats, even_rows: Floats, linear: Sides) -> Pool:
     """`sites` runs over sites and then arms. The arms also borrow from each other, as far as they agree."""
     gram_rows, gap_rows = total(sites.gram_rows, 0), total(sites.gap_rows, 0)
     gram = total(sites.gram * sites.gram_rows[..., None, None], 0) / gram_rows[:, None, None]
@@ -58,7 +62,9 @@ def pool(sites: Moments, linear: Sides) -> Pool:
     most = squared / (_LEAST_IN_THRESHOLDS * linear.least_strength)
     gram_spread = np.minimum(np.maximum(gram_spread, squared / _MOST_FROM_SITES), most)
     moments = Moments(gram, gram_rows + lent, gap, gap_rows)
-    return Pool(moments, gram_spread, np.maximum(gap_spread, 1 / _MOST_GAP_ROWS))
+    rows = float(total(even_rows))
+    even = total(even * even_rows[:, None, None], 0) / rows
+    return Pool(moments, gram_spread, np.maximum(gap_spread, 1 / _MOST_GAP_ROWS), even, rows)
 
 
 def borrow(own: Moments, network: Pool | None, linear: Sides) -> tuple[Moments, Floats]:

@@ -56,11 +56,12 @@ class Layout:
         self.kind, self.owner = np.array([(0, 0), *pairs]).T
         sides = np.array([-1, *(measure.outcome_side for measure in self.measures)])[self.owner]
         self.instruments, self.regressors = np.flatnonzero(sides == 0), np.flatnonzero(sides == 1)
-        self.size, self.linear = len(self.kind), 1 + len(self.measures)
+        self.kinds, self.size, self.linear = kinds, len(self.kind), 1 + len(self.measures)
 
     @property
     def entries(self) -> int:
-        return self.size * (self.size + 1) // 2
+        """In the products of all terms, and in those of the linear ones."""
+        return (self.size * (self.size + 1) + self.linear * (self.linear + 1)) // 2
 
 
 def plan_kinds(question: Question, encoding: Encoding, sizes: Sequence[int]) -> int:
@@ -116,7 +117,7 @@ class Expansion:
         spreads = np.sqrt(total(np.square(indices - self._centres)) / indices.shape[1])
         self._spreads = np.maximum(spreads, _LEAST_SCALE)[:, None]
 
-    def __call__(self, block: Block, kinds: int = len(KINDS)) -> Rows:
+    def __call__(self, block: Block, kinds: int) -> Rows:
         predictions = self._predictor.predict(block.labelled(self._cohort.models))
         residuals, known = self._residuals(block, predictions)
         residuals /= self.scales[:, None]
