@@ -18,7 +18,7 @@ from fedeffect.client.connection import Connection
 from fedeffect.client.result import Result
 from fedeffect.study.model import Study
 from fedeffect.wire import api
-from fedeffect.wire.dial import Body, Query
+from fedeffect.wire.dial import Body, Query, Unreachable
 from fedeffect.wire.home import Home
 
 if TYPE_CHECKING:
@@ -32,6 +32,8 @@ Named: TypeAlias = str | Result | api.Status
 Watcher: TypeAlias = Callable[[api.Status], None]
 
 WATCH_EVERY_S = 0.25
+OUTAGE_S = 60.0
+"""A wait that has seen its study rides out a loss of the majority for this long."""
 
 
 class StudyFailed(Exception):
@@ -107,11 +109,17 @@ class Client:
 
             with Steps() as steps:
                 return self.wait(study, after=after, timeout_s=timeout_s, progress=steps.follow)
-        deadline = time.monotonic() + timeout_s
+        deadline, gives_up_at = time.monotonic() + timeout_s, -math.inf
         hold_s = WATCH_EVERY_S if progress and after is None else api.MAX_WAIT_S
         while True:
             wait_s = max(0.0, min(hold_s, deadline - time.monotonic()))
-            result = self._show(study, {"wait_s": wait_s, "after": after})
+            try:
+                result = self._show(study, {"wait_s": wait_s, "after": after})
+            except Unreachable:
+                if time.monotonic() > min(gives_up_at, deadline):
+                    raise
+                continue
+            gives_up_at = time.monotonic() + OUTAGE_S
             status = result.status
             awaited = after is not None and status.versions <= after and not status.closed
             if not (status.state == "pending" or (status.state == "published" and awaited)):

@@ -111,7 +111,7 @@ def _cores() -> int:
 
 def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterator[dict[str, object]]:
     """Deployed coordinators have their own cores. Here a crowd of sites would starve them, so it yields."""
-    crowding = len(nodes) / (SITES_PER_CORE * _cores())
+    crowding = 2 * len(nodes) / _cores()  # a site has two busy threads
     niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25
     for done, node in enumerate(nodes):
         steps.show("Starting nodes", done, len(nodes))
