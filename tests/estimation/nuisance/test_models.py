@@ -54,7 +54,7 @@ def test_the_allowance_is_slight_where_confounding_is_linear():
     assert np.abs(terms.mean(axis=1)).sum() < 0.3 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
 
 
-@pytest.mark.parametrize(("floor", "low", "high"), [(0.03, 0.012, 0.05), (0.0, 0.0, 0.001)])
+@pytest.mark.parametrize(("floor", "low", "high"), [(0.03, 0.012, 0.05), (0.0, 0.0, 0.006)])
 def test_the_least_propensities_level_off_only_where_the_true_ones_do(floor, low, high):
     site, rng = make_site(40_000, 0), np.random.default_rng(1)
     codes = site.all_rows.codes / CODE_UNIT

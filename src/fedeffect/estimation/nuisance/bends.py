@@ -3,7 +3,8 @@
 Real chances level off short of 0 and 1, where a linear predictor keeps going. The few rows that it
 overshoots hardly matter to the likelihood, but they get huge weights in the score, and both models overshoot
 together. So beyond a few knots, placed by how many events lie past them, the predictor's slope is refitted.
-It may only flatten, and with no evidence it flattens a little.
+It may only flatten, and with no evidence it flattens a little. Where under one event is expected, the rows
+can confirm nothing, and it is level.
 """
 
 from dataclasses import dataclass
@@ -11,7 +12,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood, Linear
-from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, expit, total
 
@@ -37,7 +37,7 @@ def fit_bends(likelihood: Likelihood, coefficients: Floats) -> list[Bend | None]
     linear, logistic = Linear(coefficients), np.flatnonzero(likelihood.logistic)
     rows, events = np.zeros((2, len(coefficients), len(_GRID)))
     for block in likelihood.sample:
-        bins = _bins(linear(exact.features(likelihood.fmap, block.codes)).clip(-_END, _END))
+        bins = _bins(linear.of_codes(likelihood.fmap, block.codes).clip(-_END, _END))
         for m in logistic:
             rows[m] += np.bincount(bins[m], block.known[m], len(_GRID))
             events[m] += np.bincount(
@@ -71,4 +71,5 @@ def _lift(rows: Floats, events: Floats) -> Floats:
             total(basis[:, None] * basis * (rows * risk * (1 - risk))) + np.eye(len(knots)) / _PRIOR_VARIANCE
         )
         losses = losses + linalg.solve(curvature, score).clip(-0.3, 0.3)
-    return linalg.matvec(hinges.T, np.diff(np.add.accumulate(losses).clip(0, 1), prepend=0))
+    lifted = _GRID + linalg.matvec(hinges.T, np.diff(np.add.accumulate(losses).clip(0, 1), prepend=0))
+    return np.maximum(lifted, lifted[np.searchsorted(expected, 1.0)]) - _GRID

@@ -1,5 +1,6 @@
 """A site corrects the shared models on its own rows, and then predicts each fold from the others."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -10,12 +11,11 @@ from fedeffect.estimation.nuisance.basis import prior_of_correction, seeded_term
 from fedeffect.estimation.nuisance.bends import Bend, fit_bends
 from fedeffect.estimation.nuisance.bias import PARTS, Predictions, parts_of
 from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import Cohort, Model, Rows
+from fedeffect.estimation.nuisance.inputs import LOTS, Cohort, Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS
-from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
-from fedeffect.exact import features as exact
+from fedeffect.estimation.nuisance.sample import Sample, each_fold
 from fedeffect.exact.features import FeatureMap
 from fedeffect.exact.maths import expit
 from fedeffect.exact.message import Message
@@ -29,29 +29,35 @@ _MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
 class _Fold:
     outputs: Linear  # a row for each model, or two if it is by arm
     bends: Sequence[Bend | None]  # for each of those rows
-    parts: Linear  # each guiding model's, over the features before the seeded ones
+    parts: Linear  # each guiding model's
 
 
 @dataclass(frozen=True)
 class Predictor:
+    """`head` is the map without its seeded features. Parts are found for the first `sampled` lots only, and
+    enlarged to stand for the rest."""
+
     fmap: FeatureMap
-    unseeded: int
+    head: FeatureMap
     models: Sequence[Model]
     folds: Sequence[_Fold]
+    sampled: int
 
     def predict(self, rows: Rows) -> Predictions:
         guides = [model.name for model in self.models if model.guides]
-        codes = np.pad(rows.codes, ((0, 1), (0, 0)), constant_values=1)
         outputs = np.empty((len(self.folds[0].bends), len(rows.lots)))
-        parts = np.empty((len(guides), PARTS, len(rows.lots)))
+        parts = np.zeros((len(guides), PARTS, len(rows.lots)))
         for number, fold in enumerate(self.folds):
             members = np.flatnonzero(rows.lots % len(self.folds) == number)
-            for start in range(0, len(members), BLOCK_ROWS):
-                block = members[start : start + BLOCK_ROWS]
-                features = exact.features(self.fmap, codes.take(block, axis=1))
-                parts[:, :, block] = fold.parts(features[: self.unseeded]).reshape(len(guides), PARTS, -1)
-                for output, bend, predictor in zip(outputs, fold.bends, fold.outputs(features), strict=True):
-                    output[block] = bend(predictor) if bend else predictor
+            codes = np.ones((len(rows.codes) + 1, len(members)), np.int16)
+            rows.codes.take(members, axis=1, out=codes[:-1], mode="clip")
+            for output, bend, predictor in zip(
+                outputs, fold.bends, fold.outputs.of_codes(self.fmap, codes), strict=True
+            ):
+                output[members] = bend(predictor) if bend else predictor
+            few = np.flatnonzero(rows.lots[members] < self.sampled)
+            found = fold.parts.of_codes(self.head, codes.take(few, axis=1)) * math.sqrt(LOTS / self.sampled)
+            parts[:, :, members[few]] = found.reshape(len(guides), PARTS, len(few))
         means, slopes, at = {}, {}, 0
         for model in self.models:
             output, logistic = outputs[at : at + 2] if model.by_arm else outputs[at], model.link == "logistic"
@@ -98,7 +104,8 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
             Linear(np.concatenate(parts)),
         )
 
-    return Predictor(whole, len(head), models, each_fold(fold_of, folds, cohort))
+    sampled = LOTS // 6 if cohort.rows > FIT_ROWS else LOTS
+    return Predictor(whole, head, models, each_fold(fold_of, folds, cohort), sampled)
 
 
 def _fit(design: Design, likelihood: Likelihood, fold: int) -> Fit:

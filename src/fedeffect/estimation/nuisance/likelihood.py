@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import Model
-from fedeffect.estimation.nuisance.sample import Block, Result, Sample
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Block, Result, Sample
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE, FeatureMap
 from fedeffect.exact.maths import Floats, exp, expit, log, total
@@ -38,6 +38,11 @@ class Linear:
 
     def __call__(self, features: Features) -> Floats:
         return exact.predict(features, self._whole) * self._unit
+
+    def of_codes(self, fmap: FeatureMap, codes: NDArray[np.int16]) -> Floats:
+        starts = range(0, codes.shape[1] or 1, BLOCK_ROWS)
+        sums = [exact.predict_codes(fmap, codes[:, at : at + BLOCK_ROWS], self._whole) for at in starts]
+        return np.hstack(sums) * self._unit
 
 
 @dataclass(frozen=True)
@@ -133,9 +138,7 @@ class Likelihood:
         A later start must beat an earlier one by more than chance.
         """
         linear, best = Linear(np.concatenate(starts)), starts[-1].copy()
-        blocks = [
-            (linear(exact.features(self.fmap, b.codes)), b.labels, b.known) for b in self.sample.first(rows)
-        ]
+        blocks = [(linear.of_codes(self.fmap, b.codes), b.labels, b.known) for b in self.sample.first(rows)]
         if not blocks:
             return best
         predictors, labels, known = (np.concatenate(part, axis=1) for part in zip(*blocks, strict=True))

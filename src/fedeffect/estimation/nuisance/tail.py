@@ -11,13 +11,13 @@ from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, total
 
-_MOMENT_ROWS = 8192
+_ROWS, _MOMENT_ROWS = 200_000, 8192
 _NOISE = 9.0  # the squared z-score at which a feature gets half its step
 
 
 def extend(likelihood: Likelihood, fitted: Floats, dispersion: Floats) -> Floats:
     """Coefficients for the whole of the likelihood's map, given those fitted for its leading features."""
-    size = fitted.shape[1]
+    size, likelihood = fitted.shape[1], likelihood.first(_ROWS)
     coefficients = np.pad(fitted, ((0, 0), (0, len(likelihood.fmap) - size)))
     sums = np.zeros((2, *coefficients.shape), np.int64)
     for _, features, errors in likelihood.stream(coefficients):

@@ -33,9 +33,9 @@ _FAMILY = (
     (Shape.SIGMOID, 3 * CODE_UNIT // 4, (0.0, -0.8, 0.8)),
     (Shape.WAVE, 3 * CODE_UNIT, (0.0, 0.75)),
 )
-_PARENT_ATOMS = (1, 6)  # the central step and hinge
+_PARENT_ATOMS = (0, 1, 6)  # the line, and the central step and hinge
 _MOMENT_ROWS = 8192
-_MOST_PARENTS = 320
+_MOST_PARENTS = 220
 
 
 def family(source: Source, centre: int) -> list[Atom]:
@@ -105,14 +105,7 @@ def _reshaped(atom: Atom) -> list[Atom]:
 def _parents(
     learned: Sequence[Term], families: Sequence[Sequence[Atom]], leads: Sequence[Term]
 ) -> list[Term]:
-    singles = [atoms[0] for atoms in families]
-    singles += [
-        side
-        for atoms in families
-        if len(atoms) > 1
-        for at in _PARENT_ATOMS
-        for side in (atoms[at], opposite(atoms[at]))
-    ]
+    singles = [atoms[at] for atoms in families for at in _PARENT_ATOMS if at < len(atoms)]
     parts = [
         part for term in learned for part in (term, *(term[:at] + term[at + 1 :] for at in range(len(term))))
     ]
