@@ -112,7 +112,7 @@ def predict_codes(
 ) -> NDArray[np.int64]:
     """`predict` of `features`. The kernels do it without the block ever leaving the cache."""
     if native.kernels:
-        sums = np.empty((len(coefficients), codes.shape[1]), np.int64)
+        sums = np.zeros((len(coefficients), codes.shape[1]), np.int64)
         native.kernels.predict_codes(*_dense(*vars(fmap).values(), codes, coefficients), sums)
         return sums
     return predict(features(fmap, codes), coefficients)

@@ -1,4 +1,11 @@
-/* The kernels for any little-endian processor, in the compiler's own 16-byte vectors. */
+/* The kernels for any little-endian processor, in the compiler's own 16-byte vectors. Three operations that
+ * compilers do badly use the instructions that every x86-64 or 64-bit Arm processor has. */
+#if defined(__SSE2__)
+#include <emmintrin.h>
+#elif defined(__aarch64__)
+#include <arm_neon.h>
+#endif
+
 #define KERNELS portable_kernels
 #define TARGET
 #define WIDTH 16
@@ -17,24 +24,40 @@ INLINE Floats fraction(Floats t) {
 }
 
 INLINE Bytes rounded(const Floats v[4]) {
-    int32_t whole[WIDTH];
-    int8_t bytes[WIDTH];
-    EACH(j, 4) {
-        Floats held = lesser(greater(v[j], all(-FULL_SCALE)), all(FULL_SCALE));
-        *(Ints *)(whole + j * LANES) = (Ints)(held + 0x1.8p23f) & 0xff;
-    }
-    for (int i = 0; i < WIDTH; i++) bytes[i] = (int8_t)whole[i];
-    return *(Bytes *)bytes;
+#if defined(__SSE2__)
+    __m128i half[2], least = _mm_set1_epi16(-FULL_SCALE);
+    EACH(h, 2) half[h] = _mm_packs_epi32(_mm_cvtps_epi32(v[2 * h]), _mm_cvtps_epi32(v[2 * h + 1]));
+    return (Bytes)_mm_packs_epi16(_mm_max_epi16(half[0], least), _mm_max_epi16(half[1], least));
+#elif defined(__aarch64__)
+    int16x8_t half[2];
+    EACH(h, 2) half[h] = vqmovn_high_s32(vqmovn_s32(vcvtnq_s32_f32(v[2 * h])), vcvtnq_s32_f32(v[2 * h + 1]));
+    return vmaxq_s8(vqmovn_high_s16(vqmovn_s16(half[0]), half[1]), vdupq_n_s8(-FULL_SCALE));
+#else
+    Bytes bytes;
+    EACH(i, WIDTH) bytes[i] = (int8_t)rintf(fminf(fmaxf(v[i / LANES][i % LANES], -FULL_SCALE), FULL_SCALE));
+    return bytes;
+#endif
 }
 
 INLINE Ints add_pairs(Ints sum, Shorts a, Shorts b) {
-    Ints x = (Ints)a, y = (Ints)b;
-    return sum + (x >> 16) * (y >> 16) + ((Ints)((Words)x << 16) >> 16) * ((Ints)((Words)y << 16) >> 16);
+#if defined(__SSE2__)
+    return sum + (Ints)_mm_madd_epi16((__m128i)a, (__m128i)b);
+#elif defined(__aarch64__)
+    return sum + vpaddq_s32(vmull_s16(vget_low_s16(a), vget_low_s16(b)), vmull_high_s16(a, b));
+#else
+    EACH(i, LANES) sum[i] += a[2 * i] * b[2 * i] + a[2 * i + 1] * b[2 * i + 1];
+    return sum;
+#endif
 }
 
 INLINE Shorts widened(const int8_t *at) {
-    typedef int8_t Half __attribute__((vector_size(WIDTH / 2), aligned(1), may_alias));
-    return __builtin_convertvector(*(const Half *)at, Shorts);
+#if defined(__SSE2__)
+    return (Shorts)_mm_unpacklo_epi8(_mm_setzero_si128(), _mm_loadl_epi64((const void *)at)) >> 8;
+#elif defined(__aarch64__)
+    return vmovl_s8(vld1_s8(at));
+#else
+    return (Shorts){at[0], at[1], at[2], at[3], at[4], at[5], at[6], at[7]};
+#endif
 }
 
 INLINE int32_t lane_sum(Ints v) { return v[0] + v[1] + v[2] + v[3]; }

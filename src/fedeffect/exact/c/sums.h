@@ -2,7 +2,7 @@
 
 enum {
     SAFE_TERMS = 256, /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
-    STRIP = 32,       /* features that `predict` pairs up at a time */
+    PAIRS = REGISTERS / 8, /* of features, which `predict` holds in registers */
     SPAN = 2048,      /* rows that `curvature` takes at a time */
     PANEL = 64,       /* features of `curvature`'s right block that stay in the second-level cache */
 };
@@ -17,49 +17,70 @@ INLINE void pair_up(Bytes first, Bytes second, Shorts pairs[4]) {
     }
 }
 
-/* Add to `sums`, (rows / WIDTH, models, 4), the terms of up to STRIP features. */
-INLINE void predict_strip(const int8_t *block, Size count, Size rows, const int32_t *coefficients, Size models,
-                          Ints *sums) {
-    for (Size row = 0; row < rows; row += WIDTH) {
-        Shorts pairs[STRIP / 2][4];
-        for (Size f = 0; f < count; f += 2) {
-            const int8_t *first = block + f * rows + row, *second = f + 1 < count ? first + rows : first;
-            pair_up(load_some(first, rows - row), load_some(second, rows - row), pairs[f / 2]);
-        }
-        for (Size m = 0; m < models; m++, sums += 4) {
-            Ints sum[4];
-            EACH(k, 4) sum[k] = sums[k];
-            for (Size p = 0; 2 * p < count; p++) {
-                Shorts both = (Shorts)(coefficients[m * (STRIP / 2) + p] + (Ints){0});
-                EACH(k, 4) sum[k] = add_pairs(sum[k], pairs[p][k], both);
-            }
-            EACH(k, 4) sums[k] = sum[k];
+/* One model's coefficients for a strip of 2 PAIRS features. */
+typedef union {
+    int16_t each[2 * PAIRS];
+    int32_t paired[PAIRS];
+} Strip;
+
+/* Add the strip's terms to `sums`, (rows / WIDTH, models, 4). A read beyond the last row goes on into the
+ * next feature, which does no harm, but never beyond the block's remaining `bytes`. */
+INLINE void predict_strip(const int8_t *block, Size bytes, Size rows, const Strip *strips, Size models, Ints *sums) {
+    Size last = models;
+    while (last && !memcmp(strips + last - 1, &(Strip){{0}}, sizeof(Strip))) last--;
+    const int inside = (2 * PAIRS - 1) * rows + round_up(rows, WIDTH) <= bytes;
+    for (Size row = 0; last && row < rows; row += WIDTH, sums += 4 * models) {
+        Shorts pairs[PAIRS][4];
+        Bytes values[2 * PAIRS];
+        if (inside) EACH(f, 2 * PAIRS) values[f] = *(const Bytes *)(block + f * rows + row);
+        else EACH(f, 2 * PAIRS) values[f] = load_some(block, f * rows + row, bytes);
+        EACH(p, PAIRS) pair_up(values[2 * p], values[2 * p + 1], pairs[p]);
+        for (Size m = 0; m < last; m++) EACH(k, 4) {
+            Ints sum = sums[4 * m + k];
+            EACH(p, PAIRS) sum = add_pairs(sum, pairs[p][k], (Shorts)(strips[m].paired[p] + (Ints){0}));
+            sums[4 * m + k] = sum;
         }
     }
 }
 
+/* Move `sums` into `total`, whose models are `stride` apart. */
+INLINE void flush(int32_t *sums, Size rows, Size models, int64_t *total, Size stride) {
+    for (Size row = 0; row < rows; row += WIDTH)
+        for (Size m = 0; m < models; m++, sums += WIDTH) {
+            int32_t ordered[WIDTH];
+            for (int i = 0; i < LANES; i++) EACH(k, 4) ordered[4 * i + k] = sums[k * LANES + i];
+            for (Size i = 0; i < least(WIDTH, rows - row); i++) total[m * stride + row + i] += ordered[i];
+            memset(sums, 0, sizeof ordered);
+        }
+}
+
+/* The coefficients of `count` features, taken in some `order` or else as they stand. */
+KERNEL Strip *strips_of(const int16_t *coefficients, Size features, Size models, const int32_t *order, Size count) {
+    Strip *strips = calloc((count / (2 * PAIRS) + 1) * models + 1, sizeof *strips);
+    for (Size m = 0; strips && m < models; m++)
+        for (Size f = 0; f < count; f++)
+            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficients[m * features + (order ? order[f] : f)];
+    return strips;
+}
+
+KERNEL void predict_strips(const int8_t *block, Size features, Size rows, const Strip *strips, Size models,
+                           int32_t *sums) {
+    for (Size f = 0; f < features; f += 2 * PAIRS, strips += models)
+        predict_strip(block + f * rows, (features - f) * rows, rows, strips, models, (Ints *)sums);
+}
+
 KERNEL Status predict(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
                       int64_t *total) {
-    Size bytes = round_up(rows, WIDTH) * models * sizeof(int32_t);
-    int32_t *sums = scratch(bytes + models * STRIP * sizeof(int16_t));
-    if (!sums) return NO_MEMORY;
-    int32_t *strip = sums + bytes / sizeof(int32_t);
-    for (Size start = 0; start < features; start += SAFE_TERMS) {
-        memset(sums, 0, bytes);
-        for (Size f = start; f < least(start + SAFE_TERMS, features); f += STRIP) {
-            Size count = least(STRIP, features - f);
-            memset(strip, 0, models * STRIP * sizeof(int16_t));
-            for (Size m = 0; m < models; m++)
-                memcpy(strip + m * (STRIP / 2), coefficients + m * features + f, count * sizeof(int16_t));
-            predict_strip(block + f * rows, count, rows, strip, models, (Ints *)sums);
-        }
-        for (Size row = 0; row < rows; row += WIDTH)
-            for (Size m = 0; m < models; m++)
-                for (Size i = 0; i < least(WIDTH, rows - row); i++)
-                    total[m * rows + row + i] += sums[row * models + m * WIDTH + i % 4 * LANES + i / 4];
+    int32_t *sums = zeros(round_up(rows, WIDTH) * models * sizeof *sums);
+    Strip *strips = strips_of(coefficients, features, models, NULL, features);
+    const Status status = sums && strips ? DONE : NO_MEMORY;
+    for (Size f = 0; status == DONE && f < features; f += SAFE_TERMS) {
+        const Strip *first = strips + f / (2 * PAIRS) * models;
+        predict_strips(block + f * rows, least(SAFE_TERMS, features - f), rows, first, models, sums);
+        flush(sums, rows, models, total, rows);
     }
-    free(sums);
-    return DONE;
+    free(sums), free(strips);
+    return status;
 }
 
 /* Add the sums of four features, of which `count` are real, to `models` (at most three) rows of `total`. */

@@ -42,10 +42,15 @@ INLINE Floats all(float x) { return x - (Floats){0}; }
 INLINE Floats magnitude(Floats t) { return (Floats)((Ints)t & INT32_MAX); }
 INLINE void *scratch(Size bytes) { return aligned_alloc(64, round_up(bytes + 1, 64)); }
 
-/* The first `count` bytes, or a whole vector if there are that many. The rest count as zero. */
-INLINE Bytes load_some(const int8_t *at, Size count) {
-    if (count >= WIDTH) return *(const Bytes *)at;
+INLINE void *zeros(Size bytes) {
+    void *memory = scratch(bytes);
+    return memory ? memset(memory, 0, bytes) : NULL;
+}
+
+/* The vector that starts `at` bytes in, with zeros for anything from `end` on. */
+INLINE Bytes load_some(const int8_t *bytes, Size at, Size end) {
+    if (at + WIDTH <= end) return *(const Bytes *)(bytes + at);
     int8_t padded[WIDTH] = {0};
-    memcpy(padded, at, count);
+    if (at < end) memcpy(padded, bytes + at, end - at);
     return *(Bytes *)padded;
 }

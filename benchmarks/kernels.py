@@ -1,0 +1,105 @@
+"""Each primitive on each path, on one core, at the sizes that a large study uses.
+
+    python -m benchmarks.kernels [PRIMITIVE ...]
+
+A figure is the quickest of repeated calls, in milliseconds. Every path's result is checked against NumPy's.
+"""
+
+import time
+from collections.abc import Callable
+from typing import Any
+
+import click
+import numpy as np
+from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
+
+from fedeffect.estimation.nuisance.basis import seeded_terms
+from fedeffect.estimation.nuisance.inputs import Covariate
+from fedeffect.estimation.nuisance.terms import Columns
+from fedeffect.exact import features as exact
+from fedeffect.exact import linalg, native
+
+ROWS, FEATURES, MODELS = 2048, 4000, 3
+Case = Callable[[], NDArray[Any]]
+
+
+def added(add: Callable[..., None], arguments: tuple[Any, ...], *shape: int) -> Case:
+    """For a primitive that adds to a total."""
+    total = np.zeros(shape, np.int64)
+
+    def case() -> NDArray[np.int64]:
+        total.fill(0)
+        add(*arguments, total)
+        return total
+
+    return case
+
+
+def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
+    columns = Columns([Covariate(levels=0 if j < 25 else 2, blanks=False) for j in range(50)])
+    fmap = columns.compile(seeded_terms(columns, FEATURES, 0))
+    codes = np.vstack([rng.normal(0, 400, (25, ROWS)), rng.integers(0, 2, (26, ROWS))]).astype(np.int16)
+    block = exact.features(fmap, codes)
+    head, parents = block[:600], block[600:664]
+    coefficients, residuals = (rng.integers(-32767, 32768, (MODELS, n), np.int16) for n in (FEATURES, ROWS))
+    weights, covariate = rng.integers(0, 256, ROWS, np.int16), np.arange(64, dtype=np.int32) % 25
+    binned = codes, covariate, parents, residuals, residuals
+    return {
+        "features, 4,000": lambda: exact.features(fmap, codes),
+        "predict, 4,000 x 3": lambda: exact.predict(block, coefficients),
+        "predict_codes, 4,000 x 3": lambda: exact.predict_codes(fmap, codes, coefficients),
+        "accumulate, 4,000 x 3": lambda: exact.accumulate(block, residuals),
+        "curvature, 600 x 600, symmetric": added(exact.curvature, (head, head), 600, 600),
+        "curvature, 64 x 600": added(exact.curvature, (parents, head), 64, 600),
+        "weigh, 600": lambda: exact.weigh(head, weights, weights),
+        "histogram, 64 x 3": added(exact.histogram, binned, 64, exact.BINS, 2, MODELS),
+    }
+
+
+def float_cases(rng: np.random.Generator) -> dict[str, Case]:
+    square, stack = rng.normal(size=(600, 600)), rng.normal(size=(1000, 12, 12))
+    large, small = (linalg.matmul(a, linalg.transpose(a)) + np.eye(a.shape[-1]) for a in (square, stack))
+    lower = linalg.cholesky(large)
+    return {
+        "matmul, 600": lambda: linalg.matmul(square, square),
+        "matmul, 1,000 of 12": lambda: linalg.matmul(stack, stack),
+        "cholesky, 600": lambda: linalg.cholesky(large),
+        "cholesky, 1,000 of 12": lambda: linalg.cholesky(small),
+        "solve_factored, 600 x 1": lambda: linalg.solve_factored(lower, square[0]),
+        "solve_factored, 600 x 17": lambda: linalg.solve_factored(lower, square[:, :17]),
+        "eigh, 60": lambda: linalg.eigh(large[:60, :60])[1],
+    }
+
+
+def quickest(case: Case, seconds: float) -> float:
+    times, end = [], time.perf_counter() + seconds
+    while len(times) < 3 or time.perf_counter() < end:
+        began = time.perf_counter()
+        case()
+        times.append(time.perf_counter() - began)
+    return min(times)
+
+
+@click.command(help=__doc__)
+@click.argument("primitives", nargs=-1)
+@click.option("--seconds", default=0.3, help="For each figure.")
+def main(primitives: tuple[str, ...], seconds: float) -> None:
+    rng, paths = np.random.default_rng(0), list(filter(native.use, native.PATHS))
+    print(f"| ms; blocks of {ROWS:,} rows |", " | ".join(paths), "|\n|---|" + "---:|" * len(paths))
+    for name, case in (feature_cases(rng) | float_cases(rng)).items():
+        if primitives and name.split(",")[0] not in primitives:
+            continue
+        results, figures = set(), []
+        for path in paths:
+            native.use(path)
+            with threadpool_limits(1):
+                results.add(case().tobytes())
+                figures.append(f"{1000 * quickest(case, seconds):.3g}")
+        if len(results) > 1:
+            raise click.ClickException(f"The paths disagree on {name}.")
+        print(f"| {name} |", " | ".join(figures), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main()
