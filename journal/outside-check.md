@@ -1,0 +1,48 @@
+# Checking the promises from a client's record
+
+The simulator runs the production logic, but with its authors' idea of disks, links and etcd. So the promises are also
+checked with none of that: real processes, and only what clients were told. The checks were written from the promises
+and the manual, without reading the coordinator's rules.
+
+## No search for a linearization
+
+A general checker, such as Porcupine or Knossos, searches orders of concurrent calls. Here a study's status only moves
+forward (pending, ended, more versions, closed), and studies are independent. So it is enough that each call sees at
+least as much as every call that ended before it began, which is a sort and a running maximum. That needs one clock,
+so every client lives in one process. The recorder logs its own stalls, so that they are not blamed on the network.
+
+## What makes a wrong answer likely to be seen
+
+- **Pinned readers.** The fail-over client leaves a cut-off coordinator, which is the one that might be stale. So one
+  reader stays on each, and mostly asks for what somebody has just seen change.
+- **Two studies under one key,** sent to two coordinators at once. A plain retry cannot tell a write-once record from
+  one that is overwritten with the same value.
+- **A probe that writes.** Repeating a key is only a read, and would show no outage while the arbiter is down. Each
+  probe is a new study, cancelled at once. Its cost surprised me: sites start on each one, and on a crowded machine
+  spent 0.15-0.4 s of wall time on it. I cut the rate from 3.3 to 2.5 a second.
+- **Several probe clients, renewed.** A client stays with the coordinator that last answered, so after a few faults
+  a single one sits where nothing happens.
+- **A control.** Doctored records show that each check can fail, but not that the workload would meet a real loss.
+  Rolling all three disks back, which is not tolerated, gave 148 reports of loss and one of a stale read, in 46 s.
+
+## Faults on one machine
+
+| Fault | First tried | Kept |
+|---|---|---|
+| Partitions | TCP relays between the ledgers, which need no root. They cannot cut etcd, whose members must agree on each other's addresses, and they never lose a packet | A network namespace a node, and nftables |
+| Power loss | `kill -9`, after which the page cache still holds every unsynced write, and peers get a reset | Drop the node's packets, shut its ext4 image down without flushing, and mount it again. A trial file lost its unsynced tail, and an unsynced file vanished |
+| Clock skew | libfaketime 0.9.10. With the monotonic clock left alone, Python 3.11's `time.sleep` fails with EINVAL | A preloaded offset of 30 lines. etcd, being Go, keeps the true time |
+| A slow disk | | `fsfreeze` in bursts of 0.3 to 3 s |
+
+Two of my own mistakes looked like the product's. A paused site died of SIGHUP, because it shared a process group with
+a shell that had exited; each node now has its own. And 35 studies failed when I updated the code under a running
+network, so that restarted sites sent summaries of a newer shape.
+
+## What it found
+
+- **The second silent coordinator cost 5.6 s,** where the first cost 1.3 s. A ping that finished after a pause was taken
+  for a slow link, and stretched the timeout for every coordinator. Tests with one fault each could not see it. After
+  the fix, three pauses in a row cost 1.2 s each.
+- **A study that waits for every site can have two digests.** Sites that lost their disks lost their differencing
+  history, and then released what they had declined or withheld. So a digest depends on each site's history as well
+  as on its rows. The check stays, and fails on `meridian` when sites' disks are emptied.
