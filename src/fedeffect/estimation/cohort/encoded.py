@@ -3,8 +3,6 @@
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
-from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -14,13 +12,22 @@ from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort import spill
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
+from fedeffect.estimation.cohort.packing import (
+    BYTES,
+    FACTS,
+    FLAGS,
+    LEVELS,
+    MEASURES,
+    NUMBERS,
+    Packer,
+    fields_of,
+)
 from fedeffect.estimation.cohort.sample import Sample
-from fedeffect.estimation.cohort.selection import Census, Ending, first_rows, select, take_census, truth
+from fedeffect.estimation.cohort.selection import Census, Ending, take_census
 from fedeffect.estimation.nuisance.inputs import (
     BLANK,
     CODE_LIMIT,
     CODE_UNIT,
-    LOTS,
     Covariate,
     Model,
     Problem,
@@ -30,14 +37,12 @@ from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.proximal.measures import Measures
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.exact.random import hash64, mix
+from fedeffect.exact.random import hash64
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
 _FORMAT = 1
-_CHUNK_BYTES = 1 << 24
-_BYTES, _FACTS, _MEASURES, _FLAGS, _LEVELS, _NUMBERS = range(6)
 
 
 def problem(question: Question, encoding: Encoding) -> Problem:
@@ -100,12 +105,6 @@ class _Note(msgspec.Struct, frozen=True):
     odd: tuple[int, ...]
 
 
-def _field(encoding: Encoding) -> list[int]:
-    """Where each covariate is stored: a bit for a flag, a byte for a level, two for a number."""
-    sizes = [column.covariate().levels for column in encoding.described]
-    return [_NUMBERS if size == 0 else _FLAGS if size == 2 else _LEVELS for size in sizes]
-
-
 def _line(encoding: Encoding, index: int) -> Codes:
     """A table from code to value, at half the usual gain so that a long tail fits. A blank gives 0."""
     column, line = encoding.columns[index], np.zeros(-2 * BLANK, np.int16)
@@ -124,10 +123,10 @@ class EncodedCohort:
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.odd, sum(note.census.rows)
         self.models = problem(question, encoding).models
-        self._question, self._stored, self._fields = question, stored, np.array(_field(encoding), int)
+        self._question, self._stored, self._fields = question, stored, np.array(fields_of(encoding), int)
         self._lines = {index: _line(encoding, index) for index in encoding.plain}
         self._places = np.zeros(len(self._fields), int)
-        for field in (_FLAGS, _LEVELS, _NUMBERS):
+        for field in (FLAGS, LEVELS, NUMBERS):
             self._places[self._fields == field] = np.arange(np.count_nonzero(self._fields == field))
 
     def read(self, start: int, stop: int) -> Rows:
@@ -153,11 +152,11 @@ class EncodedCohort:
         facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
         small, outcome = np.empty((2, stop - start), np.uint8), np.empty(stop - start)
         for rows, piece in self._stored.pieces(start, stop):
-            facts[:, rows], small[:, rows] = piece.bits(_FACTS), piece.values(_BYTES)
+            facts[:, rows], small[:, rows] = piece.bits(FACTS), piece.values(BYTES)
             outcome[rows] = (
-                facts[3, rows] if self._question.outcome_type == "binary" else piece.values(_MEASURES)[0]
+                facts[3, rows] if self._question.outcome_type == "binary" else piece.values(MEASURES)[0]
             )
-            for field, read in ((_FLAGS, piece.bits), (_LEVELS, piece.values), (_NUMBERS, piece.values)):
+            for field, read in ((FLAGS, piece.bits), (LEVELS, piece.values), (NUMBERS, piece.values)):
                 here = self._fields[chosen] == field
                 codes[here, rows] = read(
                     field, slice(None) if columns is None else self._places[chosen[here]].tolist()
@@ -191,50 +190,13 @@ def encoded_cohort(
     """Raises NotEstimable for a site with too few patients."""
     name = sha256(canonical_json([_FORMAT, question, encoding, limits.min_cell, table.rows]))
     path = workspace.folder / f"cohort-{name[:32]}"
-    if not path.exists():
-        _write(path, question, encoding, table, limits, workspace)
-    with closing(spill.Spill(path)) as stored:
-        yield EncodedCohort(question, encoding, stored, workspace)
-
-
-def _write(
-    path: Path, question: Question, encoding: Encoding, table: Table, limits: Limits, workspace: Workspace
-) -> None:
+    if path.exists():
+        with closing(spill.Spill(path)) as stored:
+            yield EncodedCohort(question, encoding, stored, workspace)
+        return
     census = take_census(question, table, workspace)
     census.check(limits)
-    encoder, fields = Encoder.of(encoding, Sample.of(question, table), limits), _field(encoding)
-    salt = hash64(question.seed, "lots")
-
-    def encode(start: int, stop: int) -> spill.Fields:
-        selection = select(question, table, start, stop)
-        kept = slice(None) if selection.kept.all() else np.flatnonzero(selection.kept)
-        keys, outcome = table.keys(start, stop)[kept], selection.outcome[kept]
-        known, rows = ~np.isnan(outcome), len(keys)
-        controls = [truth(text, table, start, stop) for text in question.negative_controls]
-        facts = [selection.treated[kept], first_rows(keys), known, outcome == 1]
-        facts += [
-            truth(question.subgroups[name], table, start, stop).holds[kept]
-            for name in sorted(question.subgroups)
-        ]
-        facts += [control.holds[kept] for control in controls] + [control.known[kept] for control in controls]
-        small = np.zeros((2, rows), np.uint8)
-        small[0] = (mix(keys, salt) >> np.uint64(32)) * np.uint64(LOTS) >> np.uint64(32)
-        small[1] = 0 if selection.ending is None else selection.ending[kept]
-        measures = np.empty((0, rows))
-        if question.outcome_type != "binary":
-            measures = np.where(known, (outcome - encoding.outcome.centre) / encoding.outcome.scale, 0.0)[
-                None
-            ]
-        stored: list[NDArray[Any]] = [small, np.packbits(facts, axis=1), measures]
-        for field, dtype in ((_FLAGS, "uint8"), (_LEVELS, "uint8"), (_NUMBERS, "int16")):
-            members = [index for index in range(len(fields)) if fields[index] == field]
-            stored.append(np.empty((len(members), (rows + 7) // 8 if field == _FLAGS else rows), dtype))
-            for place, index in enumerate(members):
-                codes = encoder.encode(index, table.read(encoding.described[index].name, start, stop))[kept]
-                stored[-1][place] = np.packbits(codes.astype(bool)) if field == _FLAGS else codes
-        return stored
-
-    row_bytes = 1 + len(fields) // 8 + 2 * (len(fields) - fields.count(_FLAGS))
-    length = min(2 * blocks.BLOCK_ROWS, _CHUNK_BYTES // row_bytes)
-    chunks = blocks.each_block(encode, spans(table, length), workspace)
-    spill.write(path, chunks, msgspec.msgpack.encode(_Note(census, encoder.odd)))
+    packer = Packer(question, Encoder.of(encoding, Sample.of(question, table), limits), table)
+    chunks = blocks.each_block(packer.chunk, spans(table, packer.chunk_rows), workspace)
+    with spill.created(path, chunks, msgspec.msgpack.encode(_Note(census, packer.encoder.odd))) as stored:
+        yield EncodedCohort(question, encoding, stored, workspace)

@@ -5,8 +5,10 @@ import os
 import tempfile
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -31,31 +33,33 @@ class _Index(msgspec.Struct, frozen=True):
     note: bytes
 
 
-def write(path: Path, chunks: Iterable[Fields], note: bytes) -> None:
-    """The file appears whole or not at all, even after a power cut."""
+@contextmanager
+def created(path: Path, chunks: Iterable[Fields], note: bytes) -> Iterator["Spill"]:
+    """The file takes its name only once it would survive a power cut, but can be read meanwhile."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=path.parent) as folder, Path(folder, "rows").open("wb") as file:
-        written, kinds, start = [], [], 0
-        for fields in chunks:
-            offsets = [file.tell()]
-            for field in fields:
-                file.write(np.ascontiguousarray(field).data)
-                file.write(bytes(-file.tell() % 8))
-                offsets.append(file.tell())
-            kinds = [(field.dtype.name, len(field)) for field in fields]
-            written.append(
-                _Chunk(
-                    start,
-                    start := start + fields[0].shape[1],
-                    tuple(offsets),
-                    tuple(field.shape[1] for field in fields),
-                )
-            )
-        index = msgspec.msgpack.encode(_Index(tuple(kinds), tuple(written), note))
-        file.write(index + len(index).to_bytes(_TRAILER, "little"))
-        file.flush()
-        os.fsync(file.fileno())
+        _write(file, chunks, note)
+        with closing(Spill(Path(file.name))) as stored, ThreadPoolExecutor(1) as pool:
+            synced = pool.submit(os.fsync, file.fileno())
+            yield stored
+            synced.result()
         Path(file.name).replace(path)
+
+
+def _write(file: BinaryIO, chunks: Iterable[Fields], note: bytes) -> None:
+    written, kinds, start = [], [], 0
+    for fields in chunks:
+        offsets, widths = [file.tell()], tuple(field.shape[1] for field in fields)
+        for field in fields:
+            file.write(np.ascontiguousarray(field).data)
+            file.write(bytes(-file.tell() % 8))
+            offsets.append(file.tell())
+        kinds = [(field.dtype.name, len(field)) for field in fields]
+        written.append(_Chunk(start, start + widths[0], tuple(offsets), widths))
+        start += widths[0]
+    index = msgspec.msgpack.encode(_Index(tuple(kinds), tuple(written), note))
+    file.write(index + len(index).to_bytes(_TRAILER, "little"))
+    file.flush()
 
 
 class Spill:

@@ -25,6 +25,7 @@ UNIT = 256
 """psi is held as whole multiples of 1 / UNIT, so that its sums are exact."""
 
 _REACH = 6.0
+LARGEST = _REACH * UNIT
 _MOST_TERMS, _MOST_LEVELS, _MOST_PRODUCTS, _FULL_SIZE = 100, 11, 18, 56
 _FEW_ROWS = 1500
 _TURN_BITS, _TABLE_BITS = 20, 10
@@ -178,7 +179,7 @@ class Basis:
             else:
                 np.multiply(self.flag(column, codes, subgroups), float(UNIT), out=psi[column])
         for column, (left, right) in enumerate(self.products, 1 + len(self.terms)):
-            np.rint(np.clip(psi[left] * psi[right] / UNIT, -_REACH * UNIT, _REACH * UNIT), out=psi[column])
+            np.rint(np.clip(psi[left] * psi[right] / UNIT, -LARGEST, LARGEST), out=psi[column])
         for column, wave in enumerate(self.waves, self.size - len(self.waves)):
             phase = np.full(psi.shape[1], wave.phase, np.int32)
             for covariate, frequency in zip(wave.covariates, wave.frequencies, strict=True):

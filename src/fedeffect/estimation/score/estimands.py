@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.estimation.cohort.encoded import Block
-from fedeffect.estimation.score.basis import UNIT, Basis
+from fedeffect.estimation.score.basis import LARGEST, UNIT, Basis
 from fedeffect.estimation.score.fixed import Integers, fixed, product, totals
 from fedeffect.estimation.score.scores import Response, Scores, in_own_arm
 from fedeffect.estimation.score.survey import Survey
@@ -15,6 +15,9 @@ from fedeffect.study.conditions import Mask
 # An effect's sums, in order. Pairs run (control, treated).
 TOTALS, PRODUCTS, FOURTH = slice(0, 3), slice(3, 9), 9
 EXPECTED, SQUARED_WEIGHTS, ARM_ROWS, BIAS = slice(10, 12), slice(12, 14), slice(14, 16), slice(16, None)
+
+SHAPE_ROWS = 1 << 19
+"""C only gives the variance's shape over patients, so it is summed over no more rows than this."""
 
 ROOT_GAIN = 16
 """psi sqrt(v) is held in units this much finer than psi's, since v is small for a rare outcome."""
@@ -111,28 +114,28 @@ def _sensitivity(block: Block, scores: Scores, effect: Floats) -> Integers:
     return totals(fixed(terms))
 
 
-def basis_sums(block: Block, scores: Scores, basis: Basis, survey: Survey) -> dict[str, Integers]:
+def basis_sums(block: Block, scores: Scores, basis: Basis, survey: Survey, start: int) -> dict[str, Integers]:
     psi = basis.units(
         {index: block.codes[index] for index in basis.covariates}, block.subgroups, survey.levelled
     )
-    outcome, largest = scores.outcome, float(max(psi.max(), -psi.min(), UNIT))
+    outcome = scores.outcome
     signed = np.where(block.treated, scores.inverse[1], -scores.inverse[0])
     effect = outcome.means[1] - outcome.means[0] + signed * outcome.residual
-    sums = {"vectors": product(psi, fixed(np.array([effect, *outcome.bias])), largest).T}
-    sums["gram"] = product(psi, psi, largest)
+    sums = {"vectors": product(psi, fixed(np.array([effect, *outcome.bias])), LARGEST).T}
+    sums["gram"] = product(psi, psi, LARGEST)
     if basis.by_arm:
         sums["regressions"] = np.array(
             [_regression(psi, block, arm) for arm in (~block.treated, block.treated)]
         )
-    psi *= ROOT_GAIN * np.sqrt(
-        scores.inverse[0] * outcome.variance[0] + scores.inverse[1] * outcome.variance[1]
-    )
-    np.rint(psi, out=psi)
-    return sums | {"variance": product(psi, psi, float(max(psi.max(), -psi.min())))}
+    if start < SHAPE_ROWS:
+        variance = scores.inverse[0] * outcome.variance[0] + scores.inverse[1] * outcome.variance[1]
+        rooted = np.rint((psi * (ROOT_GAIN * np.sqrt(variance)))[:, : SHAPE_ROWS - start])
+        sums["variance"] = product(rooted, rooted, float(max(rooted.max(), -rooted.min())))
+    return sums
 
 
 def _regression(psi: Floats, block: Block, arm: Mask) -> Integers:
     """Sum of z z' over an arm, with z = (psi, Y), in units of 1 / (UNIT ONE)."""
     psi, outcome = psi[:, arm & block.known], block.outcome[arm & block.known]
-    upper = product(psi, fixed(np.vstack([psi / UNIT, outcome])), float(np.abs(psi).max(initial=UNIT)))
+    upper = product(psi, fixed(np.vstack([psi / UNIT, outcome])), LARGEST)
     return np.vstack([upper, np.r_[upper[:, -1], UNIT * totals(fixed(outcome[None] * outcome))]])

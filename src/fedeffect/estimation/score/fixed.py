@@ -13,6 +13,7 @@ Integers = NDArray[Any]
 """Python integers, which have no largest value."""
 
 ONE = float(1 << 26)
+_STRETCH = 512
 
 
 def fixed(values: Floats) -> Floats:
@@ -32,14 +33,24 @@ def product(left: Floats, right: Floats, largest_left: float = 1.0) -> Integers:
     if not np.isfinite(sizes).all() or digit < 2:
         raise OverflowError("a score is too large to be summed")
     large = sizes > digit
-    sums = left @ right.T
+    sums = _multiply(left, right)
     if not large.any():
         return sums.astype(np.int64).astype(object)
     high = np.rint(right[large] / digit)
-    sums[:, large] = left @ (right[large] - high * digit).T
+    sums[:, large] = _multiply(left, right[large] - high * digit)
     exact = sums.astype(np.int64).astype(object)
     exact[:, large] += int(digit) * product(left, high, largest_left)
     return exact
+
+
+def _multiply(left: Floats, right: Floats) -> Floats:
+    """In short stretches, for which BLAS has kernels that skip the packing: three times quicker when thin."""
+    whole = left.shape[1] - left.shape[1] % _STRETCH
+    if len(left) == 1 or left is right or not (whole and len(left) and len(right)):
+        return left @ right.T
+    lefts, rights = (side[:, :whole].reshape(len(side), -1, _STRETCH) for side in (left, right))
+    stretches = lefts.transpose(1, 0, 2) @ rights.transpose(1, 2, 0)
+    return stretches.sum(0) + left[:, whole:] @ right[:, whole:].T
 
 
 def totals(values: Floats) -> Integers:

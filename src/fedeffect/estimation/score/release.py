@@ -16,7 +16,7 @@ from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import checks, summary
 from fedeffect.estimation.score.basis import UNIT
-from fedeffect.estimation.score.estimands import EXPECTED, FOURTH, ROOT_GAIN
+from fedeffect.estimation.score.estimands import EXPECTED, FOURTH, ROOT_GAIN, SHAPE_ROWS
 from fedeffect.estimation.score.fixed import ONE
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats
@@ -115,7 +115,8 @@ def draft(
             effect[FOURTH] = min(coarse(effect[FOURTH], 3), 1e100)
             effect[EXPECTED] *= 1.0 if name.startswith("control") else noise
     triangle = np.triu_indices(request.basis.size)
-    variance = sums["variance"] * ((noise[0] + noise[1]) / 2 / (ROOT_GAIN * ROOT_GAIN))
+    gain = max(cohort.rows / SHAPE_ROWS, 1.0) / (ROOT_GAIN * ROOT_GAIN)
+    variance = sums["variance"] * (gain * (noise[0] + noise[1]) / 2)
     others = {
         "sensitivity": np.clip(sums["sensitivity"] / ONE, -1e100, 1e100),
         "vectors": np.vstack([sums["gram"][0] / (UNIT * UNIT), sums["vectors"] / (UNIT * ONE)]),

@@ -21,7 +21,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         block = cohort.block(start, stop)
         scores = scorer(block)
         sums = estimands.effect_sums(block, scores, survey)
-        sums |= estimands.basis_sums(block, scores, request.basis, survey)
+        sums |= estimands.basis_sums(block, scores, request.basis, survey, start)
         sums |= checks.support_sums(block, scores, cohort.census, survival)
         if start < checks.BALANCE_ROWS:
             sums |= checks.balance_sums(block, scores, request.encoding, start)

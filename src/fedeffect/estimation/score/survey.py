@@ -19,7 +19,7 @@ from fedeffect.study.conditions import Mask
 
 Counts = NDArray[np.int64]
 
-_ROWS = 32_768
+_ROWS = 131_072
 _MOST_ATOMS = 16_384
 _PRIME = 2**31 - 1
 
@@ -38,7 +38,7 @@ class Survey:
 class _Atoms:
     """The distinct patterns of (arm, flags...), each with its number of patients who have an outcome."""
 
-    hashes: NDArray[np.uint64]
+    hashes: NDArray[np.unsignedinteger]
     patterns: Mask
     patients: Counts
 
@@ -56,7 +56,7 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         return Survey((), (), np.ones((2, 0)), {}, {})
     tallies: dict[str, Counts] = {}
     atoms = _Atoms(
-        np.zeros(0, np.uint64), np.zeros((1 + len(basis.flag_columns), 0), bool), np.zeros(0, np.int64)
+        np.zeros(0, np.uint16), np.zeros((1 + len(basis.flag_columns), 0), bool), np.zeros(0, np.int64)
     )
 
     def count(start: int, stop: int) -> tuple[dict[str, Counts], Block, Mask]:
@@ -86,27 +86,36 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
 
 
 def _atoms(block: Block, flags: Mask) -> _Atoms:
-    hashes = np.zeros(flags.shape[1], np.uint64)
-    for flag, salt in zip(flags, Stream("atoms").bits(len(flags)), strict=True):
+    """Up to 16 flags are their own hash, which sorts in linear time."""
+    count, known = len(flags), slice(None) if block.known.all() else block.known
+    salts = 1 << np.arange(count, dtype=np.uint16) if count <= 16 else Stream("atoms").bits(count)
+    hashes = np.zeros(flags.shape[1], salts.dtype)
+    for flag, salt in zip(flags, salts, strict=True):
         hashes += flag * salt
-    return _Atoms(hashes[block.known], flags[:, block.known], block.first[block.known].astype(np.int64))
+    return _Atoms(hashes[known], flags[:, known], block.first[known].astype(np.int64))
 
 
-def _crossed(flags: Mask, rows: Mask) -> Counts:
-    """How many of these rows have each pair of (1, flags...). Bits are counted 64 at a time."""
-    packed = np.packbits(np.vstack([rows, flags[1:] & rows]), axis=1)
-    words = np.pad(packed, ((0, 0), (0, -packed.shape[1] % 8))).view(np.uint64)
-    return np.array([np.bitwise_count(row & words).sum(1, dtype=np.int64) for row in words])
+def _words(flags: Mask) -> NDArray[np.uint64]:
+    packed = np.packbits(flags, axis=1)
+    return np.pad(packed, ((0, 0), (0, -packed.shape[1] % 8))).view(np.uint64)
+
+
+def _crossed(words: NDArray[np.uint64], rows: Mask) -> Counts:
+    """How many of these rows have each pair of flags, counted 64 at a time."""
+    return np.array(
+        [np.bitwise_count(flag & words).sum(1, dtype=np.int64) for flag in words & _words(rows[None])]
+    )
 
 
 def _tally(request: ScoreRequest, block: Block, flags: Mask) -> dict[str, Counts]:
     arms = (~block.treated, block.treated)
     counted = [arm & block.first & block.known for arm in arms]
+    words = _words(np.vstack([np.ones_like(block.first), flags[1:]]))
     tally = {
-        "rows": _crossed(flags, np.ones_like(block.first)),
-        "patients": _crossed(flags, block.first),
-        "recorded": np.array([_crossed(flags, arm & block.known) for arm in arms]),
-        "counted": np.array([_crossed(flags, arm) for arm in counted]),
+        "rows": _crossed(words, np.ones_like(block.first)),
+        "patients": _crossed(words, block.first),
+        "recorded": np.array([_crossed(words, arm & block.known) for arm in arms]),
+        "counted": np.array([_crossed(words, arm) for arm in counted]),
         "control rows": np.array([_counts(block.controls_known, arm) for arm in arms]),
         "control patients": np.array([_counts(block.controls_known, arm & block.first) for arm in arms]),
     }
