@@ -25,6 +25,7 @@ MARGIN = 0.003
 """A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
 FALSE_ALARM = 0.005
 """The most, over all sites, by which chance alone may make a gap look real."""
+_LEAST_WEIGHT = 1e-3  # of a patient
 
 Pick = Callable[[SiteSums], Effect | None]
 
@@ -142,7 +143,7 @@ class Network:
 def _pool(sites: Sequence[SiteSums], pick: Pick) -> Effect | None:
     effects = [effect for effect in map(pick, sites) if effect is not None and effect.rows > 0]
     together = pooled(effects) if effects else None
-    return together if together is not None and together.weight > 0 else None
+    return together if together is not None and together.weight > _LEAST_WEIGHT else None
 
 
 def _stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> Sums:

@@ -98,7 +98,9 @@ def _pool(network: Network, sites: Sequence[SiteSums]) -> Pooled | None:
     parts = []
     for site in sites:
         if (basis := site.basis) is not None and basis.gram is not None:
-            shape = basis.gram if basis.variance is None or basis.variance[0, 0] <= 0 else basis.variance
+            shape = basis.variance
+            if shape is None or not np.max(shape) < 1e4 * shape[0, 0]:
+                shape = basis.gram
             # The models give the variance's shape over patients, and the scores themselves its size.
             noise = (0.9 * shape / shape[0, 0] + 0.1 * basis.gram / basis.gram[0, 0]) * site.everyone.variance
             parts.append((basis.gram, basis.scores, noise * site.rows * site.rows, basis.bias))

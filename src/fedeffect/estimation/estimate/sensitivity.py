@@ -21,6 +21,7 @@ from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
 
 STRENGTHS = (0.01, 0.03, 0.05, 0.1)
 FEWEST_CONTROLS = 5
+_NEGLIGIBLE = 1e-60
 
 
 def negative_controls(network: Network) -> dict[str, Interval | None]:
@@ -33,7 +34,7 @@ def sensitivity(network: Network, headline: Interval, risk_ratio: Interval | Non
     parts = [site.sensitivity for site in network.agreeing if site.sensitivity is not None]
     moments = reduce(add, parts) if parts else None
     calibrated = _calibrated(network, headline)
-    if moments is None or moments.means[1:].min() <= 0:
+    if moments is None or moments.weight < 1 or moments.means[1:].min() < _NEGLIGIBLE:
         return Sensitivity(None, None, (), *_e_values(risk_ratio), calibrated)
     if not network.is_risk:  # VanderWeele and Ding's conversion of a standardised difference
         ends = np.array([headline.estimate, headline.low, headline.high])
@@ -57,7 +58,7 @@ def _bound(moments: Moments, headline: Interval, strength: float) -> Bound:
 def _robustness(moments: Moments, headline: Interval) -> tuple[float, float]:
     """The strengths at which the estimate's bound, and its interval, reach zero."""
     square = headline.estimate * headline.estimate / float(moments.means[1] * moments.means[2])
-    point = (math.sqrt(square * square + 4 * square) - square) / 2
+    point = 2 * math.sqrt(square) / (math.sqrt(square + 4) + math.sqrt(square))
     if headline.low <= 0 <= headline.high:
         return point, 0.0
 

@@ -1,0 +1,52 @@
+"""Whatever summary the coordinator accepts from a faulty site, an estimate must still come out."""
+
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation import check_summary
+from fedeffect.estimation.estimate import combine
+from fedeffect.estimation.protocol import BadSummary
+from fedeffect.exact.message import Message
+from tests.estimation.combining.studies import binary, hospitals, run, sound
+
+SEEDS = 40
+
+
+def spoilt(request, site, summary, rng):
+    """Scales runs of numbers by wild factors, and keeps each change that the checks let through."""
+    names = [name for name, array in summary.arrays.items() if array.dtype == float and array.size]
+    for _ in range(40):
+        name = rng.choice(names)
+        array = summary.arrays[name].copy()
+        flat = array[rng.integers(len(array))] if array.ndim > 1 else array
+        start = rng.integers(flat.size)
+        factor = rng.choice([0.0, -1.0, 1e-300, 1e-30, 1e-6, 1e6, -1e12, 1e30, 1e90])
+        flat.reshape(-1)[start : start + rng.choice([1, 2, 6, 1000])] *= factor
+        changed = Message(summary.meta, {**summary.arrays, name: array})
+        with suppress(BadSummary):
+            check_summary(request, site, changed)
+            summary = changed
+    return summary
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize(("make", "count"), [(sound, 10), (sound, 1), (binary, 2), (binary, 4)])
+def test_an_accepted_summary_never_stops_the_estimate(make, count):
+    study = make()
+    summaries = dict(list(study.summaries.items())[:count])
+    for seed in range(SEEDS):
+        odd = spoilt(study.request, "site_00", summaries["site_00"], np.random.default_rng(seed))
+        assert combine(study.request, summaries | {"site_00": odd}, []).encode(), seed
+
+
+@pytest.mark.parametrize("factor", [1e-3, 1e3])
+def test_a_site_in_other_units_does_not_move_the_others(factor):
+    sites = hospitals()
+    sites[0]["y"] *= factor
+    found, before = run(sites).estimate, sound().estimate
+    assert found.sites[0].status == "discordant"
+    assert found.effect.estimate == pytest.approx(before.effect.estimate, abs=0.05)
+    for site, was in zip(found.sites[1:], before.sites[1:], strict=True):
+        assert site.effect.estimate == pytest.approx(was.effect.estimate, abs=0.1)
