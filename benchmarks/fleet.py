@@ -9,9 +9,10 @@ FLEET holds every private key, so it suits a test and nothing else.
 
 import json
 import shutil
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -30,13 +31,32 @@ class Fleet:
 
     @cached_property
     def world(self) -> synth.World:
-        return synth.make_world(**json.loads((self.path / "world.json").read_text()))
+        recipe = json.loads((self.path / "world.json").read_text())
+        kept = recipe.pop("sites", None)
+        world = synth.make_world(**recipe)
+        step = len(world.sites) // (kept or len(world.sites))
+        return replace(world, sites=world.sites[step // 2 :: step][:kept])
 
     def home(self, name: str) -> Home:
         return Home(self.path / "homes" / name)
 
     def analysts(self) -> list[Home]:
         return [Home(path) for path in sorted((self.path / "homes").glob("analyst-*"))]
+
+
+def enrol(folder: Path, recipe: dict[str, Any], replicas: tuple[Replica, ...], analysts: int) -> Fleet:
+    authority = Authority.create(folder / "authority", Network(recipe["scenario"], replicas))
+    (folder / "world.json").write_text(json.dumps(recipe))
+    fleet = Fleet(folder)
+    for identity in [
+        *(Identity("coordinator", replica.name) for replica in replicas),
+        *(Identity("site", site.name) for site in fleet.world.sites),
+        *(Identity("analyst", f"analyst-{number:03}") for number in range(analysts)),
+        Identity("auditor", "auditor"),
+        Identity("operator", "operator"),
+    ]:
+        authority.enrol(fleet.home(identity.name).path, identity)
+    return fleet
 
 
 @click.group(help=__doc__)
@@ -60,17 +80,7 @@ def plan(
         Replica(f"coordinator-{number + 1}", host, *range(port + 3 * number, port + 3 * number + 3))
         for number, host in enumerate(coordinators.split(","))
     )
-    authority = Authority.create(folder / "authority", Network(scenario, replicas))
-    (folder / "world.json").write_text(json.dumps({"scenario": scenario, "scale": scale, "seed": seed}))
-    fleet = Fleet(folder)
-    for identity in [
-        *(Identity("coordinator", replica.name) for replica in replicas),
-        *(Identity("site", site.name) for site in fleet.world.sites),
-        *(Identity("analyst", f"analyst-{number:03}") for number in range(analysts)),
-        Identity("auditor", "auditor"),
-        Identity("operator", "operator"),
-    ]:
-        authority.enrol(fleet.home(identity.name).path, identity)
+    enrol(folder, {"scenario": scenario, "scale": scale, "seed": seed}, replicas, analysts)
 
 
 @main.command()

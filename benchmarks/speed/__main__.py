@@ -1,52 +1,139 @@
-"""python -m benchmarks.speed one|week|burst FLEET RECORD, then: report FLEET RECORD."""
+"""Times studies from submission to estimate, and checks every answer.
 
+\b
+python -m benchmarks.speed one FOLDER --far       # a cold study of Meridian
+python -m benchmarks.speed week FOLDER --far --offline 3 --slow 2 --kill --wait-s 30 --readers 300
+python -m benchmarks.speed burst FOLDER --far --readers 300
+python -m benchmarks.speed one FOLDER --scenario thousand --site-cores 1 --offline 25 --slow 25 --wait-s 30
+
+Each starts a fresh network on this machine; FOLDER keeps the tables and truths for the next. With --running,
+FOLDER is a fleet that `benchmarks.fleet` laid out and that already runs elsewhere. `tables` only makes them.
+"""
+
+import asyncio
+import shutil
+import time
+from dataclasses import dataclass
 from pathlib import Path
+from statistics import median
 
 import click
-import msgspec
 import uvloop
 
-from benchmarks.fleet import Fleet
-from benchmarks.speed import report as reporting
+from benchmarks.fleet import Fleet, enrol
+from benchmarks.speed import logs, tables, trouble
 from benchmarks.speed.load import Load, audit_all
+from benchmarks.speed.machine import Machine, started
 from benchmarks.speed.record import Record
+from benchmarks.speed.report import report
 from benchmarks.speed.traffic import Arrival, arrivals
+from fedeffect.local.ports import LOOPBACK, Ports
+from fedeffect.wire.home import Replica
+
+WEEK_GAP_S = 3600 / 200
+
+
+@dataclass(frozen=True)
+class Trial:
+    case: str
+    studies: int
+    readers: int
+    wait_s: float | None
+    linger_s: float
+    features: int | None
+    seed: int
+    offline: int
+    slow: int
+    kill: bool
+
+    def plan(self, fleet: Fleet) -> list[Arrival]:
+        if self.case == "one":
+            return [Arrival(0, 0, 0)]
+        over_s = WEEK_GAP_S * self.studies if self.case == "week" else 0.0
+        return arrivals(fleet.world, self.studies, over_s, len(fleet.analysts()), self.seed)
+
+    async def run(self, fleet: Fleet, machine: Machine | None = None) -> Record:
+        settings: dict[str, object] = {"seed": self.seed, "features": self.features}
+        if self.wait_s is not None:
+            settings["coverage"] = {"wait_s": self.wait_s, "min_site_share": 0.7, "min_patient_share": 0.6}
+        plan, troubles = self.plan(fleet), []
+        async with Load(fleet, settings, self.linger_s) as load, asyncio.TaskGroup() as group:
+            if machine:
+                troubles.append(trouble.afflict(machine, self.offline, self.slow, self.seed))
+                troubles += [trouble.kill_at_peak(machine, plan)] if self.kill else []
+            tasks = list(map(group.create_task, troubles))
+            record = await load.run(plan, self.readers)
+            for task in tasks:
+                task.cancel()
+        return record
+
+
+def measure(fleet: Fleet, machine: Machine, trial: Trial) -> Record:
+    before = machine.cpu_s()
+    record = uvloop.run(trial.run(fleet, machine))
+    used = {name: (s - before[name]) / len(record.outcomes) for name, s in machine.cpu_s().items()}
+    for role, names in (("site", machine.sites), ("coordinator", machine.coordinators)):
+        each, peak = [used[name] for name in names], max(map(machine.peak_mib, names))
+        cpu = f"{sum(each):.1f} in all, median {median(each):.1f}, most {max(each):.1f}"
+        print(f"{len(names)} {role}s' CPU-s a study: {cpu}; peak {peak:.0f} MiB")
+    uvloop.run(audit_all(fleet, record))
+    return record
 
 
 @click.command(help=__doc__)
-@click.argument("case", type=click.Choice(["one", "week", "burst", "report"]))
+@click.argument("case", type=click.Choice(["one", "week", "burst", "tables"]))
 @click.argument("folder", type=Path)
-@click.argument("out", type=Path)
+@click.option("--scenario", default="meridian")
+@click.option("--scale", default=1.0)
+@click.option("--data-seed", default=0)
+@click.option("--sites", type=int, help="Keep only this many, spread evenly over the sizes.")
+@click.option("--site-cores", default=2)
+@click.option("--far", is_flag=True, help="Give each site a 40 ms round trip and 100 Mbit/s.")
+@click.option("--running", is_flag=True)
 @click.option("--studies", default=200, help="For `week`, they arrive at 200 an hour.")
 @click.option("--readers", default=0, help="Analysts who read a result every two seconds meanwhile.")
 @click.option("--wait-s", type=float, help="Let studies go without sites after this long.")
 @click.option("--linger-s", default=0.0, help="How long to wait for complete versions at the end.")
 @click.option("--features", type=int)
-@click.option("--seed", default=0, help="A new seed makes every study cold.")
+@click.option("--seed", default=0, help="For the studies, their arrivals and the faults.")
+@click.option("--offline", default=0, help="Sites that are offline at any one time.")
+@click.option("--slow", default=0, help="Sites that run at a fifth of their speed at any one time.")
+@click.option("--kill", is_flag=True, help="Kill a coordinator at the peak.")
 def main(
-    case: str,
     folder: Path,
-    out: Path,
-    studies: int,
-    readers: int,
-    wait_s: float | None,
-    linger_s: float,
-    features: int | None,
-    seed: int,
+    scenario: str,
+    scale: float,
+    data_seed: int,
+    sites: int | None,
+    site_cores: int,
+    far: bool,
+    running: bool,
+    **options: object,
 ) -> None:
-    fleet = Fleet(folder)
-    if case == "report":
-        raise SystemExit(not reporting.report(fleet, msgspec.json.decode(out.read_bytes(), type=Record)))
-    settings: dict[str, object] = {"seed": seed, "features": features}
-    if wait_s is not None:
-        settings["coverage"] = {"wait_s": wait_s, "min_site_share": 0.7, "min_patient_share": 0.6}
-    over_s = 18.0 * studies if case == "week" else 0.0
-    analysts = len(fleet.analysts())
-    plan = [Arrival(0, 0, 0)] if case == "one" else arrivals(fleet.world, studies, over_s, analysts, seed)
-    record = uvloop.run(Load(fleet, settings, linger_s).run(plan, readers))
-    out.write_bytes(msgspec.json.encode(record))
-    uvloop.run(audit_all(fleet, record))
-    out.write_bytes(msgspec.json.encode(record))
+    trial = Trial(**options)
+    if running:
+        fleet, kept = Fleet(folder), folder
+        record = uvloop.run(trial.run(fleet))
+        uvloop.run(audit_all(fleet, record))
+    else:
+        kept = folder / f"{scenario}-{scale:g}-{data_seed}"
+        shutil.rmtree(folder / "fleet", ignore_errors=True)
+        with Ports() as ports:
+            names = (f"coordinator-{number}" for number in (1, 2, 3))
+            replicas = tuple(Replica(name, LOOPBACK, *(ports.claim() for _ in range(3))) for name in names)
+            world = {"scenario": scenario, "scale": scale, "seed": data_seed, "sites": sites}
+            fleet = enrol(folder / "fleet", world, replicas, 1 if trial.case == "tables" else 300)
+            paths, began = tables.write(fleet, kept), time.monotonic()
+            if trial.case == "tables":
+                return
+            with started(fleet, paths, ports, site_cores, far) as machine:
+                rows = sum(site.rows for site in fleet.world.sites)
+                print(f"{len(paths):,} sites read {rows:,} rows in {time.monotonic() - began:.1f} s")
+                record = measure(fleet, machine, trial)
+        logs.report_rounds(fleet)
+    truths = tables.truths(fleet, {outcome.study for outcome in record.outcomes}, kept)
+    raise SystemExit(not report(record, truths))
 
 
-main()
+if __name__ == "__main__":
+    main()

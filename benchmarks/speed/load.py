@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import sys
 import tempfile
 import time
 from contextlib import AsyncExitStack
@@ -32,23 +33,28 @@ class Load:
         """`settings` go into every study. Later versions are followed for `linger_s` after the last study."""
         self._fleet, self._settings, self._linger_s = fleet, settings, linger_s
         self._record = Record([], [])
+        self._stack = AsyncExitStack()
         self._diallers: list[Dialler] = []
         self._followers: list[asyncio.Task[None]] = []
 
+    async def __aenter__(self) -> "Load":
+        for home in self._fleet.analysts():
+            self._diallers.append(await self._stack.enter_async_context(Dialler(home, PATIENCE_S)))
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._stack.aclose()
+
     async def run(self, arrivals: list[Arrival], readers: int) -> Record:
-        async with AsyncExitStack() as stack:
-            for home in self._fleet.analysts():
-                self._diallers.append(await stack.enter_async_context(Dialler(home, PATIENCE_S)))
-            self._began = time.monotonic()
-            reading = [asyncio.create_task(self._read(analyst)) for analyst in range(readers)]
-            await asyncio.gather(*map(self._submit, arrivals))
-            if self._followers:
-                await asyncio.wait(self._followers, timeout=self._linger_s)
-            for task in (*reading, *self._followers):
-                task.cancel()
-            for outcome in self._record.outcomes:
-                if outcome.versions:
-                    await self._diallers[outcome.analyst].call(api.CLOSE, study=outcome.id)
+        self._began = time.monotonic()
+        reading = [asyncio.create_task(self._read(analyst)) for analyst in range(readers)]
+        await asyncio.gather(*map(self._submit, arrivals))
+        if self._followers:
+            await asyncio.wait(self._followers, timeout=self._linger_s)
+        for task in (*reading, *self._followers):
+            if task.done():
+                task.result()
+            task.cancel()
         return self._record
 
     def _now(self) -> float:
@@ -62,7 +68,7 @@ class Load:
         outcome = Outcome(arrival.study, arrival.analyst, status.study, arrival.at_s, 0.0, [])
         self._record.outcomes.append(outcome)
         await self._await_version(outcome)
-        print(f"{self._now():7.1f} s: study {outcome.id} took {self._now() - arrival.at_s:.1f} s", flush=True)
+        print(f"at {self._now():.1f} s, a study took {self._now() - arrival.at_s:.1f} s", file=sys.stderr)
         if outcome.versions and not self._is_complete(outcome):
             outcome.forced_s = study["coverage"]["wait_s"] if "coverage" in study else 0.0
             self._followers.append(asyncio.create_task(self._follow(outcome)))

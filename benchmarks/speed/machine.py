@@ -1,0 +1,138 @@
+"""A whole fleet on this machine, with each node pinned to its share of the cores."""
+
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import psutil
+import uvloop
+from msgspec.structs import replace
+
+from benchmarks.fleet import Fleet
+from benchmarks.speed.links import relay
+from fedeffect import coordinator, site
+from fedeffect.client import Client
+from fedeffect.local.network import SITES_PER_CORE, _prepare_to_fork
+from fedeffect.local.ports import Ports
+from fedeffect.local.processes import Node, Processes
+from fedeffect.site.home import SiteHome
+from fedeffect.site.policy import open_policy
+from fedeffect.site.tables.source import Source
+from fedeffect.wire.home import write_toml
+
+COORDINATORS_SHARE = 6 / 32
+
+
+@dataclass(frozen=True)
+class Cores:
+    load: list[int]
+    relay: list[int]
+    coordinators: list[int]
+    sites: list[int]
+
+    @classmethod
+    def divide(cls) -> "Cores":
+        cores = sorted(os.sched_getaffinity(0))
+        if len(cores) < 8:
+            return cls(cores, cores, cores, cores)
+        first_site = 2 + round(COORDINATORS_SHARE * len(cores))
+        return cls(cores[:1], cores[1:2], cores[2:first_site], cores[first_site:])
+
+    def seat(self, rows: Mapping[str, int], each: int) -> dict[str, list[int]]:
+        """Largest site first, each on the cores that hold fewest rows so far."""
+        held = {tuple(self.sites[at : at + each]): 0 for at in range(0, len(self.sites) - each + 1, each)}
+        seats = {}
+        for name in sorted(rows, key=rows.__getitem__, reverse=True):
+            emptiest = min(held, key=held.__getitem__)
+            held[emptiest] += rows[name]
+            seats[name] = list(emptiest)
+        return seats
+
+
+@dataclass(frozen=True)
+class Machine:
+    cores: Cores
+    sites: dict[str, int]
+    coordinators: dict[str, int]
+    """Process ids, by name."""
+
+    def kill_a_coordinator(self) -> None:
+        os.kill(self.coordinators.popitem()[1], signal.SIGKILL)
+
+    def cpu_s(self) -> dict[str, float]:
+        """A coordinator's includes its workers and its etcd."""
+        nodes = self.sites | self.coordinators
+        return {name: sum(sum(p.cpu_times()[:2]) for p in self._family(name)) for name in nodes}
+
+    def peak_mib(self, name: str) -> float:
+        statuses = (Path(f"/proc/{process.pid}/status").read_text() for process in self._family(name))
+        return sum(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) / 1024
+
+    def _family(self, name: str) -> list[psutil.Process]:
+        if name in self.sites:
+            return [psutil.Process(self.sites[name])]
+        node = psutil.Process(self.coordinators[name])
+        return [node, *node.children(recursive=True)]
+
+
+def _pinned(cores: list[int], serve: Callable[[Path], object], home: Path) -> None:
+    os.sched_setaffinity(0, cores)
+    serve(home)
+
+
+def _node(fleet: Fleet, name: str, role: str, cores: list[int], serve: Callable[[Path], object]) -> Node:
+    home = fleet.home(name)
+    return Node(name, role, home.path, home.data, home.path / "node.log", partial(_pinned, cores, serve))
+
+
+def _reroute(home: SiteHome, ports: Ports) -> dict[int, int]:
+    network = home.network()
+    relayed = tuple(replace(replica, port=ports.claim()) for replica in network.coordinators)
+    write_toml(home.path / "network.toml", replace(network, coordinators=relayed))
+    return {near.port: far.port for near, far in zip(relayed, network.coordinators, strict=True)}
+
+
+@contextmanager
+def started(
+    fleet: Fleet, tables: Mapping[str, Path], ports: Ports, site_cores: int, far: bool
+) -> Iterator[Machine]:
+    """Yields once every site has read its table. This forks, so call it before any thread starts."""
+    cores, homes = Cores.divide(), {name: SiteHome(fleet.home(name).path) for name in tables}
+    _prepare_to_fork()
+    with ExitStack() as stack:
+        processes = Processes()
+        stack.callback(processes.stop)
+        stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        machine = Machine(cores, {}, {})
+        for replica in fleet.home("operator").network().coordinators:
+            coordinator.found(fleet.home(replica.name).path)
+            node = _node(fleet, replica.name, "coordinator", cores.coordinators, coordinator.serve)
+            machine.coordinators[replica.name] = processes.start(node)
+        if far:
+            links = [_reroute(home, ports) for home in homes.values()]
+            processes.start(_node(fleet, "links", "relay", cores.relay, lambda _: uvloop.run(relay(links))))
+        for name, seat in cores.seat({s.name: s.rows for s in fleet.world.sites}, site_cores).items():
+            homes[name].configure(Source(path=str(tables[name].absolute())), open_policy())
+            node = _node(fleet, name, "site", seat, site.serve)
+            machine.sites[name] = processes.start(node, waits_its_turn=True)
+        os.sched_setaffinity(0, cores.load)
+        _admit_sites(fleet, machine, processes)
+        yield machine
+
+
+def _admit_sites(fleet: Fleet, machine: Machine, processes: Processes) -> None:
+    admitted = online = 0
+    with Client(fleet.home("operator").path, patience_s=120) as client:
+        while online < len(machine.sites) or len(client.health().reachable) < len(machine.coordinators):
+            turns = min(len(machine.sites), online + SITES_PER_CORE * len(machine.cores.sites))
+            processes.admit(max(turns - admitted, 0))
+            admitted = max(turns, admitted)
+            if deaths := processes.reap():
+                raise RuntimeError(str(deaths[0]))
+            time.sleep(0.3)
+            online = sum(each.state == "online" for each in client.sites())
