@@ -70,6 +70,12 @@ def test_flags_that_differ_only_beyond_the_gathered_atoms_are_still_told_apart(m
         assert released(a=range(1000), b=[*range(1000), extra], c=range(1000, 2000)) == {"a", "c"}
 
 
+def test_subgroups_that_differ_only_in_a_few_patients_with_no_outcome_are_not_both_released():
+    sites, subgroups = with_groups(a=range(500), b=range(503))
+    sites["site_0"]["days"][500:520] = np.nan
+    assert sums_of(run(sites, subgroups=subgroups)).subgroups["b"] is None
+
+
 @settings(max_examples=200, deadline=None)
 @given(st.lists(st.sampled_from([0, 0, 1, 2, 5, 10, 11, 40, 10**7]), min_size=8, max_size=8))
 def test_no_combination_of_accepted_flags_isolates_a_few_patients(sizes):

@@ -110,6 +110,14 @@ def test_a_lab_may_be_blank_in_some_rows_at_a_whole_site_and_in_a_profile():
     assert "lab is blank" in [each.covariate for each in blank.estimate.balance]
 
 
+def test_a_profile_coded_unlike_the_study_is_an_error():
+    finished = run(wards(2000), modifiers=["diabetes", "payer"])
+    assert len(finished.predict(MemoryTable.of({"diabetes": [0, 1], "payer": ["B", "rare"]}))) == 2
+    for column, value in (("diabetes", "yes"), ("diabetes", 2), ("payer", "medicare")):
+        with pytest.raises(ValueError, match=column):
+            finished.predict(MemoryTable.of({"diabetes": [1], "payer": ["a"], column: [value]}))
+
+
 @pytest.mark.parametrize("value", [np.nan, np.inf, 1e300])
 def test_an_outcome_that_is_no_number_is_counted_and_never_summed(value):
     sites = wards(1000, 1000)

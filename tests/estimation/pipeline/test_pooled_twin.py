@@ -136,6 +136,14 @@ def test_missing_outcomes_are_weighted_for_and_differential_loss_is_flagged():
     assert check(estimate, "differential_loss").sentence in estimate.warnings
 
 
+def test_an_outcome_that_the_covariates_nearly_fix_keeps_its_narrow_interval():
+    sites = wards(400)
+    columns = sites["site_0"]
+    columns["days"] = 20 * columns["risk"] + np.random.default_rng(1).normal(size=400)
+    twin = Twin(columns, "days")
+    assert run(sites).estimate.standard_error < 1.4 * ratio(twin.g1 - twin.g0, np.ones(400))[1]
+
+
 def test_one_huge_outcome_is_summed_in_full():
     sites = wards(1000, 1000)
     for columns in sites.values():

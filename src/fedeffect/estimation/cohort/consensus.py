@@ -22,6 +22,7 @@ from fedeffect.study.model import Question
 
 _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
 _FEW_VALUES = 12
+_NEGLIGIBLE = 0.001
 _MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
@@ -34,7 +35,7 @@ def agree(question: Question, profiles: Sequence[Profile]) -> Encoding:
         for index, name in enumerate(question.described)
     )
     columns, proxies = described[: len(question.covariates)], described[len(question.covariates) :]
-    unknown = any(profile.outcomes_unknown for profile in profiles)
+    unknown = any(profile.unknown > _NEGLIGIBLE * profile.rows for profile in profiles)
     outcome = Outcome(unknown=unknown)
     if question.outcome_type == "continuous":
         found = _number(question.outcome, [profile.outcome for profile in profiles], blanks=False)

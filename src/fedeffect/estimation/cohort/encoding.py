@@ -134,7 +134,7 @@ class Outcome(Struct, frozen=True):
     scale: float = 1.0
     typical: Typical | None = None
     unknown: bool = False
-    """Whether some site has missing outcomes, so that being observed needs a model."""
+    """Whether some site lacks enough outcomes that being observed needs a model, and not just a rate."""
 
 
 class Encoding(Struct, frozen=True, omit_defaults=True):

@@ -55,7 +55,7 @@ class ColumnProfile:
 @dataclass(frozen=True)
 class Profile:
     rows: int
-    outcomes_unknown: bool
+    unknown: int  # rows with no outcome; a masked count is taken as 1
     covariates: tuple[ColumnProfile, ...]
     outcome: ColumnProfile  # blank unless the outcome is continuous
 
@@ -186,4 +186,6 @@ def read_profile(summary: Message) -> Profile:
         columns.append(ColumnProfile(kind, patients, blanks, levels, quantiles, spread))
     for index, level, count in _unpack(summary):
         columns[index].levels[level] = count
-    return Profile(int(arrays["rows"].sum()), bool(arrays["attrition"][-1]), tuple(columns[:-1]), columns[-1])
+    return Profile(
+        int(arrays["rows"].sum()), abs(int(arrays["attrition"][-1])), tuple(columns[:-1]), columns[-1]
+    )

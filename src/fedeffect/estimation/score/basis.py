@@ -215,6 +215,11 @@ class Basis:
     def _encode(self, index: int, values: Values) -> Codes:
         column = self._columns[index]
         if isinstance(column, Category):
+            # A value too rare to be named is a fair one among others, but alone it is more likely a mistake.
+            positions, named = column.positions(values), len(column.levels)
+            if (positions == named).any() and (column.levels == ("0", "1") or not (positions < named).any()):
+                known = ", ".join(map(repr, column.levels[:_MOST_LEVELS]))
+                raise ValueError(f"Column {column.name!r} has values that the study lacks. It has {known}.")
             return column.encode(values)
         if isinstance(values, Labels):
             raise ValueError(f"Column {column.name!r} holds text in the profiles, but numbers in the study.")

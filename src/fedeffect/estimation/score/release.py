@@ -16,7 +16,7 @@ from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import checks, summary
 from fedeffect.estimation.score.basis import UNIT
-from fedeffect.estimation.score.estimands import EXPECTED, FOURTH, ROOT_GAIN, SHAPE_ROWS
+from fedeffect.estimation.score.estimands import EXPECTED, FOURTH, ROOT_GAIN, SHAPE_ROWS, SQUARED_WEIGHTS
 from fedeffect.estimation.score.fixed import ONE
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats
@@ -104,16 +104,19 @@ def draft(
     arrays["unknown"][:] = rounded(census.unknown, limits)
     arrays["reached"][:] = rounded(census.reached, limits) * bool(request.times)
     arrays["odd"][list(cohort.odd_columns)] = 1
-    noise = np.ones(2)
+    noise, surprise, explained = np.ones(2), 1.0, checks.explained(sums, census)
     if request.question.outcome_type == "continuous":
         noise = checks.residual_variances(sums, census)
+        surprise = min(max(1 - explained[1] / checks.THOUSAND, 0.01), 1.0)  # the square of one event's size
     else:
         arrays["events"][:] = sums["events"]
     for name, effect in zip(request.effects, arrays["effects"], strict=True):
         if name in released:
             effect[:] = sums[name] / ONE
             effect[FOURTH] = min(coarse(effect[FOURTH], 3), 1e100)
-            effect[EXPECTED] *= 1.0 if name.startswith("control") else noise
+            if not name.startswith("control"):
+                effect[EXPECTED] *= noise
+                effect[SQUARED_WEIGHTS] *= surprise
     triangle = np.triu_indices(request.basis.size)
     gain = max(cohort.rows / SHAPE_ROWS, 1.0) / (ROOT_GAIN * ROOT_GAIN)
     variance = sums["variance"] * (gain * (noise[0] + noise[1]) / 2)
@@ -122,7 +125,7 @@ def draft(
         "vectors": np.vstack([sums["gram"][0] / (UNIT * UNIT), sums["vectors"] / (UNIT * ONE)]),
         "matrices": np.array([sums["gram"][triangle], variance[triangle]]) / (UNIT * UNIT),
         "proxies": sums.get("proxies"),
-        "explained": checks.explained(sums, census),
+        "explained": explained,
         "support": checks.support(sums, request.encoding, census, limits),
         "histogram": rounded(sums["histogram"], limits),
         "balance": checks.balance(sums, checks.balance_terms(request.encoding), limits),

@@ -112,13 +112,14 @@ def _tally(request: ScoreRequest, block: Block, flags: Mask) -> dict[str, Counts
     counted = [arm & block.first & block.known for arm in arms]
     words = _words(np.vstack([np.ones_like(block.first), flags[1:]]))
     tally = {
-        "rows": _crossed(words, np.ones_like(block.first)),
         "patients": _crossed(words, block.first),
+        "arms": np.array([_crossed(words, arm) for arm in arms]),
         "recorded": np.array([_crossed(words, arm & block.known) for arm in arms]),
         "counted": np.array([_crossed(words, arm) for arm in counted]),
         "control rows": np.array([_counts(block.controls_known, arm) for arm in arms]),
         "control patients": np.array([_counts(block.controls_known, arm & block.first) for arm in arms]),
     }
+    tally["rows"] = tally["arms"].sum(0)
     for index, codes in zip(request.basis.covariates, block.codes, strict=True):
         if isinstance(column := request.encoding.columns[index], Number) and column.typical:
             middle = column.encode(np.array([column.typical.centre]))[0]
@@ -172,9 +173,9 @@ def _choose_flags(
 
 
 def _same_ranks(tallies: dict[str, Counts], flags: Sequence[int]) -> bool:
-    """Flags that are tied among the gathered atoms might differ by a few patients in the other rows."""
+    """Flags that the atoms tie together might differ in a few later rows, or in a few with no outcome."""
     chosen = np.ix_(flags, flags)
-    pairs = zip(tallies["gathered"], tallies["recorded"], strict=True)
+    pairs = zip(tallies["gathered"], tallies["arms"], strict=True)
     return all((some == every).all() or _rank(some[chosen]) == _rank(every[chosen]) for some, every in pairs)
 
 
@@ -210,7 +211,7 @@ def _arms_cross_safely(
     flags = [flag for flag, column in enumerate(basis.flag_columns, 1) if column not in levelled]
     return all(
         _crosses_safely(basis, arm, flags[:at], flag, limits)
-        for arm in zip(tallies["recorded"], tallies["counted"], strict=True)
+        for arm in zip(tallies["arms"], tallies["counted"], strict=True)
         for at, flag in enumerate(flags)
     )
 
