@@ -110,7 +110,7 @@ def check(request: ScoreRequest, summary: Message) -> None:
     for name, sums in zip(request.effects, effects, strict=True):
         layout.require(released[name] or not sums.any(), "a withheld part is not empty")
         if sums.any():
-            _check_effect(sums, arrays["rows"], risk=request.question.outcome_type != "continuous")
+            _check_effect(name, sums, arrays["rows"], risk=request.question.outcome_type != "continuous")
     if released["sensitivity"]:
         _check_moments(arrays["sensitivity"][:4], arrays["sensitivity"][4:], rows)
     if released["vectors"]:
@@ -136,12 +136,14 @@ def _check_regressions(request: ScoreRequest, summary: Message, rows: int) -> No
         layout.require(sound and _is_gram(arm, 1e-6 * rows), "its arms' sums are not sums of squares")
 
 
-def _check_effect(sums: Floats, arm_rows: Floats, *, risk: bool) -> None:
+def _check_effect(name: str, sums: Floats, arm_rows: Floats, *, risk: bool) -> None:
     arms = sums[ARM_ROWS]
     layout.require(
         ((arms >= 1) & (arms <= arm_rows) & (arms == np.rint(arms))).all(), "an arm's size is out of range"
     )
     rows = float(arms[0] + arms[1])
+    least = {"treated": arms[1], "overlap": 0.0}.get(name, rows)
+    layout.require(sums[0] >= least and (sums[0] == 0 or sums[0] > 1e-9), "its weights do not add up")
     _check_moments(sums[TOTALS], sums[PRODUCTS], rows)
     layout.require(sums[FOURTH] >= 0 and (sums[EXPECTED] >= 0).all(), "a variance is negative")
     layout.require((sums[SQUARED_WEIGHTS] >= 0).all(), "a variance is negative")
