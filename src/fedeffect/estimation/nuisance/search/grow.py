@@ -23,13 +23,13 @@ from fedeffect.exact.maths import total
 from fedeffect.exact.random import Stream
 
 # At each stage: new directions, and the share of the rows. Strong terms show in few rows.
-_STAGES = ((6, 0.25), (0, 0.25), (4, 0.5), (0, 0.5), (0, 1.0), (0, 1.0))
+_STAGES = ((6, 0.25), (0, 0.25), (4, 0.5), (3, 0.5), (0, 1.0), (0, 1.0), (0, 1.0))
 _LEAST_STAGE_ROWS = 65536
 _FIRST_MIXED_STAGE = 3  # until directions are well aimed, products with them would only patch their errors
 _MOST_SCREENED = 96
 _MOST_ADDED, _MOST_GUESSES = 100, 60
 _TOLL_TO_ENTER, _TOLL_TO_FILL = 10.0, 2.0
-_PROGRESS = 30.0  # a stage that finds no term worth this is the last but one
+_PROGRESS = 50.0  # a stage that finds no term worth this is the last but one
 _LEAST_POOL, _MOST_POOL = 250, 900
 _LEADS = 60
 
@@ -58,7 +58,8 @@ def grow(
     for stage, (wanted, _) in enumerate(_STAGES):
         state, jumps = sharpen(refine(replace(state, sample=samples[stage]), space), numbers)
         sources = directions_of(state.learned)
-        if stage < last and (wanted := min(wanted, directions - len(sources), len(relevant) - 1)) > 0:
+        promising = stage < min(_FIRST_MIXED_STAGE, last) or (stage < last and len(sources) > 2)
+        if promising and (wanted := min(wanted, directions - len(sources), len(relevant) - 1)) > 0:
             sources += discover(state, space, wanted, stream)
         centres = dict.fromkeys(map(column, numbers), 0) | {
             source: space.centre(source) for source in sources
