@@ -14,8 +14,8 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import LOTS, Cohort, Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
-from fedeffect.estimation.nuisance.plan import FIT_ROWS
-from fedeffect.estimation.nuisance.sample import Sample, each_fold
+from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows
+from fedeffect.estimation.nuisance.sample import Sample, each_fold, with_arm
 from fedeffect.exact.features import FeatureMap
 from fedeffect.exact.maths import expit
 from fedeffect.exact.message import Message
@@ -49,8 +49,7 @@ class Predictor:
         parts = np.zeros((len(guides), PARTS, len(rows.lots)))
         for number, fold in enumerate(self.folds):
             members = np.flatnonzero(rows.lots % len(self.folds) == number)
-            codes = np.ones((len(rows.codes) + 1, len(members)), np.int16)
-            rows.codes.take(members, axis=1, out=codes[:-1], mode="clip")
+            codes = with_arm(rows, members, True)
             for output, bend, predictor in zip(
                 outputs, fold.bends, fold.outputs.of_codes(self.fmap, codes), strict=True
             ):
@@ -78,7 +77,7 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
     folds = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
 
     def fold_of(fold: int) -> _Fold:
-        sample = Sample(cohort, tuple(range(len(models))), FIT_ROWS, folds, fold)
+        sample = Sample(cohort, tuple(range(len(models))), fit_rows(plan.problem), folds, fold)
         likelihood = Likelihood(sample, models, head)
         result = _fit(design, likelihood, fold % plan.folds)
         coefficients = np.pad(result.coefficients, ((0, 0), (0, len(whole) - len(head))))
@@ -105,7 +104,7 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
         )
 
     sampled = LOTS // 6 if cohort.rows > FIT_ROWS else LOTS
-    return Predictor(whole, head, models, each_fold(fold_of, folds, cohort), sampled)
+    return Predictor(whole, head, models, each_fold(fold_of, folds, cohort, len(head)), sampled)
 
 
 def _fit(design: Design, likelihood: Likelihood, fold: int) -> Fit:

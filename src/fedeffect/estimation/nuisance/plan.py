@@ -58,6 +58,10 @@ def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
     return Plan(problem, folds, ladders, learned, min(proposed, learned), directions, reach)
 
 
+def fit_rows(problem: Problem) -> int:
+    return min(FIT_ROWS, 4 * _SEARCH_CODES // max(len(problem.covariates), 1))
+
+
 def search_rows(problem: Problem) -> int:
     """The most rows on which a site searches for terms. It reads them dozens of times."""
     return min(SEARCH_ROWS, _SEARCH_CODES // max(len(problem.covariates), 1))

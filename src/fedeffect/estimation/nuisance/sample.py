@@ -9,12 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.blocks import each_block
-from fedeffect.estimation.nuisance.inputs import Cohort
+from fedeffect.estimation.nuisance.inputs import Cohort, Rows
 
 Result = TypeVar("Result")
 
 BLOCK_ROWS = 2048
 _KEPT_BYTES = 48 << 20
+_MOST_TERMS = 1500
 _MOST_THREADS = 4  # more would only queue for the interpreter
 
 
@@ -86,7 +87,7 @@ class Sample:
             return block
         rows, models, number = self.cohort.read(start, stop), list(self.models), start // self._stride
         kept = np.flatnonzero((rows.lots % self.folds != self.held_out) | (self.folds == 1))
-        codes = np.concatenate([rows.codes, rows.treated[None].astype(np.int16)]).take(kept, axis=1)
+        codes = with_arm(rows, kept, rows.treated[kept])
         labels = rows.labels[models].take(kept, axis=1).astype(np.float32)
         block = Block(number, codes, labels, rows.known[models].take(kept, axis=1), rows.first[kept])
         if (number + 1) * (codes.nbytes + labels.nbytes) <= _KEPT_BYTES:
@@ -94,7 +95,20 @@ class Sample:
         return block
 
 
-def each_fold(work: Callable[[int], Result], folds: int, cohort: Cohort) -> Sequence[Result]:
-    """The folds share nothing, so each can have a thread."""
-    workspace = replace(cohort.workspace, threads=min(cohort.workspace.threads, 2))
+def with_arm(rows: Rows, kept: NDArray[np.intp], arm: NDArray[np.bool_] | bool) -> NDArray[np.int16]:
+    """Some rows' codes, with the arm as one more covariate."""
+    codes = np.empty((len(rows.codes) + 1, len(kept)), np.int16)
+    codes[-1] = arm
+    if len(kept) == len(rows.lots):
+        codes[:-1] = rows.codes
+    else:
+        rows.codes.take(kept, axis=1, out=codes[:-1], mode="clip")
+    return codes
+
+
+def each_fold(work: Callable[[int], Result], folds: int, cohort: Cohort, terms: int) -> Sequence[Result]:
+    """The folds share nothing, so each can have a thread, if there is memory for two sets of matrices."""
+    workspace = replace(
+        cohort.workspace, threads=min(cohort.workspace.threads, 2 if terms <= _MOST_TERMS else 1)
+    )
     return list(each_block(lambda fold, _: work(fold), [(fold, fold) for fold in range(folds)], workspace))

@@ -13,7 +13,7 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, factorise, fit
-from fedeffect.estimation.nuisance.plan import FIT_ROWS, search_room, search_rows
+from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import MOST_ATOMS, pack, unpack
@@ -82,7 +82,9 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
     if not parts:
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
-    samples = [Sample(cohort, tuple(parts), FIT_ROWS, folds, fold) for fold in range(folds)]
+    samples = [
+        Sample(cohort, tuple(parts), fit_rows(design.plan.problem), folds, fold) for fold in range(folds)
+    ]
     samples = without_rare_levels(samples, design.plan.problem.covariates, limits.min_cell)
     allowed = view(samples, design.columns, terms, limits.min_cell)
     if not allowed.own[:2].all():  # too few patients, or too few in an arm
@@ -126,7 +128,7 @@ def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, lis
     """The models that have rows enough behind their sums, each with the sizes of those sums."""
     every, folds, found = tuple(range(len(design.models))), design.plan.folds, {}
     inside = np.zeros((folds, len(every)), np.int64)
-    for start in range(0, stop := min(cohort.rows, FIT_ROWS), 4 * BLOCK_ROWS):
+    for start in range(0, stop := min(cohort.rows, fit_rows(design.plan.problem)), 4 * BLOCK_ROWS):
         rows = cohort.read(start, min(start + 4 * BLOCK_ROWS, stop))
         inside += [np.count_nonzero(rows.known & (rows.lots % folds == k), axis=1) for k in range(folds)]
     known = inside.sum(axis=0) - inside
@@ -156,7 +158,7 @@ def _expand(
             likelihoods[fold], used, [design.prior] * len(sent), start, borrowed=False, steps=4, refreshes=3
         )
 
-    fits = each_fold(fit_fold, len(likelihoods), likelihoods[0].sample.cohort)
+    fits = each_fold(fit_fold, len(likelihoods), likelihoods[0].sample.cohort, design.width)
     whole = replace(likelihoods[0].sample, folds=1)
     needed = max(triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(whole))
     rows = max(
@@ -202,7 +204,7 @@ def _gradient(design: Design, likelihoods: list[Likelihood], allowed: View, arra
             row[design.parts[m]] = centred[stand_in] * (stand_in > 0)
         return likelihood.unscaled(sums[1])[:, 0]
 
-    weights = each_fold(fill, len(likelihoods), likelihoods[0].sample.cohort)
+    weights = each_fold(fill, len(likelihoods), likelihoods[0].sample.cohort, design.width)
     arrays["weight"][sent] = total(weights, axis=0) / len(weights)
 
 

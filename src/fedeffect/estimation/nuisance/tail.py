@@ -49,8 +49,10 @@ def _moments(likelihood: Likelihood, coefficients: Floats) -> tuple[Floats, Floa
     """Each feature's weighted mean, and its weighted sum of squares about that."""
     sums = np.zeros((2, *coefficients.shape), np.int64)
     for _, features, errors in likelihood.stream(coefficients):
-        squares = ((features.astype(np.int16) * features + 64) >> 7).astype(np.int8)
-        sums += [likelihood.sums(features, errors.weight), likelihood.sums(squares, errors.weight)]
+        sums[0] += likelihood.sums(features, errors.weight)
+        for part in np.array_split(features, 32):
+            part[:] = (np.square(part, dtype=np.int16) + 64) >> 7
+        sums[1] += likelihood.sums(features, errors.weight)
     first, second = likelihood.unscaled(sums)
     mean = first / np.maximum(first[:, :1], 1e-9)
     return mean, np.maximum(second * 128 / FULL_SCALE - first * mean, 0)
