@@ -104,7 +104,7 @@ class Test(Condition):
         ordered = self.operator not in ("=", "in")
         dated = any(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels[:ordered]))
         if dated and not all(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels)):
-            raise self._mismatch("text that is compared as a date. Write both sides as YYYY-MM-DD")
+            raise self._mismatch("text that is compared as a date. Write both as YYYY-MM-DD")
 
     def _mismatch(self, holds: str) -> ColumnMismatch:
         return ColumnMismatch(f"Column {self.column!r} holds {holds}.")
