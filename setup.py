@@ -17,6 +17,7 @@ kernels = Extension(
         "-std=gnu11",
         "-ffp-contract=off",
         "-fno-math-errno",
+        "-fno-trapping-math",
         "-fvisibility=hidden",
     ],
     py_limited_api=True,

@@ -18,7 +18,7 @@ from fedeffect.estimation.nuisance.basis import seeded_terms
 from fedeffect.estimation.nuisance.inputs import Covariate
 from fedeffect.estimation.nuisance.terms import Columns
 from fedeffect.exact import features as exact
-from fedeffect.exact import linalg, native
+from fedeffect.exact import linalg, lines, maths, native
 
 ROWS, FEATURES, MODELS = 2048, 4000, 3
 Case = Callable[[], NDArray[Any]]
@@ -41,7 +41,7 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     fmap = columns.compile(seeded_terms(columns, FEATURES, 0))
     codes = np.vstack([rng.normal(0, 400, (25, ROWS)), rng.integers(0, 2, (26, ROWS))]).astype(np.int16)
     block = exact.features(fmap, codes)
-    head, parents = block[:600], block[600:664]
+    head, most, parents = block[:600], block[:1600], block[600:664]
     coefficients, residuals = (rng.integers(-32767, 32768, (MODELS, n), np.int16) for n in (FEATURES, ROWS))
     weights, covariate = rng.integers(0, 256, ROWS, np.int16), np.arange(64, dtype=np.int32) % 25
     binned = codes, covariate, parents, residuals, residuals
@@ -51,6 +51,7 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
         "predict_codes, 4,000 x 3": lambda: exact.predict_codes(fmap, codes, coefficients),
         "accumulate, 4,000 x 3": lambda: exact.accumulate(block, residuals),
         "curvature, 600 x 600, symmetric": added(exact.curvature, (head, head), 600, 600),
+        "curvature, 1,600 x 1,600, symmetric": added(exact.curvature, (most, most), 1600, 1600),
         "curvature, 64 x 600": added(exact.curvature, (parents, head), 64, 600),
         "weigh, 600": lambda: exact.weigh(head, weights, weights),
         "histogram, 64 x 3": added(exact.histogram, binned, 64, exact.BINS, 2, MODELS),
@@ -60,7 +61,7 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
 def float_cases(rng: np.random.Generator) -> dict[str, Case]:
     square, stack = rng.normal(size=(600, 600)), rng.normal(size=(1000, 12, 12))
     large, small = (linalg.matmul(a, linalg.transpose(a)) + np.eye(a.shape[-1]) for a in (square, stack))
-    lower = linalg.cholesky(large)
+    lower, values, knots = linalg.cholesky(large), rng.normal(size=16384), np.linspace(-3, 3, 29)
     return {
         "matmul, 600": lambda: linalg.matmul(square, square),
         "matmul, 1,000 of 12": lambda: linalg.matmul(stack, stack),
@@ -68,7 +69,10 @@ def float_cases(rng: np.random.Generator) -> dict[str, Case]:
         "cholesky, 1,000 of 12": lambda: linalg.cholesky(small),
         "solve_factored, 600 x 1": lambda: linalg.solve_factored(lower, square[0]),
         "solve_factored, 600 x 17": lambda: linalg.solve_factored(lower, square[:, :17]),
-        "eigh, 60": lambda: linalg.eigh(large[:60, :60])[1],
+        "matvec, 600": lambda: linalg.matvec(square, square[0]),
+        "total, 600 x 600": lambda: maths.total(square),
+        "exp, 16,384": lambda: maths.exp(values),
+        "encode, 16,384 values, 29 knots": lambda: lines.encode(values, knots, 500 * knots),
     }
 
 

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedeffect.exact import features as exact
-from fedeffect.exact import linalg, native
+from fedeffect.exact import linalg, lines, maths, native
 from fedeffect.exact.features import BINS, NUMBER, WEIGHT_BUDGET, FeatureMap
 
 pytestmark = pytest.mark.skipif(native.path == "numpy", reason="the kernels are not in use")
@@ -175,3 +175,31 @@ def test_the_same_pivot_is_refused(rng, n, pivot):
         return np.array(str(caught.value))
 
     assert_twins(refusal)
+
+
+@thorough
+@given(generators, st.integers(0, 3), sizes(64, 1000), st.integers(0, 9))
+def test_sums(rng, outer, count, inner):
+    x, vector = reals(rng, outer, count, inner), reals(rng, 1, count)[0]
+    for axis in (0, 1, -1):
+        assert_twins(lambda axis=axis: maths.total(x, axis))
+    assert_twins(lambda: maths.total(vector))
+    assert_twins(lambda: linalg.matvec(maths.total(x, 0).T, vector))
+
+
+@thorough
+@given(generators, sizes(64, 128), st.sampled_from([maths.exp, maths.log, maths.sin]))
+def test_series(rng, count, function):
+    x = reals(rng, 2, count)
+    assert_twins(lambda: function(x))
+    assert_twins(lambda: function(0.3))
+
+
+@thorough
+@given(generators, st.integers(2, 40) | st.just(300), sizes(64, 128))
+def test_codes(rng, count, rows):
+    knots = np.cumsum(rng.choice([0.1, 1, 2, 1000], count))
+    heights = np.sort(rng.integers(-5000, 5000, count)) / 2
+    special = [np.nan, np.inf, -np.inf, 1e308, -1e308, -0.0]
+    x = rng.choice(np.r_[special, knots, knots + 0.5, rng.uniform(-10, knots[-1] + 10, count)], rows)
+    assert_twins(lambda: lines.encode(x, knots, heights))

@@ -11,12 +11,12 @@ numbers whose partial sums stay under 2**24, so that nothing rounds.
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact import native
+from fedeffect.exact.lines import BLANK
 
 FULL_SCALE = 127
 """Features lie within plus or minus this."""
@@ -36,7 +36,6 @@ WEIGHT_BUDGET = 8192
 BINS = 4096
 """One for each code of a number."""
 
-_BLANK = -(2**15)
 _EXACT_TERMS = 1024  # 1024 x 128 x 127 < 2**24
 _TILE = 48  # features at a time, so that the temporaries stay in cache
 
@@ -79,7 +78,7 @@ def features(fmap: FeatureMap, codes: NDArray[np.int16]) -> NDArray[np.int8]:
     """(features, rows): ((first x second) x third) x gain, rounded to even and held within FULL_SCALE."""
     block = np.empty((len(fmap), codes.shape[1]), np.int8)
     if native.kernels:
-        native.kernels.features(*_dense(*vars(fmap).values(), codes), block)
+        native.kernels.features(*native.dense(*vars(fmap).values(), codes), block)
         return block
     atoms = _atoms(fmap, _sources(fmap, codes))
     for at in range(0, len(fmap), _TILE):
@@ -98,7 +97,7 @@ def predict(block: NDArray[np.int8], coefficients: NDArray[np.int16]) -> NDArray
     """(models, rows): coefficients (models, features) times the block."""
     if native.kernels:
         sums = np.zeros((len(coefficients), block.shape[1]), np.int64)
-        native.kernels.predict(*_dense(block, coefficients), sums)
+        native.kernels.predict(*native.dense(block, coefficients), sums)
         return sums
     planes = _planes(coefficients)
     total = np.zeros((len(planes), block.shape[1]))
@@ -113,7 +112,7 @@ def predict_codes(
     """`predict` of `features`. The kernels do it without the block ever leaving the cache."""
     if native.kernels:
         sums = np.zeros((len(coefficients), codes.shape[1]), np.int64)
-        native.kernels.predict_codes(*_dense(*vars(fmap).values(), codes, coefficients), sums)
+        native.kernels.predict_codes(*native.dense(*vars(fmap).values(), codes, coefficients), sums)
         return sums
     return predict(features(fmap, codes), coefficients)
 
@@ -122,7 +121,7 @@ def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray
     """(models, features): residuals (models, rows) times the block's transpose."""
     if native.kernels:
         sums = np.zeros((len(residuals), len(block)), np.int64)
-        native.kernels.accumulate(*_dense(block, residuals), sums)
+        native.kernels.accumulate(*native.dense(block, residuals), sums)
         return sums
     planes = _planes(residuals)
     total = np.zeros((len(block), len(planes)))
@@ -137,7 +136,9 @@ def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray
 def curvature(left: NDArray[np.int8], right: NDArray[np.int8], total: NDArray[np.int64]) -> None:
     """Add left times right's transpose to `total`. Passing one block twice takes half the work."""
     if native.kernels:
-        native.kernels.curvature(*(_dense(left) * 2 if right is left else _dense(left, right)), total)
+        native.kernels.curvature(
+            *(native.dense(left) * 2 if right is left else native.dense(left, right)), total
+        )
         return
     for row in range(0, left.shape[1], _EXACT_TERMS):
         first = left[:, row : row + _EXACT_TERMS].astype(np.float32)
@@ -152,7 +153,7 @@ def weigh(block: NDArray[np.int8], weights: NDArray[np.int16], dither: NDArray[n
     """
     if native.kernels:
         weighed = np.empty(block.shape, np.int8)
-        native.kernels.weigh(*_dense(block, weights, dither), weighed)
+        native.kernels.weigh(*native.dense(block, weights, dither), weighed)
         return weighed
     product = block * weights
     product += dither
@@ -174,9 +175,9 @@ def histogram(
     BINS / 2, and a blank counts as zero.
     """
     if native.kernels:
-        native.kernels.histogram(*_dense(codes, covariate, block, residuals, weights), total)
+        native.kernels.histogram(*native.dense(codes, covariate, block, residuals, weights), total)
         return
-    bins = (codes * (codes != _BLANK)).astype(np.intp) + BINS // 2
+    bins = (codes * (codes != BLANK)).astype(np.intp) + BINS // 2
     for sums, feature, source in zip(total, block, covariate, strict=True):
         rows = np.flatnonzero(feature)
         at, value = bins[source, rows], feature[rows].astype(np.int64)
@@ -185,16 +186,12 @@ def histogram(
             np.add.at(sums[:, 1, model], at, value * value * weight[rows])
 
 
-def _dense(*arrays: NDArray[Any]) -> list[NDArray[Any]]:
-    return [np.ascontiguousarray(array) for array in arrays]
-
-
 def _sources(fmap: FeatureMap, codes: NDArray[np.int16]) -> NDArray[np.float32]:
     count, number = len(fmap.level), fmap.level == NUMBER
     sources = np.empty((count + len(fmap.weights), codes.shape[1]), np.float32)
     columns = sources[:count]
     values = codes[fmap.covariate[number]]
-    columns[number] = values * (values != _BLANK)
+    columns[number] = values * (values != BLANK)
     indicated = codes[fmap.covariate[~number]] == fmap.level[~number, None].astype(np.int16)
     columns[~number] = indicated * np.int16(INDICATOR)
     sources[count:] = fmap.weights.astype(np.float32) @ columns[fmap.mixed] / np.float32(WEIGHT_UNIT)

@@ -44,8 +44,9 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
     stack = np.broadcast_shapes(left.shape[:-2], right.shape[:-2])
     product = np.zeros((*stack, left.shape[-2], right.shape[-1]))
     if native.kernels:
-        dense = np.ascontiguousarray(_layers(right, stack))
-        native.kernels.matmul(_layers(left, stack), dense, _layers(product, stack))
+        native.kernels.matmul(
+            _layers(left, stack), *native.dense(_layers(right, stack)), _layers(product, stack)
+        )
         return product
     for k in range(left.shape[-1]):
         product += left[..., :, k, None] * right[..., k, None, :]
@@ -54,7 +55,12 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
 
 def matvec(a: ArrayLike, v: ArrayLike) -> Floats:
     """(..., m, k) times (..., k)."""
-    return total(floats(a) * floats(v)[..., None, :])
+    matrix, vector = floats(a), floats(v)
+    if native.kernels and matrix.ndim == 2 and vector.shape == matrix.shape[1:]:
+        product = np.empty(len(matrix))
+        native.kernels.matvec(*native.dense(matrix, vector), product)
+        return product
+    return total(matrix * vector[..., None, :])
 
 
 def dot(u: ArrayLike, v: ArrayLike) -> Floats:

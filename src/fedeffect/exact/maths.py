@@ -9,7 +9,10 @@ import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.exact import native
 
 Floats = NDArray[np.float64]
 
@@ -27,7 +30,16 @@ def floats(x: ArrayLike) -> Floats:
 
 def total(x: ArrayLike, axis: int = -1) -> Floats:
     """The sum along one axis, by adding the second half to the first until one term is left."""
-    terms = np.moveaxis(floats(x), axis, 0)
+    terms = floats(x)
+    if native.kernels:
+        at = normalize_axis_index(axis, terms.ndim)
+        before, after = terms.shape[:at], terms.shape[at + 1 :]
+        outer, inner, sums = math.prod(before), math.prod(after), np.empty(before + after)
+        native.kernels.total(
+            *native.dense(terms.reshape(outer, terms.shape[at], inner)), sums.reshape(outer, inner)
+        )
+        return sums[()]
+    terms = np.moveaxis(terms, axis, 0)
     if len(terms) == 0:
         return np.zeros(terms.shape[1:])
     while len(terms) > 1:
@@ -40,6 +52,10 @@ def total(x: ArrayLike, axis: int = -1) -> Floats:
 
 
 def _polynomial(coefficients: Sequence[float], x: Floats) -> Floats:
+    if native.kernels:
+        value = np.empty(x.shape)
+        native.kernels.polynomial(*native.dense(floats(coefficients), x.ravel()), value.ravel())
+        return value
     value = np.full_like(x, coefficients[-1])
     for coefficient in reversed(coefficients[:-1]):
         value *= x

@@ -4,12 +4,15 @@ import importlib
 import os
 import warnings
 from types import ModuleType
+from typing import Any
+
+from numpy.typing import NDArray
 
 PATHS = ("avx512", "avx2", "portable", "numpy")
 """Fastest first."""
 
 VARIABLE = "FEDEFFECT_KERNELS"
-_INTERFACE = 1
+_INTERFACE = 2
 
 
 def _compiled() -> ModuleType | None:
@@ -40,6 +43,11 @@ def use(name: str) -> bool:
         return False
     kernels, path = None if name == "numpy" else _module, name
     return True
+
+
+def dense(*arrays: NDArray[Any]) -> list[NDArray[Any]]:
+    """The arrays as the kernels take them: aligned and row by row. Only those that are not are copied."""
+    return [array if array.flags.c_contiguous and array.flags.aligned else array.copy() for array in arrays]
 
 
 if not any(map(use, [_forced] if (_forced := os.environ.get(VARIABLE)) else PATHS)):

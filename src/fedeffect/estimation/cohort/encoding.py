@@ -7,22 +7,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, Covariate
+from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, Covariate
+from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.study.table import Labels, Values
 
 Codes = NDArray[np.int16]
-
-
-def through(x: Floats, knots: ArrayLike, heights: ArrayLike) -> Floats:
-    """The broken line through the knots, continued at both ends. (`np.interp` may fuse operations.)"""
-    xs, ys = floats(knots), floats(heights)
-    slopes = np.diff(ys) / np.diff(xs)
-    if len(xs) == 2:
-        return ys[0] + slopes[0] * (x - xs[0])
-    # With so few knots, comparing with all of them is several times quicker than a binary search.
-    piece = (xs[1:-1, None] < x).view(np.uint8).sum(0, np.uint8).astype(np.intp)
-    return ys.take(piece) + slopes.take(piece) * (x - xs.take(piece))
 
 
 class Typical(Struct, frozen=True):
@@ -59,13 +49,10 @@ class Number(Struct, frozen=True, tag=True):
         return Covariate(blanks=self.blanks)
 
     def encode(self, values: Floats) -> Codes:
-        with np.errstate(over="ignore"):
-            codes = np.rint(np.clip(through(values, self.knots, self.codes), -CODE_LIMIT, CODE_LIMIT))
-        codes[np.isnan(values)] = BLANK
-        return codes.astype(np.int16)
+        return lines.encode(values, self.knots, self.codes)
 
     def decode(self, codes: ArrayLike) -> Floats:
-        return through(floats(codes), self.codes, self.knots)
+        return lines.through(floats(codes), self.codes, self.knots)
 
     def standard_values(self) -> Floats:
         """(value - mean) / scale for every code, from -CODE_LIMIT up."""

@@ -8,14 +8,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.protocol import Workspace
+from fedeffect.exact import lines
 
 CODE_UNIT = 512
 """A numeric code is about this many times the value's normal score."""
 
-CODE_LIMIT = 2047
+CODE_LIMIT = lines.CODE_LIMIT
 """Numeric codes lie within plus or minus this, which is 12 bits."""
 
-BLANK = -32768
+BLANK = lines.BLANK
 """The code of a blank numeric value. A blank category is a level like any other."""
 
 LOTS = 60

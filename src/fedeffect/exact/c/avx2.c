@@ -24,10 +24,10 @@ INLINE Bytes rounded(const Floats v[4]) {
 INLINE Ints add_pairs(Ints sum, Shorts a, Shorts b) { return sum + (Ints)_mm256_madd_epi16((__m256i)a, (__m256i)b); }
 INLINE Shorts widened(const int8_t *at) { return (Shorts)_mm256_cvtepi8_epi16(_mm_loadu_si128((void *)at)); }
 
-INLINE int32_t lane_sum(Ints v) {
-    __m128i half = _mm_add_epi32(_mm256_castsi256_si128((__m256i)v), _mm256_extracti128_si256((__m256i)v, 1));
-    half = _mm_add_epi32(half, _mm_unpackhi_epi64(half, half));
-    return _mm_cvtsi128_si32(_mm_add_epi32(half, _mm_srli_epi64(half, 32)));
+INLINE Four lane_sums(const Ints v[4]) {
+    __m256i whole = _mm256_hadd_epi32(_mm256_hadd_epi32((__m256i)v[0], (__m256i)v[1]),
+                                      _mm256_hadd_epi32((__m256i)v[2], (__m256i)v[3]));
+    return (Four)_mm_add_epi32(_mm256_castsi256_si128(whole), _mm256_extracti128_si256(whole, 1));
 }
 
 #include "table.h"

@@ -34,7 +34,16 @@ INLINE Ints add_quads(Ints sum, Bytes unsigned_a, Bytes b) {
 #define HAS_QUADS
 
 INLINE Shorts widened(const int8_t *at) { return (Shorts)_mm512_cvtepi8_epi16(_mm256_loadu_si256((void *)at)); }
-INLINE int32_t lane_sum(Ints v) { return _mm512_reduce_add_epi32((__m512i)v); }
+
+INLINE Four lane_sums(const Ints sums[4]) {
+    __m512i v[4], pair[2];
+    EACH(j, 4) v[j] = (__m512i)sums[j];
+    EACH(h, 2) pair[h] = _mm512_add_epi32(_mm512_unpacklo_epi32(v[2 * h], v[2 * h + 1]),
+                                          _mm512_unpackhi_epi32(v[2 * h], v[2 * h + 1]));
+    __m512i whole = _mm512_add_epi32(_mm512_unpacklo_epi64(pair[0], pair[1]), _mm512_unpackhi_epi64(pair[0], pair[1]));
+    __m256i half = _mm256_add_epi32(_mm512_castsi512_si256(whole), _mm512_extracti64x4_epi64(whole, 1));
+    return (Four)_mm_add_epi32(_mm256_castsi256_si128(half), _mm256_extracti128_si256(half, 1));
+}
 
 #include "table.h"
 #endif

@@ -4,7 +4,8 @@
 
 typedef ptrdiff_t Size;
 
-enum { BINS = 4096, BLANK = -32768, NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127 };
+enum { BINS = 4096, CODE_LIMIT = 2047, BLANK = -32768 };
+enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127 };
 enum { LINE, RAMP, WAVE, SIGMOID, SHAPES };
 
 typedef enum { DONE, NO_MEMORY, OUT_OF_RANGE } Status;
@@ -42,6 +43,9 @@ typedef struct {
     void (*matmul)(Strided a, const double *b, Size m, Size k, Size n, double *product);
     Size (*cholesky)(double *upper, Size n); /* how many pivots were positive before the first that was not */
     void (*solve_lower)(Strided lower, Size n, Size m, double *x);
+    Status (*total)(const double *x, const double *factors, Size outer, Size count, Size inner, double *sums);
+    void (*polynomial)(const double *coefficients, Size terms, const double *x, Size count, double *values);
+    void (*encode)(const double (*lines)[3], Size pieces, const double *x, Size count, int16_t *codes);
 } Kernels;
 
 extern const Kernels avx512_kernels, avx2_kernels, portable_kernels;

@@ -1,7 +1,7 @@
 /* Linear algebra in the order of linalg.py: each entry takes its products one by one, from the first to
  * the last, each rounded before it is added. Blocking changes only which entries are worked on together. */
 
-enum { DOUBLES = WIDTH / 8, VECTORS = REGISTERS / 8, BAND = VECTORS * DOUBLES, REACH = 96, SMALL = 4 };
+enum { VECTORS = REGISTERS / 8, BAND = VECTORS * DOUBLES, REACH = 96, SMALL = 4 };
 
 INLINE Strided from(Strided a, Size i, Size k) { return (Strided){a.at + i * a.down + k * a.across, a.down, a.across}; }
 

@@ -6,7 +6,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 1, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 2, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -159,6 +159,22 @@ FUNCTION(solve_lower, "dsnn~ dsnm!") {
     return DONE;
 }
 
+FUNCTION(total, "doni doi!") { return kernels->total(ARRAY(0), NULL, SIZE('o'), SIZE('n'), SIZE('i'), ARRAY(1)); }
+
+FUNCTION(matvec, "don dn do!") { return kernels->total(ARRAY(0), ARRAY(1), SIZE('o'), SIZE('n'), 1, ARRAY(2)); }
+
+FUNCTION(polynomial, "dk dn dn!") {
+    if (!SIZE('k')) return OUT_OF_RANGE;
+    kernels->polynomial(ARRAY(0), SIZE('k'), ARRAY(1), SIZE('n'), ARRAY(2));
+    return DONE;
+}
+
+FUNCTION(encode, "dk3 dn hn!") {
+    if (!SIZE('k')) return OUT_OF_RANGE;
+    kernels->encode(ARRAY(0), SIZE('k'), ARRAY(1), SIZE('n'), ARRAY(2));
+    return DONE;
+}
+
 static const Kernels *path_named(const char *name) {
 #ifdef __x86_64__
 #define HAS __builtin_cpu_supports
@@ -181,8 +197,10 @@ static PyObject *py_use(PyObject *module, PyObject *arguments) {
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 
 static PyMethodDef methods[] = {
-    METHOD(use),   METHOD(features),  METHOD(predict_codes), METHOD(predict),  METHOD(accumulate),  METHOD(curvature),
-    METHOD(weigh), METHOD(histogram), METHOD(matmul),        METHOD(cholesky), METHOD(solve_lower), {NULL},
+    METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
+    METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
+    METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
+    {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -60,6 +60,10 @@ INLINE Shorts widened(const int8_t *at) {
 #endif
 }
 
-INLINE int32_t lane_sum(Ints v) { return v[0] + v[1] + v[2] + v[3]; }
+INLINE Four lane_sums(const Ints v[4]) {
+    Four sums = {0};
+    EACH(i, LANES) sums += (Four){v[0][i], v[1][i], v[2][i], v[3][i]};
+    return sums;
+}
 
 #include "table.h"

@@ -4,7 +4,7 @@ enum {
     SAFE_TERMS = 256, /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
     PAIRS = REGISTERS / 8, /* of features, which `predict` holds in registers */
     SPAN = 2048,      /* rows that `curvature` takes at a time */
-    PANEL = 64,       /* features of `curvature`'s right block that stay in the second-level cache */
+    PANEL = 128,      /* features of `curvature`'s right block that stay in the second-level cache */
 };
 
 /* Lane i of pairs[k] gets row 4 i + k of the two features, as shorts. */
@@ -95,8 +95,12 @@ INLINE void accumulate_tile(const int8_t *block, Size count, Size features, Size
             Shorts values = widened(feature[f] + row);
             EACH(m, models) sums[f][m] = add_pairs(sums[f][m], values, *(const Shorts *)(residuals + m * rows + row));
         }
-        EACH(f, 4) EACH(m, models) if (f < count)
-            total[m * features + f] += lane_sum(sums[f][m] >> 16) * INT64_C(65536) + lane_sum(sums[f][m] & 0xffff);
+        EACH(m, models) {
+            Ints high[4], low[4]; /* since the lanes' sum may not fit */
+            EACH(f, 4) high[f] = sums[f][m] >> 16, low[f] = sums[f][m] & 0xffff;
+            const Four highs = lane_sums(high), lows = lane_sums(low);
+            EACH(f, 4) if (f < count) total[m * features + f] += highs[f] * INT64_C(65536) + lows[f];
+        }
     }
     for (Size f = 0; f < count; f++) EACH(m, models) {
         int64_t rest = 0;
@@ -134,45 +138,65 @@ INLINE int32_t stage(const int8_t *restrict feature, Size count, Size padded, in
     return sum;
 }
 
-/* products[i][j] for four staged features on the left and `count` on the right. */
-INLINE void multiply_staged(const Staged *left, const Staged *right, Size count, Size padded,
-                            int32_t products[4][PANEL]) {
+/* products[j][i], for four staged features i on the left and `count` features j on the right. */
+KERNEL void multiply_staged(const Staged *left, const Staged *right, Size count, Size padded, Four products[PANEL]) {
     for (Size at = 0; at < count; at += ACROSS, right += ACROSS * padded) {
-        Ints sums[4][ACROSS] = {0};
-        for (Size row = 0; row < padded; row += STEP) EACH(i, 4) EACH(j, ACROSS)
-            sums[i][j] = add_products(sums[i][j], left + i * padded + row, right + j * padded + row);
-        EACH(i, 4) EACH(j, ACROSS) products[i][at + j] = lane_sum(sums[i][j]);
+        Ints sums[ACROSS][4] = {0};
+        for (Size row = 0; row < padded; row += STEP) EACH(j, ACROSS) EACH(i, 4)
+            sums[j][i] = add_products(sums[j][i], left + i * padded + row, right + j * padded + row);
+        EACH(j, ACROSS) products[at + j] = lane_sums(sums[j]);
+    }
+}
+
+/* Up to PANEL staged features of the right block, from `start` on. */
+typedef struct {
+    Size start, count;
+    Staged *values;
+    int32_t excess[PANEL];
+} Panel;
+
+/* Add the products of a panel with `count` (at most four) left features from `top` on. A symmetric total
+ * gets them on both sides of its diagonal, from the products on and below it. */
+INLINE void add_panel(const Staged *left, Size top, Size count, const Panel *panel, Size padded, int symmetric,
+                      int64_t *total, Size stride) {
+    const Size wide = symmetric ? least(panel->count, top + count - panel->start) : panel->count;
+    int64_t *own = total + top * stride + panel->start, *mirror = symmetric ? total + panel->start * stride + top : own;
+    for (Size i = 0; i < count; i++)
+        for (Size j = 0; j < wide; j += 8) __builtin_prefetch(own + i * stride + j, 1, 2);
+    for (Size j = 0; symmetric && j < wide; j++) __builtin_prefetch(mirror + j * stride + count - 1, 1, 2);
+    Four products[PANEL];
+    multiply_staged(left, panel->values, wide, padded, products);
+    for (Size j = 0; j < wide; j++) {
+        const Four sums = products[j] - panel->excess[j];
+        const Size diagonal = symmetric ? panel->start + j - top : -1;
+        EACH(i, 4) {
+            if (i < count && i >= diagonal) own[i * stride + j] += sums[i];
+            if (i < count && i > diagonal && symmetric) mirror[j * stride + i] += sums[i];
+        }
     }
 }
 
 KERNEL Status curvature(const int8_t *left, Size lefts, const int8_t *right, Size rights, Size rows, int64_t *total) {
     const int symmetric = left == right && lefts == rights;
     const Size room = round_up(least(rows, SPAN), STEP), tall = round_up(lefts, 4);
-    Staged *lower = scratch((tall + PANEL) * room * sizeof(Staged)), *panel = lower + tall * room;
-    if (!lower) return NO_MEMORY;
+    Staged *staged = scratch((tall + PANEL) * room * sizeof(Staged));
+    if (!staged) return NO_MEMORY;
+    Panel panel = {.values = staged + tall * room};
     for (Size row = 0; row < rows; row += SPAN) {
         const Size count = least(SPAN, rows - row), padded = round_up(count, STEP);
         for (Size i = 0; i < tall; i++)
-            stage(left + least(i, lefts - 1) * rows + row, count, padded, OFFSET, lower + i * padded);
-        for (Size start = 0; start < rights; start += PANEL) {
-            const Size wide = least(PANEL, rights - start);
-            int32_t excess[PANEL], products[4][PANEL];
-            for (Size j = 0; j < round_up(wide, ACROSS); j++)
-                excess[j] = OFFSET * stage(right + (start + least(j, wide - 1)) * rows + row, count, padded, 0,
-                                           panel + j * padded);
-            for (Size top = symmetric ? start : 0; top < lefts; top += 4) {
-                multiply_staged(lower + top * padded, panel, symmetric ? least(wide, top + 4 - start) : wide, padded,
-                                products);
-                for (Size i = top; i < least(top + 4, lefts); i++) {
-                    for (Size j = 0; j < (symmetric ? least(wide, i + 1 - start) : wide); j++)
-                        total[i * rights + start + j] += products[i - top][j] - excess[j];
-                    for (Size j = 0; symmetric && j < least(wide, i - start); j++)
-                        total[(start + j) * rights + i] += products[i - top][j] - excess[j];
-                }
+            stage(left + least(i, lefts - 1) * rows + row, count, padded, OFFSET, staged + i * padded);
+        for (panel.start = 0; panel.start < rights; panel.start += PANEL) {
+            panel.count = least(PANEL, rights - panel.start);
+            for (Size j = 0; j < round_up(panel.count, ACROSS); j++) {
+                const int8_t *feature = right + least(panel.start + j, rights - 1) * rows + row;
+                panel.excess[j] = OFFSET * stage(feature, count, padded, 0, panel.values + j * padded);
             }
+            for (Size top = symmetric ? panel.start : 0; top < lefts; top += 4)
+                add_panel(staged + top * padded, top, least(4, lefts - top), &panel, padded, symmetric, total, rights);
         }
     }
-    free(lower);
+    free(staged);
     return DONE;
 }
 

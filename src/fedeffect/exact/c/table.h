@@ -3,7 +3,9 @@
 
 #include "features.h"
 #include "linalg.h"
+#include "maths.h"
 
 const Kernels KERNELS = {
-    features, predict_codes, predict, accumulate, curvature, weigh, histogram, matmul, cholesky, solve_lower,
+    features, predict_codes, predict, accumulate, curvature, weigh, histogram,
+    matmul, cholesky, solve_lower, total, polynomial, encode,
 };

@@ -7,7 +7,7 @@
  *   add_pairs           adds to each 32-bit lane the products of its two 16-bit halves
  *   add_quads           likewise for its four bytes, the first operand's being unsigned (optional)
  *   widened             bytes read as shorts
- *   lane_sum            the sum of the lanes
+ *   lane_sums           the sum of the lanes of each of four vectors
  */
 #include <float.h>
 #include <math.h>
@@ -26,10 +26,13 @@ VECTOR(int16_t, Shorts);
 VECTOR(uint16_t, Halves);
 VECTOR(int32_t, Ints);
 VECTOR(uint32_t, Words);
+VECTOR(int64_t, Longs);
 VECTOR(float, Floats);
 VECTOR(double, Doubles);
 
-enum { LANES = WIDTH / 4 };
+typedef int32_t Four __attribute__((vector_size(16), aligned(1), may_alias));
+
+enum { LANES = WIDTH / 4, DOUBLES = WIDTH / 8 };
 
 #define KERNEL static TARGET
 #define INLINE static inline __attribute__((always_inline)) TARGET
