@@ -68,6 +68,7 @@ def check(fleet: Path, out: Path) -> None:
 @click.option("--only", multiple=True, type=click.Choice([*faults.ON_HOSTS]), help="A kind of fault to use.")
 @click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
 @click.option("--submitters", default=3)
+@click.option("--probe-every", default=0.4, help="Seconds between the probe's studies. Sites start on each.")
 @click.option("--seed", default=0)
 def local(
     out: Path, count: int, only: tuple[str, ...], too_much: bool, submitters: int, seed: int, **trial: Any
@@ -82,7 +83,8 @@ def local(
         only or [*(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK)], count, seed
     )
     kinds += ["kill-all", "pause", faults.TOO_MUCH] if too_much else []
-    fleet = asyncio.run(nemesis.torment(out, nemesis.Trial(kinds, **trial), run.Settings(submitters, seed)))
+    settings = run.Settings(submitters, seed, probe_every_s=trial.pop("probe_every"))
+    fleet = asyncio.run(nemesis.torment(out, nemesis.Trial(kinds, **trial), settings))
     click.get_current_context().invoke(check, fleet=fleet.path, out=out)
 
 

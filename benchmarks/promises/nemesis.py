@@ -47,15 +47,16 @@ async def torment(out: Path, trial: Trial, settings: run.Settings) -> Fleet:
     with Ports() as ports:
         fleet = _plan(out / "fleet", trial, ports)
         members = _prepare(fleet, trial)
+        for node in members:
+            node.start()
         try:
-            for node in members:
-                node.start()
             await run.record(fleet, out, Nemesis(fleet, members, trial, settings, out).strike, settings)
-            for node in members:
-                node.signal(signal.SIGCONT)  # raises if it has crashed
         finally:
             for node in members:
+                node.signal(signal.SIGKILL, helpers=True)
                 node.kill()
+    if crashed := [node.name for node in members if node.crashes]:
+        raise RuntimeError(f"{crashed} ended by themselves; see their logs. The record can still be checked.")
     return fleet
 
 
@@ -106,6 +107,8 @@ class Nemesis:
                 if time.monotonic() < deadline:
                     await self._episode(kind, draw)
             self._healed.set()
+        for site in self._sites:
+            site.signal(signal.SIGCONT)
 
     async def _episode(self, kind: str, draw: random.Random) -> None:
         await asyncio.sleep(draw.uniform(1, 4))

@@ -30,6 +30,7 @@ class Node:
         self.role, self.home, self.name = role, home, home.name
         # Sites would not share a coordinator's cores, so they give way to it.
         self._launcher = ["nice", "-n", "5"] if role == "site" else []
+        self.crashes = 0
         self._process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
@@ -40,9 +41,11 @@ class Node:
             )
 
     def signal(self, number: signal.Signals, *, helpers: bool = False) -> None:
+        """A node found to have ended by itself is counted, and started again so that the run goes on."""
         assert self._process is not None
         if self._process.poll() is not None:
-            raise RuntimeError(f"{self.name} ended by itself, with code {self._process.returncode}")
+            self.crashes += 1
+            self.start()
         (os.killpg if helpers else os.kill)(self._process.pid, number)
 
     def kill(self) -> None:

@@ -33,6 +33,7 @@ class Settings:
     seed: int = 0
     patience_s: float = 300.0
     auditors: int = 2
+    probe_every_s: float = 0.4
 
 
 async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]], settings: Settings) -> None:
@@ -50,7 +51,9 @@ async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]],
         recorder.write(Began(unix=time.time(), coordinators=coordinators))
         _say(recorder, "loading")
         async with asyncio.TaskGroup() as group:
-            clients = Workload(fleet, recorder, settings.seed).clients(settings.submitters)
+            clients = Workload(fleet, recorder, settings.seed, settings.probe_every_s).clients(
+                settings.submitters
+            )
             tasks = [group.create_task(client) for client in clients]
             tasks.append(group.create_task(_report(recorder)))
             await faults()

@@ -20,7 +20,7 @@ WATCH_S = 45.0
 MOST_LEFT_PENDING = 6
 READERS, READ_EVERY_S = 2, 0.15
 PROBE_LANES = 8
-PROBE_EVERY_S = {"read": 0.125, "submit": 0.4}
+PROBE_READS_EVERY_S = 0.125
 PROBE_RECONNECTS_S = 30.0
 """A client stays with the coordinator that last answered, so old ones drift away from the faults."""
 
@@ -30,7 +30,8 @@ def questions(world: synth.World) -> list[synth.Study]:
 
 
 class Workload:
-    def __init__(self, fleet: Fleet, recorder: Recorder, seed: int) -> None:
+    def __init__(self, fleet: Fleet, recorder: Recorder, seed: int, probe_every_s: float) -> None:
+        self._probe_every_s = {"read": PROBE_READS_EVERY_S, "submit": probe_every_s}
         self._fleet = fleet
         self._recorder = recorder
         self._random = random.Random(seed)
@@ -47,7 +48,7 @@ class Workload:
             yield self._submitter(analysts[number % len(analysts)])
         for via in [*[None] * READERS, *(replica.name for replica in auditor.network().coordinators)]:
             yield self._reader(auditor, via)
-        for kind, lane in itertools.product(PROBE_EVERY_S, range(PROBE_LANES)):
+        for kind, lane in itertools.product(self._probe_every_s, range(PROBE_LANES)):
             yield self._probe(prober, kind, lane)
         yield self._watch_own_stalls()
 
@@ -146,8 +147,8 @@ class Workload:
 
     async def _probe(self, home: Home, kind: str, lane: int) -> None:
         """Each lane has one call in hand. A probe's study is new, so a true write, and is cancelled."""
-        period = PROBE_EVERY_S[kind] * PROBE_LANES
-        await asyncio.sleep(PROBE_EVERY_S[kind] * lane)
+        period = self._probe_every_s[kind] * PROBE_LANES
+        await asyncio.sleep(self._probe_every_s[kind] * lane)
         now = self._recorder.now
         while True:
             reconnect = now() + PROBE_RECONNECTS_S * self._random.uniform(0.5, 1.5)
