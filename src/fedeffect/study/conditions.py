@@ -100,7 +100,7 @@ class Test(Condition):
                 raise self._mismatch("numbers, but is compared with text") from None
 
     def _check_dates(self, levels: tuple[str, ...]) -> None:
-        """Text compares letter by letter, which is right for dates only when both sides put the year first."""
+        """Text compares letter by letter, which suits dates only when both sides put the year first."""
         ordered = self.operator not in ("=", "in")
         dated = any(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels[:ordered]))
         if dated and not all(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels)):
