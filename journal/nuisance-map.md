@@ -71,8 +71,10 @@ gradient sums over seeded candidates instead. I did not build that: a site of 40
 not then pool what was found. Such networks remain the weak spot (4 to 13 SE in harsh worlds, mostly inside the
 allowance).
 
-Guesses are not free. In RHC (5,735 rows) 27 of them moved the estimate by 0.7 SE, and in IST they widened the interval
-from 1.02 to 1.19 times the trial's. So the smaller the study, the more sites must back a guess.
+Guesses are not free: in IST they widen the interval from 1.02 to 1.09 times the trial's. When they seemed to move RHC by
+0.7 SE, I made small studies demand several sites' votes for each. That was a mistake. With 8 sites of 1,500 rows it
+took coverage in `steps` from 93% to 58%, since the guesses are also what the allowance sees by. And over ten seeds
+RHC ended further from its reference with the rule (0.97 SE) than without (0.70).
 
 ## Tried and dropped
 
@@ -82,4 +84,6 @@ from 1.02 to 1.19 times the trial's. So the smaller the study, the more sites mu
 | A count of flags as a term, for 1,000 rare flags | 1.35 SE either way |
 | A heavy-tailed prior for each coefficient | IHDP's plug-in root PEHE went from 0.94 to 0.97 |
 
-Both folds share one map. The prototype put that leak at 0.05 SE at 60M rows and 0.2 at 0.6M.
+Both folds share one map, so it has seen the rows that it scores. Over 30 draws at 60,000 rows, the estimate's error
+against an oracle, less the remainder, was 0.01 ± 0.02 SE in `mild`, -0.06 ± 0.04 in `bedside` and -0.26 ± 0.06 in
+`steps`, where it offsets some of the bias. A map for each fold would double the search for no gain.

@@ -20,7 +20,7 @@ import numpy as np
 
 from fedeffect import estimation, synth
 from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort import encoded
+from fedeffect.estimation.cohort import encoded, selection
 from fedeffect.estimation.nuisance import correction, newton, plan, rounds, summaries
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Rows
@@ -80,7 +80,7 @@ def profile(world, request, name):
 
 def encode(world, header, name):
     table, question, outcome = table_of(world, name), header.question, header.encoding.outcome
-    kept = encoded.select(question, table, 0, table.rows).kept
+    kept = selection.select(question, table, 0, table.rows).kept
     truth = np.array([table.read(f"truth{at}", 0, table.rows)[kept] for at in range(3)])
     truth[:2] = (truth[:2] - outcome.centre) / outcome.scale
     with (

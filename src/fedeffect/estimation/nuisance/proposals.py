@@ -17,8 +17,8 @@ _GUESS_VOTE = 2
 _MOST_VOTE = 16
 
 
-def merge(proposals: Sequence[Proposal], backers: int) -> dict[Term, int]:
-    """Terms and their worth, best first. Each guess at a set of covariates needs `backers` more votes."""
+def merge(proposals: Sequence[Proposal]) -> dict[Term, int]:
+    """Terms and their worth, best first."""
     votes: Counter[tuple[Source, ...]] = Counter()
     offers: dict[tuple[Source, ...], list[tuple[int, int, int, Term]]] = defaultdict(list)
     for site, proposal in enumerate(proposals):
@@ -32,7 +32,6 @@ def merge(proposals: Sequence[Proposal], backers: int) -> dict[Term, int]:
         (-votes[subject] / (1 + earlier) * (1 + bool(worth)), worth, place, site, term)
         for subject, group in offers.items()
         for earlier, (worth, place, site, term) in enumerate(sorted(group))
-        if worth or votes[subject] >= backers * _GUESS_VOTE * (1 + earlier)
     ]
     merged: dict[Term, int] = {}
     for _, worth, _, _, term in sorted(ranked):

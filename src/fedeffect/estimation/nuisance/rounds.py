@@ -24,7 +24,6 @@ from fedeffect.estimation.nuisance.proposals import merge
 from fedeffect.estimation.nuisance.terms import unpack
 from fedeffect.exact.message import Message
 
-_ROWS_TO_AFFORD_GUESSES = 40_000  # with fewer, a wrong guess adds more variance than a right one removes bias
 _HOPEFUL_WIDTH = 96
 _LEAST_WEIGHT = 1e-3
 _LEAST_DEPARTURE, _USUAL_DEPARTURE = 0.003, 0.03
@@ -58,20 +57,20 @@ def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -
     design, sizes = Design.of(request), memo.meta["sizes"]
     arrays = [summaries[site].arrays for site in sorted(summaries)]
     if design.task == "search":
-        return _ask_for_curvature(_with_proposals(design, arrays, sum(sizes.values())), sizes)
+        return _ask_for_curvature(_with_proposals(design, arrays), sizes)
     if design.task == "curvature":
         return _ask_for_scores(design, sizes, arrays)
     return _shared(_stepped(design, memo, arrays))
 
 
-def _with_proposals(design: Design, summaries: list[Mapping[str, NDArray[Any]]], rows: int) -> Design:
+def _with_proposals(design: Design, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
     given, proposals = set(design.terms), []
     for arrays in summaries:
         terms = unpack(arrays["terms"], arrays["directions"], design.columns.treatment)
         proposals.append(
             [pair for pair in zip(terms, arrays["worth"].tolist(), strict=True) if pair[0] not in given]
         )
-    merged, count = merge(proposals, backers=_ROWS_TO_AFFORD_GUESSES // rows), design.plan.learned
+    merged, count = merge(proposals), design.plan.learned
     return replace(
         design, learned=list(merged)[:count], worth=np.array(list(merged.values())[:count], np.uint8)
     )
