@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.product import memory_table, predictions
+from fedeffect.estimation.estimate import Estimate
 from fedeffect.estimation.protocol import Limits
 from fedeffect.local.inprocess import Run, run_study
 from fedeffect.study.parse import parse_study
@@ -20,6 +21,7 @@ from fedeffect.study.parse import parse_study
 class Reference:
     """The answer on the pooled rows, with its standard error."""
 
+    data_set: str
     site_column: str
     study: dict[str, Any]
     effect: float
@@ -46,6 +48,7 @@ def _study(treatment: str, outcome: str, outcome_type: str, covariates: list[str
 
 REFERENCES = {
     "ist": Reference(
+        "ist",
         "COUNTRY",
         _study(
             "RXHEP <> 'N'",
@@ -57,9 +60,19 @@ REFERENCES = {
         0.00258,
     ),
     "rhc": Reference(
-        "ninsclas", _study("swang1 = 'RHC'", "t3d30", "continuous", _RHC.split()), -1.259, 0.313
+        "rhc", "ninsclas", _study("swang1 = 'RHC'", "t3d30", "continuous", _RHC.split()), -1.259, 0.313
     ),
-    "nhefs": Reference("education", _study("qsmk", "wt82_71", "continuous", _NHEFS.split()), 3.4405, 0.5255),
+    "rhc-proxies": Reference(
+        "rhc",
+        "ninsclas",
+        _study("swang1 = 'RHC'", "t3d30", "continuous", _RHC.split()[:-4])
+        | {"proxies": {"treatment": ["pafi1", "paco21"], "outcome": ["ph1", "hema1"]}},
+        -1.80,
+        0.43,
+    ),
+    "nhefs": Reference(
+        "nhefs", "education", _study("qsmk", "wt82_71", "continuous", _NHEFS.split()), 3.4405, 0.5255
+    ),
 }
 
 # CausalRFF cuts each file into three blocks, trains on a block's first rows and tests on the next ones.
@@ -77,12 +90,17 @@ def _run(study: dict[str, Any], sites: Iterable[pd.DataFrame], limits: Limits) -
     return run_study(parse_study(study).question(), tables, limits=limits)
 
 
+def estimate_of(reference: Reference, data: Path) -> Estimate:
+    file = data / reference.data_set / f"{reference.data_set}.csv.gz"
+    frame = pd.read_csv(file, skipinitialspace=True, low_memory=False)
+    return _run(
+        reference.study, (rows for _, rows in frame.groupby(reference.site_column)), Limits()
+    ).estimate
+
+
 def references(data: Path) -> Iterator[Figure]:
     for name, reference in REFERENCES.items():
-        frame = pd.read_csv(data / name / f"{name}.csv.gz", skipinitialspace=True, low_memory=False)
-        result = _run(
-            reference.study, (rows for _, rows in frame.groupby(reference.site_column)), Limits()
-        ).estimate
+        result = estimate_of(reference, data)
         effect = np.array(
             [result.effect.estimate, result.effect.low, result.effect.high] if result.effect else 3 * [np.nan]
         )

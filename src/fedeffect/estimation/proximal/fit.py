@@ -9,7 +9,7 @@ from fedeffect.estimation.disclosure import coarse
 from fedeffect.estimation.protocol import Limits, NotEstimable
 from fedeffect.estimation.proximal.bridges import Bridges, Sides, sides_of, solve, strength, two_stage
 from fedeffect.estimation.proximal.moments import Moments, site_moments
-from fedeffect.estimation.proximal.pooling import Pool, borrow
+from fedeffect.estimation.proximal.pooling import Borrowed, Pool, borrow
 from fedeffect.estimation.proximal.terms import Expansion
 from fedeffect.exact.linalg import diagonal, dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, total
@@ -46,8 +46,8 @@ def fit_bridges(expansion: Expansion, cohort: EncodedCohort, network: Pool | Non
         side = "outcome" if len(linear.instruments) else "treatment"
         raise NotEstimable(f"Its {side} proxies are blank for all or nearly all of its patients.")
     site = site_moments(expansion, cohort, _FIT_ROWS)
-    whole, rows = borrow(site.whole, network, linear)
-    squared = strength(whole.gram, linear)
+    borrowed = borrow(site.whole, network, linear)
+    whole, squared = borrowed.moments, strength(borrowed.moments.gram, linear)
     if (found := float((squared * whole.gram_rows).min())) < linear.least_strength:
         raise NotEstimable(_TOO_WEAK)
     widths = np.array([sides_of(layout, kinds, usable).width for kinds in range(1, layout.kinds + 1)])
@@ -58,13 +58,15 @@ def fit_bridges(expansion: Expansion, cohort: EncodedCohort, network: Pool | Non
         gram, gram_rows, gap = network.even, network.even_rows, network.moments.gap
     added, inverse = two_stage(gram, gram_rows, linear)
     start = np.pad(added, (0, len(sides.regressors) - count))
-    overall, by_fold = (solve(m, sides, start) for m in (whole, borrow(site.held_out, network, linear)[0]))
+    overall, by_fold = (
+        solve(m, sides, start) for m in (whole, borrow(site.held_out, network, linear).moments)
+    )
     # The effect depends on the two-stage fit through the gap that this site's own bridges leave.
     left = overall.unbalanced(gap, whole.gram, sides)[:, :count]
     faint, (control, treated) = np.zeros(layout.linear), np.array(cohort.census.rows) / cohort.rows
     faint[linear.instruments] = matvec(inverse.T, control * left[1] - treated * left[0])
     own = dot(strength(site.whole.gram, linear), site.whole.gram_rows) / total(site.whole.gram_rows)
-    evidence = [np.sqrt(own), (squared * rows).min(), _imbalance(overall, whole, sides, count)]
+    evidence = [np.sqrt(own), (squared * borrowed.rows).min(), _imbalance(overall, whole, sides, count)]
     return Fit(
         kinds,
         sides,
@@ -73,21 +75,26 @@ def fit_bridges(expansion: Expansion, cohort: EncodedCohort, network: Pool | Non
         faint,
         site.centres,
         site.pairs,
-        _doubt(overall, whole, sides, squared * rows),
+        _doubt(overall, borrowed, sides, linear),
         _noise(overall, site.whole, sides),
         coarse(np.array(evidence), 5),
     )
 
 
-def _doubt(bridges: Bridges, moments: Moments, sides: Sides, strengths: Floats) -> Floats:
-    """Two things that no variance shows.
+def _doubt(bridges: Bridges, borrowed: Borrowed, sides: Sides, linear: Sides) -> Floats:
+    """Three things that no variance shows.
 
     What the bridge adds to plain adjustment is a ratio, so Fieller's interval reaches further than Wald's.
+    (Its pole is moved up to just under the least strength, since one that barely passed was probably lucky.)
+    Both bridges err together where they are borrowed from sites with unlike proxies.
     And where only plain adjustment may have mended an imbalance, it may have mended as little as half.
     """
-    added = np.abs(dot(bridges.outcome - bridges.plain, moments.gap[:, sides.regressors]))
-    fieller = Z_95 * Z_95 / (strengths - Z_95 * np.sqrt(strengths))
-    return added * fieller + np.abs(dot(bridges.plain, bridges.unbalanced(moments.gap, moments.gram, sides)))
+    gram, gap = borrowed.moments.gram, borrowed.moments.gap
+    added = np.abs(dot(bridges.outcome - bridges.plain, gap[:, sides.regressors]))
+    strengths = strength(gram, linear) * borrowed.rows
+    fieller = Z_95 * Z_95 / (strengths - 0.9 * np.sqrt(linear.least_strength * strengths))
+    unmended = np.abs(dot(bridges.plain, bridges.unbalanced(gap, gram, sides)))
+    return added * (fieller + borrowed.misfit / 2) + unmended
 
 
 def _noise(bridges: Bridges, own: Moments, sides: Sides) -> Floats:

@@ -17,7 +17,7 @@ from fedeffect.exact.message import Message
 
 # Each is a strength (rows x squared correlation) that borrowing may supply.
 _MOST_FROM_SITES, _MOST_FROM_OTHER_ARM = 2500.0, 400.0
-_LEAST_IN_THRESHOLDS = 4.0
+_LEAST_IN_THRESHOLDS = 3.0
 _MOST_GAP_ROWS = 10_000.0
 _SURPRISE = 9.0
 
@@ -58,28 +58,37 @@ def pool(sites: Moments, even: Floats, even_rows: Floats, linear: Sides) -> Pool
     trust = _trust(_crosses(gram - gram[::-1], gram, linear), 1 / total(1 / gram_rows), apart)
     lent = trust * np.minimum(gram_rows[::-1], 1 / apart)
     gram = _mixed(gram, gram_rows, gram[::-1], lent)
-    squared = strength(gram, linear)
-    most = squared / (_LEAST_IN_THRESHOLDS * linear.least_strength)
-    gram_spread = np.minimum(np.maximum(gram_spread, squared / _MOST_FROM_SITES), most)
     moments = Moments(gram, gram_rows + lent, gap, gap_rows)
     rows = float(total(even_rows))
     even = total(even * even_rows[:, None, None], 0) / rows
     return Pool(moments, gram_spread, np.maximum(gap_spread, 1 / _MOST_GAP_ROWS), even, rows)
 
 
-def borrow(own: Moments, network: Pool | None, linear: Sides) -> tuple[Moments, Floats]:
-    """A site's moments after borrowing, and all the rows, its own or like them, that bear on its bridges."""
+@dataclass(frozen=True)
+class Borrowed:
+    moments: Moments
+    rows: Floats  # all that bear on the site's bridges: its own, and those of sites like it
+    misfit: Floats  # the relative mean square by which borrowing moves a typical site's S from its true value
+
+
+def borrow(own: Moments, network: Pool | None, linear: Sides) -> Borrowed:
+    """However unlike the sites are, one that is typical borrows enough to invert its S."""
     if network is None:
-        return own, own.gram_rows
+        return Borrowed(own, own.gram_rows, np.zeros_like(own.gram_rows))
     shared = network.moments
-    trust = _trust(_crosses(own.gram - shared.gram, shared.gram, linear), own.gram_rows, network.gram_spread)
+    squared = strength(shared.gram, linear)
+    most = squared / (_LEAST_IN_THRESHOLDS * linear.least_strength)
+    spread = np.minimum(np.maximum(network.gram_spread, squared / _MOST_FROM_SITES), most)
+    trust = _trust(_crosses(own.gram - shared.gram, shared.gram, linear), own.gram_rows, spread)
     others = trust * np.maximum(shared.gram_rows - own.gram_rows, 0.0)
-    gram_rows = np.minimum(others, trust / network.gram_spread)
+    gram_rows = np.minimum(others, trust / spread)
     trust = _trust(_gaps(own.gap - shared.gap, shared.gram, linear), own.gap_rows, network.gap_spread)
     gap_rows = trust * np.minimum(np.maximum(shared.gap_rows - own.gap_rows, 0.0), 1 / network.gap_spread)
     gram = _mixed(own.gram, own.gram_rows, shared.gram, gram_rows)
     gap = _mixed(own.gap[..., None], own.gap_rows, shared.gap[..., None], gap_rows)[..., 0]
-    return Moments(gram, own.gram_rows + gram_rows, gap, own.gap_rows + gap_rows), own.gram_rows + others
+    moments = Moments(gram, own.gram_rows + gram_rows, gap, own.gap_rows + gap_rows)
+    misfit = np.square(gram_rows / moments.gram_rows) * np.minimum(network.gram_spread / squared, 1.0)
+    return Borrowed(moments, own.gram_rows + others, misfit)
 
 
 def _mixed(first: Floats, first_rows: Floats, second: Floats, second_rows: Floats) -> Floats:
