@@ -2,14 +2,16 @@
 
 import json
 import os
+import resource
 import shutil
 import signal
+import subprocess
 from contextlib import suppress
 
 import pytest
 
 from tests.end_to_end.hospitals import STUDY
-from tests.end_to_end.network import descendants, eventually, is_running
+from tests.end_to_end.network import PATIENCE_S, descendants, eventually, is_running
 from tests.faults.running import running
 
 
@@ -95,6 +97,29 @@ def test_a_rolling_restart_under_load_fails_no_call_and_no_study(network):
         network.restart(name)
         network.until_whole()
     assert len(digests(network, studies)) == 1
+
+
+@pytest.mark.parametrize("name", ["north", "coordinator-1"])
+@pytest.mark.parametrize("room_returns", [True, False])
+def test_a_node_that_starts_on_a_full_disk_says_so_and_waits(tmp_path, name, room_returns):
+    """A limit on file size makes each write fail, as a full disk does."""
+
+    def fill():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+
+    with running(tmp_path, 1) as network:
+        network.kill(name)
+        argv, quiet = network.nodes[name]["argv"], os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
+        with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True, env=quiet, preexec_fn=fill) as node:
+            try:
+                assert any("the disk is full" in line for line in node.stderr)
+                if room_returns:
+                    resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+                    network.finish(network.client.submit(STUDY))
+                node.terminate()
+                assert "Traceback" not in node.communicate(timeout=PATIENCE_S)[1]
+            finally:
+                node.kill()
 
 
 def test_a_study_survives_the_death_of_the_workers(tmp_path):

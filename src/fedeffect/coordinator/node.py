@@ -31,6 +31,7 @@ from fedeffect.coordinator.web.pages import Pages
 from fedeffect.coordinator.workers import Pool, Workers
 from fedeffect.wire.home import Home, HomeError, Replica
 from fedeffect.wire.logs import log_as_json
+from fedeffect.wire.room import run_with_room
 
 log = logging.getLogger(__name__)
 
@@ -61,7 +62,8 @@ def serve(path: Path) -> None:
     with suppress(ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     _keep_pauses_short()
-    uvloop.run(_until_signalled(home, home.network().coordinator(identity.name), settings))
+    me = home.network().coordinator(identity.name)
+    run_with_room(home, lambda: uvloop.run(_until_signalled(home, me, settings)))
 
 
 def _keep_pauses_short() -> None:

@@ -23,6 +23,7 @@ from fedeffect.site.worker import TROUBLE, Worker
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Rejected
 from fedeffect.wire.logs import log_as_json
+from fedeffect.wire.room import run_with_room
 
 TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
@@ -32,6 +33,10 @@ PAUSE_WHEN_REJECTED_S = 5.0
 def serve(path: Path) -> None:
     home = SiteHome(path)
     log_as_json("site", home.credential().identity.name, "info")
+    run_with_room(home, lambda: _run_node(home))
+
+
+def _run_node(home: SiteHome) -> None:
     with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
         uvloop.run(Node(home, gate, database).run_until_signalled())
 
