@@ -82,7 +82,7 @@ def checked_answer(request, name, site, limits=None):
     return summary
 
 
-def rounds(study, sites, silent=lambda number, name: False):
+def rounds(study, sites, silent=lambda number, name: False, limits=None):
     """Each round in turn, and then the shared models."""
     step = nuisance.begin(study, {name: site.rows for name, site in sites.items()})
     for number in range(8):
@@ -91,7 +91,9 @@ def rounds(study, sites, silent=lambda number, name: False):
             return
         request, memo = Message.decode(step.request.encode()), Message.decode(step.memo.encode())
         asked = [name for name in step.asked if not silent(number, name)]
-        step = nuisance.advance(request, memo, {n: checked_answer(request, n, sites[n]) for n in asked})
+        step = nuisance.advance(
+            request, memo, {n: checked_answer(request, n, sites[n], limits) for n in asked}
+        )
     raise AssertionError("the rounds did not end")
 
 

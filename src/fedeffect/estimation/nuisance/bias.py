@@ -55,7 +55,7 @@ def parts_of(design: Design, used: Index, coefficients: Floats, curvature: Float
     parts, penalty = np.zeros((PARTS, len(design.terms))), np.ones(len(used))
     for part, below in zip(parts, _WORTH_BELOW, strict=True):
         part[used] = coefficients[used] - project(curvature, coefficients[used], levels >= below, penalty)
-    parts[-1] *= math.sqrt(unseen_share(design.plan.reach))
+    parts[-1] *= math.sqrt(unseen_share(design.reach))
     return parts * [design.columns.arm not in term for term in design.terms]
 
 

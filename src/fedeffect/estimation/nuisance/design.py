@@ -23,11 +23,19 @@ _FEW_FOLLOWERS = 3
 _FOLLOWER_WIDTH = 192
 
 
-class _Header(msgspec.Struct, frozen=True):
+class Header(msgspec.Struct, frozen=True):
+    """Enough to check a summary, without unpacking the map. `sizes` counts each model's pooled terms."""
+
     task: Task
     plan: Plan
     width: int
     departures: tuple[float, ...]
+    reach: int
+    sizes: tuple[int, ...]
+
+    @classmethod
+    def of(cls, request: Message) -> "Header":
+        return msgspec.convert(request.meta["nuisance"], cls)
 
 
 @dataclass(frozen=True)
@@ -36,7 +44,8 @@ class Design:
 
     Fold k's coefficients never saw fold k's rows. Only the first `width` terms have pooled coefficients.
     A learned term's `worth` is the bit length of its Wald statistic where it was found, or 0 if it only fills
-    out the map. `departures` says for each model how far sites stray from the pooled fit.
+    out the map. `departures` says for each model how far sites stray from the pooled fit, and `reach` is the
+    power of the search, in rows.
     """
 
     task: Task
@@ -46,10 +55,11 @@ class Design:
     worth: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(0, np.uint8))
     candidates: Floats = field(default_factory=lambda: np.zeros((0, 0, 0)))
     departures: tuple[float, ...] = ()
+    reach: int = 0
 
     @classmethod
     def of(cls, request: Message) -> "Design":
-        header = msgspec.convert(msgspec.to_builtins(request.meta["nuisance"]), _Header)
+        header = Header.of(request)
         table, weights = request.arrays["nuisance.terms"], request.arrays["nuisance.directions"]
         learned = unpack(table, weights, Columns(header.plan.problem.covariates).treatment)
         return cls(
@@ -60,12 +70,16 @@ class Design:
             request.arrays["nuisance.worth"],
             request.arrays["nuisance.candidates"],
             header.departures,
+            header.reach,
         )
 
     def message(self) -> Message:
         arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
         arrays |= pack(self.learned, len(self.learned), len(directions_of(self.learned)), self.columns)
-        header = msgspec.to_builtins(_Header(self.task, self.plan, self.width, self.departures))
+        sizes = tuple(map(len, self.pooled))
+        header = msgspec.to_builtins(
+            Header(self.task, self.plan, self.width, self.departures, self.reach, sizes)
+        )
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 
     @property

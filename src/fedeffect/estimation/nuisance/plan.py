@@ -1,7 +1,7 @@
 """How much to learn, and from which sites, given only the sizes of their cohorts."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import accumulate
 
 import msgspec
@@ -34,7 +34,6 @@ class Plan(msgspec.Struct, frozen=True):
     learned: int  # the most terms that the map may learn
     proposed: int  # the terms, and then the directions, that a Map summary has room for
     directions: int
-    reach: int  # the search's power, as rows: the geometric mean of its largest site's and all its sites'
 
     def seeded(self, learned: int) -> int:
         """The random features that make up the number asked for."""
@@ -54,8 +53,13 @@ def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
     searching = searching_sites(problem, sizes) if learned and columns.treatment else ()
     searched = [min(sizes[site], search_rows(problem)) for site in searching]
     proposed, directions = search_room(columns, max(searched, default=0), _USUAL)
-    reach = math.isqrt(sum(searched) * max(searched, default=0))
-    return Plan(problem, folds, ladders, learned, min(proposed, learned), directions, reach)
+    return Plan(problem, folds, ladders, learned, min(proposed, learned), directions)
+
+
+def reach_of(problem: Problem, sizes: Sequence[int]) -> int:
+    """The power of these sites' search, as rows: the geometric mean of the largest's and of all of them."""
+    searched = [min(size, search_rows(problem)) for size in sizes]
+    return math.isqrt(sum(searched) * max(searched, default=0))
 
 
 def fit_rows(problem: Problem) -> int:

@@ -24,6 +24,8 @@ from fedeffect.estimation.nuisance.proposals import merge
 from fedeffect.estimation.nuisance.terms import unpack
 from fedeffect.exact.message import Message
 
+Arrays = Mapping[str, NDArray[Any]]
+
 _HOPEFUL_WIDTH = 96
 _LEAST_WEIGHT = 1e-3
 _LEAST_DEPARTURE, _USUAL_DEPARTURE = 0.003, 0.03
@@ -55,46 +57,58 @@ def begin(problem: Problem, sizes: Mapping[str, int]) -> Round | Shared:
 
 def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -> Round | Shared:
     design, sizes = Design.of(request), memo.meta["sizes"]
-    arrays = [summaries[site].arrays for site in sorted(summaries)]
+    answers = {site: summaries[site].arrays for site in sorted(summaries)}
     if design.task == "search":
-        return _ask_for_curvature(_with_proposals(design, arrays), sizes)
-    if design.task == "curvature":
-        return _ask_for_scores(design, sizes, arrays)
-    return _shared(_stepped(design, memo, arrays))
-
-
-def _with_proposals(design: Design, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
-    given, proposals = set(design.terms), []
-    for arrays in summaries:
-        terms = unpack(arrays["terms"], arrays["directions"], design.columns.treatment)
-        proposals.append(
-            [pair for pair in zip(terms, arrays["worth"].tolist(), strict=True) if pair[0] not in given]
-        )
-    merged, count = merge(proposals), design.plan.learned
-    return replace(
-        design, learned=list(merged)[:count], worth=np.array(list(merged.values())[:count], np.uint8)
+        return _ask_for_curvature(_with_proposals(design, sizes, answers), sizes)
+    if design.task == "gradient":
+        return _shared(_stepped(design, memo, list(answers.values())))
+    sent = [
+        any(arrays["weight"][m] > _LEAST_WEIGHT for arrays in answers.values())
+        for m in range(len(design.models))
+    ]
+    lacking = any(model.guides and not done for model, done in zip(design.models, sent, strict=True))
+    if answers and lacking and not memo.meta["narrowed"]:
+        return _ask_for_curvature(design, sizes)
+    return (
+        _ask_for_scores(design, sizes, list(answers.values()))
+        if any(sent)
+        else _shared(replace(design, width=0))
     )
 
 
+def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[str, Arrays]) -> Design:
+    """The allowance for bias must go by the sites that did search, not those that were asked to."""
+    given, proposals = set(design.terms), {}
+    for site, arrays in answers.items():
+        terms = unpack(arrays["terms"], arrays["directions"], design.columns.treatment)
+        if any(terms):
+            pairs = zip(terms, arrays["worth"].tolist(), strict=True)
+            proposals[site] = [(term, worth) for term, worth in pairs if term not in given]
+    merged, count = merge(list(proposals.values())), design.plan.learned
+    reach = planning.reach_of(design.plan.problem, [sizes.get(site, 0) for site in proposals])
+    worth = np.array(list(merged.values())[:count], np.uint8)
+    return replace(design, learned=list(merged)[:count], worth=worth, reach=reach)
+
+
 def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shared:
-    """Where the usual limits leave no room even for the linear terms, first try whether sites allow more."""
-    if len(sizes) < 2:
-        return _shared(design)
-    width = planning.pooled_width(design.plan.problem, design.plan.folds, sizes)
-    if not design.width and width < min(2 + design.columns.treatment, _HOPEFUL_WIDTH):
-        width = _HOPEFUL_WIDTH
-    width = min(width, len(design.terms))
-    if width < 3 or 0 < design.width <= width:
+    """The coordinator does not know the sites' limits, so it may have to ask again for fewer terms.
+
+    Where the usual limits leave no room even for the linear terms, it first hopes that they are looser.
+    """
+    usual, narrowed = planning.pooled_width(design.plan.problem, design.plan.folds, sizes), design.width > 0
+    if narrowed:
+        width = usual if usual < design.width else design.width // 3
+    else:
+        width = _HOPEFUL_WIDTH if usual < min(2 + design.columns.treatment, _HOPEFUL_WIDTH) else usual
+    design = replace(design, task="curvature", width=min(width, len(design.terms)))
+    if len(sizes) < 2 or design.width < 3:
         return _shared(replace(design, width=0))
-    design = replace(design, task="curvature", width=width)
     entries = sum(triangle.entries(len(index)) for index in design.pooled)
-    asked = planning.curvature_sites(design.plan, sizes, width, entries)
-    return Round("fit", design.message(), Message({"sizes": sizes}), asked)
+    asked = planning.curvature_sites(design.plan, sizes, design.width, entries)
+    return Round("fit", design.message(), Message({"sizes": sizes, "narrowed": narrowed}), asked)
 
 
-def _ask_for_scores(
-    design: Design, sizes: Mapping[str, int], summaries: list[Mapping[str, NDArray[Any]]]
-) -> Round | Shared:
+def _ask_for_scores(design: Design, sizes: Mapping[str, int], summaries: list[Arrays]) -> Round | Shared:
     prior, end = design.prior, 0
     kept: dict[str, NDArray[Any]] = {}
     coefficients = np.zeros((design.plan.folds, design.parts[-1].stop))
@@ -117,8 +131,6 @@ def _ask_for_scores(
             factorise(pool.curvature, np.full(len(index), 1e-6))
         )
         kept[f"{m}.scale"] = np.array([pool.weight, dispersion])
-    if not kept:
-        return _ask_for_curvature(design, sizes)
     design = replace(
         design,
         task="gradient",
@@ -129,7 +141,7 @@ def _ask_for_scores(
     return Round("fit", design.message(), Message({"sizes": sizes}, kept), asked)
 
 
-def _stepped(design: Design, memo: Message, summaries: list[Mapping[str, NDArray[Any]]]) -> Design:
+def _stepped(design: Design, memo: Message, summaries: list[Arrays]) -> Design:
     """Both the step and its starting point go to the sites, which keep whichever fits them better."""
     prior, (before,) = design.prior, design.candidates
     after, departures, rows = before.copy(), list(design.departures), sum(memo.meta["sizes"].values())

@@ -9,14 +9,14 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance import triangle
 from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_rare_levels
-from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.design import Design, Header
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, factorise, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
 from fedeffect.estimation.nuisance.search.grow import grow
-from fedeffect.estimation.nuisance.terms import MOST_ATOMS, pack, unpack
+from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Columns, pack, unpack
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
@@ -32,30 +32,29 @@ _LARGEST = 1e12
 
 def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]]:
     """A Fit summary has for each model its total weight, which is zero if the model is withheld."""
-    design = Design.of(request)
-    plan, size = design.plan, design.parts[-1].stop
-    if design.task == "search":
+    header = Header.of(request)
+    plan, size, models = header.plan, sum(header.sizes), len(header.sizes)
+    if header.task == "search":
         return {
             "terms": ("int16", (plan.proposed, MOST_ATOMS, 4)),
             "worth": ("uint8", (plan.proposed,)),
-            "directions": ("int16", (plan.directions, design.columns.mixable, 2)),
+            "directions": ("int16", (plan.directions, Columns(plan.problem.covariates).mixable, 2)),
         }
-    found = {"weight": ("float64", (len(design.models),)), "score": ("float64", (plan.folds, size))}
-    if design.task == "curvature":
-        found["factor"] = "int16", (sum(triangle.entries(len(index)) for index in design.pooled),)
-        found["steps"] = "float64", (size,)
-        found["dispersion"] = "float64", (len(design.models),)
+    found = {"weight": ("float64", (models,)), "score": ("float64", (plan.folds, size))}
+    if header.task == "curvature":
+        found["factor"] = "int16", (sum(map(triangle.entries, header.sizes)),)
+        found["steps"], found["dispersion"] = ("float64", (size,)), ("float64", (models,))
     else:
-        found["loss"] = "float64", (plan.folds, len(design.models))
+        found["loss"] = "float64", (plan.folds, models)
     return found
 
 
 def check(request: Message, site: str, summary: Message) -> None:
     """Ranges only: the summary must already be known to have its `shapes`."""
-    design, arrays = Design.of(request), summary.arrays
-    if design.task == "search":
+    header, arrays = Header.of(request), summary.arrays
+    if header.task == "search":
         try:
-            unpack(arrays["terms"], arrays["directions"], design.columns.treatment)
+            unpack(arrays["terms"], arrays["directions"], Columns(header.plan.problem.covariates).treatment)
         except ValueError as error:
             raise BadSummary(str(error)) from error
         return
@@ -101,10 +100,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
 def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Arrays) -> Draft:
     plan, columns = design.plan, design.columns
     guides = tuple(m for m, model in enumerate(design.models) if model.guides)
-    sample, rows = (
-        Sample(cohort, guides, search_rows(plan.problem)),
-        min(cohort.rows, search_rows(plan.problem)),
-    )
+    sample = Sample(cohort, guides, rows := min(cohort.rows, search_rows(plan.problem)))
     count, directions = map(min, search_room(columns, rows, limits), (plan.proposed, plan.directions))
     parts = (
         Part("terms", blank["terms"][:count].size, rows),
