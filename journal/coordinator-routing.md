@@ -55,5 +55,7 @@ differ by up to 230 days.
   a view that is at most half a second old.
 - **(study, round) is not a key.** After a restore from backup, round 3 can be planned again with another request,
   while sites and coordinators still remember answers to the first. Found by reading; the request's hash is now in the key.
+- **"Best effort" excuses losing an answer, not changing one.** The unsynced file of answers skipped lines that did not
+  parse, but one flipped bit turns `hospital_01` into `hospital_03` and still parses. Each line now has its hash.
 - **A paused coordinator replays the past.** A registration that sat in its socket could undo a later withdrawal.
   A call that changes something is now dropped if its caller has hung up by the time the coordinator has caught up.

@@ -1,7 +1,7 @@
-"""The board's entries on disk, one file of JSON lines for each open round.
+"""The board's entries on disk, one file for each open round. A line is a hash, a space and the JSON.
 
 It saves sites from answering again after every coordinator has restarted at once. Since they can,
-nothing here is synced, and a line that a full disk or a power cut has torn is skipped.
+nothing here is synced, and a line that is torn or damaged is skipped.
 """
 
 from collections.abc import Iterator
@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fedeffect.coordinator.board import Entry, RoundKey
+from fedeffect.exact.message import sha256
 
 
 class FileNotebook:
@@ -20,13 +21,15 @@ class FileNotebook:
 
     def read(self) -> Iterator[Entry]:
         for path in sorted(self._folder.iterdir()):
-            for line in path.read_bytes().splitlines():
-                with suppress(msgspec.DecodeError, UnicodeDecodeError):
-                    yield msgspec.json.decode(line, type=Entry)
+            with suppress(OSError):
+                for line in path.read_bytes().splitlines():
+                    content = line.partition(b" ")[2]
+                    if line == _line(content):
+                        yield msgspec.json.decode(content, type=Entry)
 
     def add(self, entry: Entry) -> None:
         with suppress(OSError), self._path(entry.round).open("ab") as file:
-            file.write(b"\n" + msgspec.json.encode(entry))
+            file.write(b"\n" + _line(msgspec.json.encode(entry)))
 
     def drop(self, round: RoundKey) -> None:
         with suppress(OSError):
@@ -34,3 +37,7 @@ class FileNotebook:
 
     def _path(self, round: RoundKey) -> Path:
         return self._folder / f"{round.study}-{round.number}.jsonl"
+
+
+def _line(content: bytes) -> bytes:
+    return sha256(content).encode() + b" " + content

@@ -26,6 +26,8 @@ T = TypeVar("T")
 REQUEST_CACHE_BYTES = 128 << 20
 PLAN_CACHE_BYTES = 256 << 20
 ESTIMATE_CACHE_BYTES = 64 << 20
+AFTER_DEATH_S = 2.0
+"""So that a job which exhausts memory is not started again several times a second."""
 FILES_AT_ONCE = 16
 
 
@@ -49,6 +51,7 @@ class Pool:
             if executor is self._executor:
                 log.error("a worker process died; is this machine short of memory?")
                 self._executor = self._new()
+            await asyncio.sleep(AFTER_DEATH_S)
             raise Unavailable("a worker process died") from error
         except (OSError, MemoryError) as error:
             raise Unavailable(f"a worker could not finish: {error!r}") from error

@@ -87,7 +87,7 @@ class Door:
         self._require_standing(held)
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
         if held.identity.role == "site":
-            response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.1f}"
+            response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.2f}"
         return response
 
     def _require_standing(self, held: pki.Credential) -> None:
