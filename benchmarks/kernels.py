@@ -44,8 +44,10 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     head, most, parents = block[:600], block[:1600], block[600:664]
     coefficients, residuals = (rng.integers(-32767, 32768, (MODELS, n), np.int16) for n in (FEATURES, ROWS))
     weights, covariate = rng.integers(0, 256, ROWS, np.int16), np.arange(64, dtype=np.int32) % 25
+    half = np.flatnonzero(rng.random(ROWS) < 0.5)
     binned = codes, covariate, parents, residuals, residuals
     return {
+        "take, half of 51 covariates' rows": lambda: exact.take(codes, half),
         "features, 4,000": lambda: exact.features(fmap, codes),
         "predict, 4,000 x 3": lambda: exact.predict(block, coefficients),
         "predict_codes, 4,000 x 3": lambda: exact.predict_codes(fmap, codes, coefficients),

@@ -1,5 +1,7 @@
 """The integer primitives against plain arithmetic on Python's and NumPy's wide types."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -87,3 +89,18 @@ def test_histogram_sums_each_feature_by_its_own_covariate():
         (1, 0): [1270, 127**2],
         (1, 2047): [127 * 32768, 127**2 * 32767],
     }
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"start": np.array([np.nan], np.float32)},
+        {"slope": np.array([np.inf], np.float32)},
+        {"gain": np.full(3, -1e9, np.float32)},
+        {"shape": np.array([4], np.uint8)},
+        {"mixed": np.zeros(2, np.int32), "weights": np.array([[-32768, 1]], np.int16)},
+    ],
+)
+def test_a_map_that_could_round_differently_is_refused(change):
+    with pytest.raises(ValueError, match="feature map"):
+        replace(one_atom(Shape.WAVE, 0, 512), **change)

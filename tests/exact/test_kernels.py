@@ -1,10 +1,12 @@
 """Every compiled path against the NumPy definition, to the bit."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from fedeffect.exact import features as exact
@@ -56,6 +58,11 @@ def whole(rng, shape, dtype, low=None, high=None):
     return rng.choice(np.array(pool, dtype), shape)
 
 
+def sparse(rng, values):
+    """The kernels skip zeros."""
+    return values * (rng.random(values.shape) < rng.choice([0.02, 0.3, 1, 1]))
+
+
 def block_of(rng, features, rows):
     return whole(rng, (features, rows), np.int8, -127, 127)
 
@@ -91,9 +98,16 @@ def map_of(rng, covariates, features):
 @given(generators, FEATURES, sizes(32, 64, 128, 700), MODELS)
 def test_features(rng, features, rows, models):
     fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows)
-    coefficients = whole(rng, (models, features), np.int16)
+    coefficients = sparse(rng, whole(rng, (models, features), np.int16))
     assert_twins(lambda: exact.features(fmap, codes))
     assert_twins(lambda: exact.predict_codes(fmap, codes, coefficients))
+
+
+@thorough
+@given(generators, st.integers(0, 11), sizes(64), st.floats(0, 1))
+def test_take(rng, covariates, rows, share):
+    codes, chosen = codes_of(rng, covariates, rows), np.flatnonzero(rng.random(rows) < share)
+    assert_twins(lambda: exact.take(codes, chosen))
 
 
 @thorough
@@ -102,6 +116,8 @@ def test_products_with_shorts(rng, features, rows, models):
     block = block_of(rng, features, rows)
     coefficients, residuals = whole(rng, (models, features), np.int16), whole(rng, (models, rows), np.int16)
     weights, dither = whole(rng, rows, np.int16, -256, 256), whole(rng, rows, np.int16, 0, 255)
+    assert_twins(lambda: exact.predict(block, coefficients))
+    coefficients = sparse(rng, coefficients)
     assert_twins(lambda: exact.predict(block, coefficients))
     assert_twins(lambda: exact.accumulate(block, residuals))
     assert_twins(lambda: exact.weigh(block, weights, dither))
@@ -203,3 +219,62 @@ def test_codes(rng, count, rows):
     special = [np.nan, np.inf, -np.inf, 1e308, -1e308, -0.0]
     x = rng.choice(np.r_[special, knots, knots + 0.5, rng.uniform(-10, knots[-1] + 10, count)], rows)
     assert_twins(lambda: lines.encode(x, knots, heights))
+
+
+@thorough
+@given(
+    generators,
+    st.sampled_from(["covariate", "mixed", "source", "factors"]),
+    st.sampled_from([-1, -(2**31), 2**31 - 1, None]),
+)
+def test_an_index_beyond_its_array_is_refused(rng, name, wrong):
+    fmap, codes = map_of(rng, 5, 9), codes_of(rng, 5, 40)
+    sources = len(fmap.level) + len(fmap.weights)
+    limit = {"covariate": 5, "mixed": len(fmap.level), "source": sources, "factors": len(fmap.source) + 1}
+    indices = getattr(fmap, name).reshape(-1)
+    assume(len(indices))
+    indices[rng.integers(len(indices))] = limit[name] if wrong is None else wrong
+    with pytest.raises(IndexError):
+        exact.features(fmap, codes)
+    with pytest.raises(IndexError):
+        exact.predict_codes(fmap, codes, np.ones((1, 9), np.int16))
+
+
+@pytest.mark.parametrize(("code", "covariate"), [(2048, 0), (-2049, 0), (0, 1), (0, -1)])
+def test_a_code_beyond_the_histogram_is_refused(code, covariate):
+    ones, total = np.ones((1, 3), np.int16), np.zeros((1, BINS, 2, 1), np.int64)
+    with pytest.raises(IndexError):
+        exact.histogram(code * ones, np.array([covariate], np.int32), ones.astype(np.int8), ones, ones, total)
+
+
+@pytest.mark.parametrize("row", [-1, 3])
+def test_a_row_beyond_the_codes_is_refused(row):
+    with pytest.raises(IndexError):
+        exact.take(np.ones((5, 3), np.int16), np.array([0, row]))
+
+
+def test_arrays_of_the_wrong_kind_are_refused():
+    block, total = np.ones((4, 8), np.int8), np.zeros((4, 4), np.int64)
+    frozen, crooked = np.broadcast_to(total, (4, 4)), np.zeros(129, np.int8)[1:].view(np.int64).reshape(4, 4)
+    wrong = [(other, total) for other in (block[:, :7], block[:3], block[0], block.astype(np.uint8))]
+    totals = total.T, total.astype(np.int32), total.astype(float), total.astype(">i8"), frozen, crooked
+    for right, sums in wrong + [(block, other) for other in totals]:
+        with pytest.raises(ValueError, match="wrong type, shape or layout"):
+            exact.curvature(block, right, sums)
+    fmap = map_of(np.random.default_rng(0), 5, 9)
+    with pytest.raises(ValueError, match="wrong type, shape or layout"):
+        exact.features(replace(fmap, gain=fmap.gain[:8]), np.ones((5, 3), np.int16))
+    assert not total.any()
+
+
+def test_threads_do_not_disturb_one_another():
+    rng = np.random.default_rng(0)
+    fmap, blocks = map_of(rng, 5, 300), [codes_of(rng, 5, 2000) for _ in range(16)]
+
+    def work(codes):
+        block, total = exact.features(fmap, codes), np.zeros((300, 300), np.int64)
+        exact.curvature(block, block, total)
+        return total.tobytes()
+
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(work, blocks)) == list(map(work, blocks))

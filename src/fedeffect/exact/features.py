@@ -36,6 +36,7 @@ WEIGHT_BUDGET = 8192
 BINS = 4096
 """One for each code of a number."""
 
+_LARGEST = 2**24
 _EXACT_TERMS = 1024  # 1024 x 128 x 127 < 2**24
 _TILE = 48  # features at a time, so that the temporaries stay in cache
 
@@ -70,8 +71,28 @@ class FeatureMap:
     factors: NDArray[np.int32]  # (features, 3) atoms
     gain: NDArray[np.float32]  # (features,)
 
+    def __post_init__(self) -> None:
+        """Refuse a map whose features would depend on how a processor rounds or overflows."""
+        if not all((np.abs(part) <= _LARGEST).all() for part in (self.start, self.slope, self.gain)):
+            raise ValueError("a feature map has a start, slope or gain out of range")
+        if (self.shape >= len(Shape)).any():
+            raise ValueError("a feature map has an unknown shape")
+        if (np.abs(self.weights.astype(np.int64)).sum(axis=1) > WEIGHT_BUDGET).any():
+            raise ValueError("a feature map has a direction whose weights are too large")
+
     def __len__(self) -> int:
         return len(self.gain)
+
+
+def take(
+    codes: NDArray[np.int16], rows: NDArray[np.intp], out: NDArray[np.int16] | None = None
+) -> NDArray[np.int16]:
+    """The codes of the given rows."""
+    taken = np.empty((len(codes), len(rows)), np.int16) if out is None else out
+    if native.kernels:
+        native.kernels.take(*native.dense(codes, rows.astype(np.int64, copy=False)), taken)
+        return taken
+    return codes.take(rows, axis=1, out=taken, mode="clip")  # the other modes copy twice
 
 
 def features(fmap: FeatureMap, codes: NDArray[np.int16]) -> NDArray[np.int8]:

@@ -16,7 +16,7 @@ from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows
 from fedeffect.estimation.nuisance.sample import Sample, each_fold, with_arm
-from fedeffect.exact.features import FeatureMap
+from fedeffect.exact.features import FeatureMap, take
 from fedeffect.exact.maths import expit
 from fedeffect.exact.message import Message
 
@@ -55,7 +55,7 @@ class Predictor:
             ):
                 output[members] = bend(predictor) if bend else predictor
             few = np.flatnonzero(rows.lots[members] < self.sampled)
-            found = fold.parts.of_codes(self.head, codes.take(few, axis=1)) * math.sqrt(LOTS / self.sampled)
+            found = fold.parts.of_codes(self.head, take(codes, few)) * math.sqrt(LOTS / self.sampled)
             parts[:, :, members[few]] = found.reshape(len(guides), PARTS, len(few))
         means, slopes, at = {}, {}, 0
         for model in self.models:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.blocks import each_block
 from fedeffect.estimation.nuisance.inputs import Cohort, Rows
+from fedeffect.exact.features import take
 
 Result = TypeVar("Result")
 
@@ -102,7 +103,7 @@ def with_arm(rows: Rows, kept: NDArray[np.intp], arm: NDArray[np.bool_] | bool) 
     if len(kept) == len(rows.lots):
         codes[:-1] = rows.codes
     else:
-        rows.codes.take(kept, axis=1, out=codes[:-1], mode="clip")
+        take(rows.codes, kept, codes[:-1])
     return codes
 
 

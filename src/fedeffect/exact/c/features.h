@@ -5,7 +5,6 @@ enum {
     DEPTH = 8, /* vectors in a tile */
     TILE = DEPTH * LANES,
     BATCH = 64, /* features that `predict_codes` makes before it uses them */
-    AHEAD = 8,  /* features for which `features` fetches the block's memory early */
 };
 
 typedef struct {
@@ -23,51 +22,30 @@ typedef struct {
     int32_t *stored; /* for each atom, its place in `sources`, or -1 */
     Term *terms;     /* the directions' weights that are not zero */
     Size *ends;      /* where each direction's terms end */
-    int32_t *order;  /* the features that are wanted */
-    Size wanted;
+    int32_t *wanted; /* features */
+    Size count;      /* of those */
 } Work;
 
 KERNEL void release(Work *work) {
-    free(work->sources), free(work->stored), free(work->terms), free(work->ends), free(work->order);
+    free(work->sources), free(work->stored), free(work->terms), free(work->ends), free(work->wanted);
 }
 
-/* Features in this order of theirs find their first atom in the nearest cache, and their branches foreseen. */
-INLINE Size rank(const FeatureMap *map, Size feature) {
-    const int32_t *atoms = map->factors + 3 * feature;
-    return ((atoms[1] != 0) + (atoms[2] != 0)) * (map->atoms + 1) + atoms[0];
-}
-
-/* List the features by rank, leaving out any that has `coefficients` and only zeros among them. */
-KERNEL Status arrange(Work *work, const int16_t *coefficients, Size models) {
-    const FeatureMap *map = work->map;
-    const Size ranks = 3 * (map->atoms + 1);
-    int32_t *starts = zeros((ranks + 1 + map->features) * sizeof *starts);
-    if (!starts) return NO_MEMORY;
-    int32_t *wanted = starts + ranks + 1;
-    for (Size f = 0; f < map->features; f++) {
-        wanted[f] = !coefficients;
-        for (Size m = 0; m < models; m++) wanted[f] |= coefficients[m * map->features + f] != 0;
-        starts[rank(map, f) + 1] += wanted[f];
-        EACH(k, 3) work->stored[map->factors[3 * f + k]] += wanted[f];
-    }
-    for (Size at = 0; at < ranks; at++) starts[at + 1] += starts[at];
-    for (Size f = 0; f < map->features; f++)
-        if (wanted[f]) work->order[starts[rank(map, f)]++] = (int32_t)f;
-    work->wanted = starts[ranks];
-    free(starts);
-    return DONE;
-}
-
+/* With `coefficients`, a feature that has only zeros among them is not wanted, nor its atoms. */
 KERNEL Status prepare(Work *work, const FeatureMap *map, const int16_t *coefficients, Size models) {
     *work = (Work){
         .map = map,
         .stored = zeros((map->atoms + 1) * sizeof(int32_t)),
         .terms = scratch((map->directions * map->mixes + 1) * sizeof(Term)),
         .ends = scratch(map->directions * sizeof(Size)),
-        .order = scratch(map->features * sizeof(int32_t)),
+        .wanted = scratch(map->features * sizeof(int32_t)),
     };
-    if (!work->stored || !work->terms || !work->ends || !work->order || arrange(work, coefficients, models) != DONE)
-        return NO_MEMORY;
+    if (!work->stored || !work->terms || !work->ends || !work->wanted) return NO_MEMORY;
+    for (Size f = 0; f < map->features; f++) {
+        int wanted = !coefficients;
+        for (Size m = 0; m < models; m++) wanted |= coefficients[m * map->features + f] != 0;
+        if (wanted) work->wanted[work->count++] = (int32_t)f;
+        EACH(k, 3) work->stored[map->factors[3 * f + k]] += wanted;
+    }
     Size places = map->columns + map->directions, end = 0;
     for (Size atom = 1; atom <= map->atoms; atom++) work->stored[atom] = work->stored[atom] > 1 ? places++ : -1;
     for (Size d = 0; d < map->directions; work->ends[d++] = end)
@@ -148,11 +126,9 @@ KERNEL Status features(const FeatureMap *map, const int16_t *codes, Size rows, i
     for (Size row = 0; status == DONE && row < rows; row += TILE) {
         const Size count = least(TILE, rows - row);
         read_tile(&work, codes + row, rows, count);
-        for (Size at = 0; at < work.wanted; at++) {
-            int8_t last[TILE], *values = block + work.order[at] * rows + row;
-            const int8_t *later = block + work.order[least(at + AHEAD, work.wanted - 1)] * rows + row;
-            __builtin_prefetch(later + count / 2, 1), __builtin_prefetch(later + count - 1, 1);
-            write_feature(&work, work.order[at], count == TILE ? values : last);
+        for (Size f = 0; f < map->features; f++) {
+            int8_t last[TILE], *values = block + f * rows + row;
+            write_feature(&work, f, count == TILE ? values : last);
             if (count < TILE) memcpy(values, last, count);
         }
     }
@@ -164,18 +140,18 @@ KERNEL Status predict_codes(const FeatureMap *map, const int16_t *codes, Size ro
                             Size models, int64_t *total) {
     Work work;
     const int ready = prepare(&work, map, coefficients, models) == DONE;
-    Strip *strips = ready ? strips_of(coefficients, map->features, models, work.order, work.wanted) : NULL;
+    Strip *strips = ready ? strips_of(coefficients, map->features, models, work.wanted, work.count) : NULL;
     int32_t *sums = zeros(models * TILE * sizeof *sums);
     const Status status = strips && sums ? DONE : NO_MEMORY;
     for (Size row = 0; status == DONE && row < rows; row += TILE) {
         const Size count = least(TILE, rows - row);
         read_tile(&work, codes + row, rows, count);
-        for (Size at = 0; at < work.wanted; at += BATCH) {
+        for (Size at = 0; at < work.count; at += BATCH) {
             _Alignas(64) int8_t batch[BATCH * TILE];
-            const Size some = least(BATCH, work.wanted - at);
-            for (Size f = 0; f < some; f++) write_feature(&work, work.order[at + f], batch + f * TILE);
+            const Size some = least(BATCH, work.count - at);
+            for (Size f = 0; f < some; f++) write_feature(&work, work.wanted[at + f], batch + f * TILE);
             predict_strips(batch, some, TILE, strips + at / (2 * PAIRS) * models, models, sums);
-            if ((at + some) % SAFE_TERMS == 0 || at + some == work.wanted) flush(sums, count, models, total + row, rows);
+            if ((at + some) % SAFE_TERMS == 0 || at + some == work.count) flush(sums, count, models, total + row, rows);
         }
     }
     release(&work), free(strips), free(sums);

@@ -6,7 +6,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 2, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 3, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -130,6 +130,23 @@ FUNCTION(histogram, "hvr if bfr hmr hmr qfb2m!") {
     return status;
 }
 
+/* Four covariates at a time share each index. Vectors do not help, so no path has its own. */
+FUNCTION(take, "hvr qk hvk!") {
+    const int64_t *chosen = ARRAY(1);
+    const Size covariates = SIZE('v'), rows = SIZE('r'), count = SIZE('k');
+    for (Size i = 0; i < count; i++)
+        if (chosen[i] < 0 || chosen[i] >= rows) return OUT_OF_RANGE;
+    const int16_t *codes = ARRAY(0);
+    int16_t *taken = ARRAY(2);
+    Size v = 0;
+    for (; v + 4 <= covariates; v += 4)
+        for (Size i = 0; i < count; i++)
+            for (Size j = v, row = chosen[i]; j < v + 4; j++) taken[j * count + i] = codes[j * rows + row];
+    for (; v < covariates; v++)
+        for (Size i = 0; i < count; i++) taken[v * count + i] = codes[v * rows + chosen[i]];
+    return DONE;
+}
+
 /* One matrix of a stack. */
 static double *layer(const Py_buffer *stack, Size at) { return (double *)((char *)stack->buf + at * stack->strides[0]); }
 
@@ -200,7 +217,7 @@ static PyMethodDef methods[] = {
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
-    {NULL},
+    METHOD(take),      {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -54,12 +54,12 @@ INLINE void flush(int32_t *sums, Size rows, Size models, int64_t *total, Size st
         }
 }
 
-/* The coefficients of `count` features, taken in some `order` or else as they stand. */
-KERNEL Strip *strips_of(const int16_t *coefficients, Size features, Size models, const int32_t *order, Size count) {
+/* The coefficients of `count` features, those `wanted` or else all. */
+KERNEL Strip *strips_of(const int16_t *coefficients, Size features, Size models, const int32_t *wanted, Size count) {
     Strip *strips = calloc((count / (2 * PAIRS) + 1) * models + 1, sizeof *strips);
     for (Size m = 0; strips && m < models; m++)
         for (Size f = 0; f < count; f++)
-            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficients[m * features + (order ? order[f] : f)];
+            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficients[m * features + (wanted ? wanted[f] : f)];
     return strips;
 }
 
