@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance.bias import unseen_share
+from fedeffect.estimation.nuisance.bias import shares
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.terms import directions_of
@@ -43,7 +43,7 @@ def test_the_nonlinear_part_measures_the_bias_that_it_removed():
     site = sites["site 0"]
     fitted, additive = (predictions(share(problem(features=count), sites), site) for count in (None, 1))
     removed = network.remainder(additive.means, site) - network.remainder(fitted.means, site)
-    curved = nuisance.bias_terms(fitted, "treatment", "outcome")[1].mean() / unseen_share(20_000)
+    curved = nuisance.bias_terms(fitted, "treatment", "outcome")[1].mean() / shares(20_000)[-1]
     assert removed > 0.01
     assert curved == pytest.approx(removed, rel=0.3)
 

@@ -7,7 +7,6 @@ few rows finds too little to judge by, so a share of all that is nonlinear is ad
 The shares are calibrated on simulated networks. They give an allowance, not a bound.
 """
 
-import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,13 +14,13 @@ import numpy as np
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.selection import project
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, exp, log
 
 BIAS_TERMS = 2
 
 # The parts: learned terms whose Wald statistic was under 64, those under 256, and all that is nonlinear.
 _WORTH_BELOW = (7, 9, 256)
-_FAINTEST, _FAINT = 1.5, 0.5
+_SHARES, _POWERS = np.array([2.0, 0.7, 1.0]), np.array([0.12, 0.12, 1.2])
 _BLIND_ROWS = 4000
 PARTS = len(_WORTH_BELOW)
 
@@ -32,7 +31,7 @@ class Predictions:
 
     For a model that guides the map, `slopes` is the derivative of those means in the linear predictor, and
     `parts` is (PARTS, rows): what the predictor would lose if each part were dropped and the rest refitted.
-    The last is scaled by the root of `unseen_share`.
+    Each is scaled by the root of its share.
     """
 
     means: dict[str, Floats]
@@ -40,10 +39,9 @@ class Predictions:
     parts: dict[str, Floats]
 
 
-def unseen_share(reach: int) -> float:
-    """What a search of so many rows may leave, as a share of the nonlinear confounding that was removed."""
-    ratio = _BLIND_ROWS / max(reach, _BLIND_ROWS)
-    return ratio * math.sqrt(math.sqrt(ratio))
+def shares(reach: int) -> Floats:
+    """What a search of so many rows may leave, as a share of the bias that each part removed."""
+    return _SHARES * exp(_POWERS * log(_BLIND_ROWS / max(reach, _BLIND_ROWS)))
 
 
 def parts_of(design: Design, used: Index, coefficients: Floats, curvature: Floats) -> Floats:
@@ -55,7 +53,7 @@ def parts_of(design: Design, used: Index, coefficients: Floats, curvature: Float
     parts, penalty = np.zeros((PARTS, len(design.terms))), np.ones(len(used))
     for part, below in zip(parts, _WORTH_BELOW, strict=True):
         part[used] = coefficients[used] - project(curvature, coefficients[used], levels >= below, penalty)
-    parts[-1] *= math.sqrt(unseen_share(design.reach))
+    parts *= np.sqrt(shares(design.reach))[:, None]
     return parts * [design.columns.arm not in term for term in design.terms]
 
 
@@ -67,4 +65,4 @@ def bias_terms(predictions: Predictions, treatment: str, outcome: str) -> Floats
     propensity, (control, treated) = predictions.means[treatment], predictions.slopes[outcome]
     weight = (1 - propensity) * treated + propensity * control
     faintest, faint, curved = predictions.parts[treatment] * predictions.parts[outcome] * weight
-    return np.array([_FAINTEST * faintest + _FAINT * faint, curved])
+    return np.array([faintest + faint, curved])

@@ -6,6 +6,7 @@ Fourier features, and functions of a severity index.
 """
 
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -122,6 +123,7 @@ def product(*atoms: Atom) -> Term:
     return tuple(sorted(atoms))
 
 
+@lru_cache(maxsize=8192)
 def wide_atoms(term: Term) -> int:
     """How many of its atoms are lines or hinges, which use only a small part of their range."""
     return sum(atom.shape in (Shape.LINE, Shape.RAMP) and abs(atom.width) >= REACH for atom in term)
