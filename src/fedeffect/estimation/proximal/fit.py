@@ -15,7 +15,7 @@ from fedeffect.exact.linalg import diagonal, dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, total
 
 _FIT_ROWS = 1 << 18
-_STRENGTH_A_TERM = 40.0
+_STRENGTH_A_TERM = 80.0
 """With less, the instruments would fit the noise in the outcome proxies."""
 
 _TOO_WEAK = (

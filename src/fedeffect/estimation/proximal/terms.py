@@ -24,15 +24,18 @@ from fedeffect.study.roles import uses
 
 # The indices: the outcome proxies' gap between the arms, the propensity, the prognosis, those proxies' level.
 _GAP, _PROPENSITY, _PROGNOSIS, _LEVEL = range(4)
-KINDS = (
-    (1, None),
-    (1, _GAP),
-    (2, None),
-    (1, _PROPENSITY),
-    (3, None),
-    (1, _LEVEL),
-    (1, _PROGNOSIS),
-    (4, None),
+KINDS: tuple[tuple[int, int | None], ...] = (
+    *((1, None), (1, _GAP), (2, None), (1, _PROPENSITY), (3, None), (1, _LEVEL), (1, _PROGNOSIS), (4, None)),
+    *(
+        (2, _GAP),
+        (2, _PROPENSITY),
+        (2, _LEVEL),
+        (2, _PROGNOSIS),
+        (5, None),
+        (3, _GAP),
+        (3, _PROPENSITY),
+        (6, None),
+    ),
 )
 """A degree and an index, in the order in which the evidence admits them."""
 
