@@ -53,6 +53,10 @@ Three sites of 3,000, 1,500 and 500 rows, with informative censoring and competi
 | Days lost to readmission | +0.02 | 94.0% |
 | Risk, dropping the censored (20 draws) | +2.17 | 40% |
 
+On the synthetic networks `censored` and `landmark`, which were written without sight of the estimator, the risk
+difference covered in 95.0% of 200 draws each (15,000 rows, 12 sites), at 1.2 times the width of an oracle who sees no
+censoring.
+
 Eight draws of 200,000 rows then spread 1.6 times as widely as their standard errors. That looked like a fault, but
 the oracle on those same eight seeds spread 1.7 times as widely.
 
