@@ -18,6 +18,7 @@ from fedeffect.exact.maths import Floats, expit, total
 _STEPS, _END = 32, 16  # bins to a logit, and logits either side
 _GRID = np.arange(-_END * _STEPS, _END * _STEPS + 1) / _STEPS
 _EVENTS_BEYOND = (2000, 250, 30, 4)
+_LEAST_EVENTS = 700  # with fewer, a bend would be mostly its prior, and the score's cap on weights is tight
 _MOST_BEYOND = 0.25  # as a share of the rarer label
 _PRIOR_MEAN, _PRIOR_VARIANCE = 0.2, 0.09  # of the loss of slope at each knot
 _LABEL_UNIT = 2**16
@@ -57,10 +58,12 @@ def _bins(predictor: Floats) -> Index:
 def _lift(rows: Floats, events: Floats) -> Floats:
     """How far to raise the lower end, from the rows and events in each bin."""
     expected = np.add.accumulate(rows * expit(_GRID))
-    most = _MOST_BEYOND * min(expected[-1], float(total(rows)) - expected[-1])
-    knots = _GRID[np.searchsorted(expected, [count for count in _EVENTS_BEYOND if count < most])]
-    if not len(knots):
+    rarer = min(expected[-1], float(total(rows)) - expected[-1])
+    if rarer < _LEAST_EVENTS:
         return np.zeros(len(_GRID))
+    knots = _GRID[
+        np.searchsorted(expected, [count for count in _EVENTS_BEYOND if count < _MOST_BEYOND * rarer])
+    ]
     hinges = np.maximum(knots[:, None] - _GRID, 0)
     beyond = np.flatnonzero(rows * hinges[0])
     rows, events, basis, losses = rows[beyond], events[beyond], hinges[:, beyond], np.zeros(len(knots))
