@@ -1,8 +1,8 @@
 """Times real coordinators over loopback, with sites that answer at once and toy statistics.
 
-python -m benchmarks.coordinator --sites 1000
-python -m benchmarks.coordinator --sites 40 --studies 200 --past 50000 --readers 300
-python -m benchmarks.coordinator --sites 40 --fault STOP
+python -m benchmarks.coordinator --sites 1000 --failing 0.05
+python -m benchmarks.coordinator --sites 40 --studies 3 --took-s 6 --past 50000 --readers 300
+python -m benchmarks.coordinator --sites 6 --studies 6 --fault STOP
 """
 
 import asyncio
@@ -20,7 +20,7 @@ import click
 import uvloop
 
 from benchmarks.coordinator import history
-from benchmarks.coordinator.nodes import FOREVER_S, Nodes, lay_out, started
+from benchmarks.coordinator.nodes import FOREVER_S, Habits, Nodes, lay_out, started
 from fedeffect import ledger
 from fedeffect.coordinator.node import ledger_folder
 from fedeffect.local.ports import Ports
@@ -32,11 +32,12 @@ from tests.coordinator import toy
 READ_EVERY_S = 2.0
 IDLE_S = 5.0
 RESULT_BYTES = 100_000
+STUDY = toy.STUDY | {"coverage": {"min_site_share": 0.9, "wait_s": 0}}
 
 
 async def run_study(dialler: Dialler) -> float:
     began = time.monotonic()
-    submission = api.Submission(key=secrets.token_hex(8), study=toy.STUDY | {"seed": secrets.randbits(60)})
+    submission = api.Submission(key=secrets.token_hex(8), study=STUDY | {"seed": secrets.randbits(60)})
     status = await dialler.call(api.SUBMIT, submission)
     while status.state == "pending":
         status = await dialler.call(api.SHOW, None, {"wait_s": api.MAX_WAIT_S}, study=status.study)
@@ -88,18 +89,18 @@ async def load(nodes: Nodes, dialler: Dialler, studies: int, readers: int, past:
     print(f"peak memory of a coordinator: {nodes.peak_mib()} MiB")
 
 
-async def strike(nodes: Nodes, dialler: Dialler, fault: str) -> None:
+async def strike(nodes: Nodes, dialler: Dialler, studies: int, fault: str) -> None:
     """With six studies in flight, the victim almost surely drives one, and serves a third of the sites."""
 
     async def batch() -> float:
-        return max(await asyncio.gather(*(run_study(dialler) for _ in range(6))))
+        return max(await asyncio.gather(*(run_study(dialler) for _ in range(studies))))
 
     usual_s = statistics.median([await batch() for _ in range(3)])
     victim = random.choice(nodes.coordinators).pid
     asyncio.get_running_loop().call_later(
         random.uniform(0, usual_s / 2), os.kill, victim, signal.Signals[f"SIG{fault}"]
     )
-    print(f"SIG{fault} delayed the slowest of six studies by {await batch() - usual_s:.2f} s")
+    print(f"SIG{fault} delayed the slowest of {studies} studies by {await batch() - usual_s:.2f} s")
 
 
 @click.command(help=__doc__)
@@ -110,6 +111,7 @@ async def strike(nodes: Nodes, dialler: Dialler, fault: str) -> None:
 @click.option("--readers", default=0, help="Each reads a past result or the list every two seconds.")
 @click.option("--summary-bytes", default=20_000)
 @click.option("--took-s", default=0.0, help="Each site answers after up to this long.")
+@click.option("--failing", default=0.0, help="The share of sites that die on seeing their first task.")
 @click.option("--history", "kept", type=Path, help="Keep the finished studies here for the next run.")
 @click.option("--fault", type=click.Choice(["KILL", "STOP"]))
 def main(
@@ -120,13 +122,18 @@ def main(
     readers: int,
     summary_bytes: int,
     took_s: float,
+    failing: float,
     kept: Path | None,
     fault: str | None,
 ) -> None:
     async def measure(began: float) -> None:
         async with Dialler(nodes.analyst, FOREVER_S) as dialler:
             await join(nodes, dialler, began, sites)
-            await (strike(nodes, dialler, fault) if fault else load(nodes, dialler, studies, readers, ids))
+            await (
+                strike(nodes, dialler, studies, fault)
+                if fault
+                else load(nodes, dialler, studies, readers, ids)
+            )
 
     toy.SUMMARY_BYTES = summary_bytes
     with tempfile.TemporaryDirectory() as name, Ports() as ports:
@@ -135,7 +142,7 @@ def main(
         ids = uvloop.run(history.fill(kept, past, RESULT_BYTES))
         for home in nodes.homes:
             ledger.restore(kept, ledger_folder(Home(home)))
-        with started(nodes, sites, took_s) as began:
+        with started(nodes, sites, Habits(took_s, failing)) as began:
             uvloop.run(measure(began))
 
 

@@ -27,21 +27,27 @@ SITES_A_PROCESS = 125
 FOREVER_S = 1e6
 
 
+@dataclass(frozen=True)
+class Habits:
+    took_s: float
+    failing: float
+
+
 def _coordinator(home: Path) -> None:
     os.dup2(os.open(home / "node.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
     node.Workers = lambda ledger, _: toy.ToyCompute(ledger, took_s=0)
     coordinator.serve(home)
 
 
-async def _answer(dialler: Dialler, site: str, task: api.Task, took_s: float) -> None:
+async def _answer(dialler: Dialler, site: str, task: api.Task, habits: Habits) -> None:
     parts = {"study": task.study, "round": task.round, "request": task.request}
     with suppress(Rejected):
         await dialler.fetch(api.REQUEST, **parts)
-        await asyncio.sleep(random.uniform(0, took_s))
+        await asyncio.sleep(random.uniform(0, habits.took_s))
         await dialler.call(api.SUMMARY, toy.summary_of(site, task.request, 1000), **parts)
 
 
-async def _site(home: Home, took_s: float) -> None:
+async def _site(home: Home, habits: Habits) -> None:
     site, cursor, answers = home.path.name, "", {}
     async with Dialler(home, FOREVER_S) as dialler:
         await dialler.call(api.REGISTER, api.Registration(rows=1000, columns=toy.COLUMNS))
@@ -49,13 +55,15 @@ async def _site(home: Home, took_s: float) -> None:
             answers = {task: answer for task, answer in answers.items() if not answer.done()}
             work = await dialler.call(api.POLL, api.Poll(cursor=cursor))
             cursor = work.cursor
+            if work.tasks and int(site.removeprefix("site-")) % 100 < 100 * habits.failing:
+                return
             for task in set(work.tasks) - answers.keys():
-                answers[task] = asyncio.create_task(_answer(dialler, site, task, took_s))
+                answers[task] = asyncio.create_task(_answer(dialler, site, task, habits))
 
 
-def _sites(homes: list[Home], took_s: float) -> None:
+def _sites(homes: list[Home], habits: Habits) -> None:
     async def play() -> None:
-        await asyncio.gather(*(_site(home, took_s) for home in homes))
+        await asyncio.gather(*(_site(home, habits) for home in homes))
 
     uvloop.run(play())
 
@@ -84,7 +92,7 @@ def lay_out(folder: Path, ports: Ports, replicas: int) -> Nodes:
 
 
 @contextmanager
-def started(nodes: Nodes, sites: int, took_s: float) -> Iterator[float]:
+def started(nodes: Nodes, sites: int, habits: Habits) -> Iterator[float]:
     """Yields the time at which the coordinators were started."""
     folder = nodes.analyst.path.parent
     authority = Authority(folder / "authority")
@@ -100,7 +108,7 @@ def started(nodes: Nodes, sites: int, took_s: float) -> Iterator[float]:
         began = time.monotonic()
         nodes.coordinators = [start(_coordinator, home) for home in nodes.homes]
         for first in range(0, sites, SITES_A_PROCESS):
-            start(_sites, homes[first : first + SITES_A_PROCESS], took_s)
+            start(_sites, homes[first : first + SITES_A_PROCESS], habits)
         yield began
 
 

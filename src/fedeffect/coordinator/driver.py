@@ -8,19 +8,13 @@ that is dead, paused or merely unable to write is passed over in the same way.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from functools import partial
 
 from fedeffect.coordinator import admission, rounds
-from fedeffect.coordinator.board import Board
-from fedeffect.coordinator.gossip import Gossip
 from fedeffect.coordinator.live import Live
-from fedeffect.coordinator.mirror import Mirror
-from fedeffect.coordinator.presence import Presence
-from fedeffect.coordinator.settings import Settings
-from fedeffect.coordinator.stages import Stages
+from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.waiting import Signals, now
-from fedeffect.ledger import DiskFull, Ledger, MissingFile, Unavailable
+from fedeffect.ledger import DiskFull, MissingFile, Unavailable
 
 log = logging.getLogger(__name__)
 
@@ -34,20 +28,6 @@ CLOCK_DOUBT_S = 3600.0
 """A study is watched for this long before the calendar may close it, in case the calendar is wrong."""
 
 Action = Callable[[], Awaitable[None]]
-
-
-@dataclass(frozen=True)
-class Parts:
-    """What the driver and the two desks share."""
-
-    settings: Settings
-    ledger: Ledger
-    mirror: Mirror
-    board: Board
-    presence: Presence
-    gossip: Gossip
-    stages: Stages
-    calendar: Callable[[], float]
 
 
 class Driver:

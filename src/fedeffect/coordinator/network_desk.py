@@ -4,7 +4,7 @@ import logging
 from importlib.metadata import version
 
 from fedeffect.coordinator import records
-from fedeffect.coordinator.driver import Parts
+from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
 from fedeffect.wire import api

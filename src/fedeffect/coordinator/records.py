@@ -20,7 +20,6 @@ from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger import View
 from fedeffect.wire.api import Refusal, State
 
-FORMAT = 1
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
 TIDIED = "tidied/"
 

@@ -5,11 +5,12 @@ from collections.abc import Callable
 
 from fedeffect.coordinator.board import Board, Entry, Notebook
 from fedeffect.coordinator.compute import Compute
-from fedeffect.coordinator.driver import Driver, Parts
+from fedeffect.coordinator.driver import Driver
 from fedeffect.coordinator.gossip import Gossip, Peers
 from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.mirror import Mirror
 from fedeffect.coordinator.network_desk import NetworkDesk
+from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.presence import Presence
 from fedeffect.coordinator.retention import keep_tidy
 from fedeffect.coordinator.settings import Settings

@@ -9,7 +9,7 @@ import asyncio
 import logging
 
 from fedeffect.coordinator import records
-from fedeffect.coordinator.driver import Parts
+from fedeffect.coordinator.parts import Parts
 from fedeffect.ledger import Unavailable
 
 log = logging.getLogger(__name__)

@@ -12,8 +12,8 @@ from fedeffect.coordinator import records
 from fedeffect.coordinator.board import Entry, RoundKey
 from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.driver import Parts
 from fedeffect.coordinator.live import Live
+from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.records import Answer, Membership
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.estimation.protocol import BadSummary

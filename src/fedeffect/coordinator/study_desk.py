@@ -9,7 +9,7 @@ import msgspec
 from fedeffect.coordinator import records
 from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.driver import Parts
+from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.records import Roll, Stage, Submitted
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import canonical_json

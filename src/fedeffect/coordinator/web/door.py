@@ -9,7 +9,7 @@ from typing import Any
 from aiohttp import web
 
 from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.driver import Parts
+from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.web.call import Call, Handler, message
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.ledger import MissingFile, Unavailable
