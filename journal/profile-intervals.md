@@ -18,8 +18,9 @@ We took the second, with shares of 2.5, 0.4 and 0.005. Its cost is wide interval
 a property of simulations.
 
 Both rules failed on a number-by-flag interaction (59-80% from 600,000 rows): it is nearly orthogonal to every wave, so
-it leaves no trace to extrapolate. No multiplier fixes that, so products of modifiers joined the basis. The allowance is
-still a guess, and the manual says so.
+it leaves no trace to extrapolate. No multiplier fixes that, so products of modifiers joined the basis, which
+gave 94-100%. Of all 99 settings, 94 then covered at least 90%, and the worst 81%. The allowance is still a guess, and
+the manual says so.
 
 A direct estimate is possible, from products of scores within fine cells of the modifiers. It needs another pass and
 another release from sites, and fails with many modifiers. We did not build it.

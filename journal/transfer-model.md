@@ -81,8 +81,11 @@ gain (0.41 to 0.69), and forty nothing measurable. No rule can both gain under a
 - **Flagging by the fitted spread** flagged someone in 16-22% of sound networks of 6 to 12 varying sites. The test now
   averages over the spread that the other sites allow, as Student's does: 0-7%.
 - **Tail scales in score standard deviations** suited 60M rows only. They are now multiples of each site's own error.
+- **Choosing between the wide and the narrow start by evidence alone** let two odd sites among ten hide each other: the
+  largest, 30 standard errors out, was flagged in 63% of draws. Favouring the narrow core by 7 nats rather than 2 made
+  that 88%, with false flags unchanged at 0-4%, because under a true spread a narrow start widens by itself.
 
 ## Not solved
 
-Two odd sites among ten are flagged in only 50-70% of draws. Three evenly spaced families are usually seen as one wide
-one, which is safe but gains nothing.
+Three evenly spaced families are usually seen as one wide one, which is safe but gains nothing. A bias of 15 standard
+errors at two or three of 10 to 16 sites is flagged only half the time.

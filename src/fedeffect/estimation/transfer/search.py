@@ -14,8 +14,8 @@ FAMILY_PRICE = 4.0
 """Prior log odds against each further family, when effects are averaged over models."""
 SIZE_PRICE = 1.3
 """Likewise against a cut at a fixed size, for each unit of the log of the number of sites."""
-NARROW_CREDIT = 2.0
-"""What the prior on the spread adds to a narrow core, which the bound leaves out."""
+NARROW_CREDIT = 7.0
+"""Nats in favour of a narrow core that holds up. Sites that merely vary pull such a core wide again."""
 
 
 def fit(evidence: Evidence) -> list[tuple[float, Model]]:
