@@ -6,7 +6,7 @@ import numpy as np
 
 from fedeffect.estimation.cohort.encoded import Block
 from fedeffect.estimation.score.basis import LARGEST, UNIT, Basis
-from fedeffect.estimation.score.fixed import Integers, fixed, product, totals
+from fedeffect.estimation.score.fixed import Integers, fixed, gram, product, totals
 from fedeffect.estimation.score.scores import Response, Scores, in_own_arm
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats
@@ -122,7 +122,7 @@ def basis_sums(block: Block, scores: Scores, basis: Basis, survey: Survey, start
     signed = np.where(block.treated, scores.inverse[1], -scores.inverse[0])
     effect = outcome.means[1] - outcome.means[0] + signed * outcome.residual
     sums = {"vectors": product(psi, fixed(np.array([effect, *outcome.bias])), LARGEST).T}
-    sums["gram"] = product(psi, psi, LARGEST)
+    sums["gram"] = gram(psi)
     if basis.by_arm:
         sums["regressions"] = np.array(
             [_regression(psi, block, arm) for arm in (~block.treated, block.treated)]

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.exact.features import curvature
 from fedeffect.exact.maths import Floats
 
 Integers = NDArray[Any]
@@ -51,6 +52,16 @@ def _multiply(left: Floats, right: Floats) -> Floats:
     lefts, rights = (side[:, :whole].reshape(len(side), -1, _STRETCH) for side in (left, right))
     stretches = lefts.transpose(1, 0, 2) @ rights.transpose(1, 2, 0)
     return stretches.sum(0) + left[:, whole:] @ right[:, whole:].T
+
+
+def gram(values: Floats) -> Integers:
+    """values @ values' for whole numbers under 2^13, as two digits of a byte each, for the integer kernel."""
+    short, count = values.astype(np.int16), len(values)
+    digits, sums = np.empty((2 * count, values.shape[1]), np.int8), np.zeros((2 * count, 2 * count), np.int64)
+    digits[:count], digits[count:] = short >> 6, short & 63
+    curvature(digits, digits, sums)
+    rows = 64 * sums[:count] + sums[count:]
+    return (64 * rows[:, :count] + rows[:, count:]).astype(object)
 
 
 def totals(values: Floats) -> Integers:
