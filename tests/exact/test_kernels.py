@@ -95,7 +95,7 @@ def map_of(rng, covariates, features):
 
 
 @thorough
-@given(generators, FEATURES, sizes(32, 64, 128, 700), MODELS)
+@given(generators, FEATURES, sizes(32, 64, 128, 700, 2048), MODELS)
 def test_features(rng, features, rows, models):
     fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows)
     coefficients = sparse(rng, whole(rng, (models, features), np.int16))

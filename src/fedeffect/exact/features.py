@@ -38,6 +38,7 @@ BINS = 4096
 
 _LARGEST = 2**24
 _EXACT_TERMS = 1024  # 1024 x 128 x 127 < 2**24
+_MOST_ROWS = 2048  # in a block that is made here
 _TILE = 48  # features at a time, so that the temporaries stay in cache
 
 
@@ -135,7 +136,8 @@ def predict_codes(
         sums = np.zeros((len(coefficients), codes.shape[1]), np.int64)
         native.kernels.predict_codes(*native.dense(*vars(fmap).values(), codes, coefficients), sums)
         return sums
-    return predict(features(fmap, codes), coefficients)
+    starts = range(0, codes.shape[1] or 1, _MOST_ROWS)
+    return np.hstack([predict(features(fmap, codes[:, at : at + _MOST_ROWS]), coefficients) for at in starts])
 
 
 def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray[np.int64]:

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import Model
-from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Block, Result, Sample
+from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE, FeatureMap
 from fedeffect.exact.maths import Floats, exp, expit, log, total
@@ -40,9 +40,7 @@ class Linear:
         return exact.predict(features, self._whole) * self._unit
 
     def of_codes(self, fmap: FeatureMap, codes: NDArray[np.int16]) -> Floats:
-        starts = range(0, codes.shape[1] or 1, BLOCK_ROWS)
-        sums = [exact.predict_codes(fmap, codes[:, at : at + BLOCK_ROWS], self._whole) for at in starts]
-        return np.hstack(sums) * self._unit
+        return exact.predict_codes(fmap, codes, self._whole) * self._unit
 
 
 @dataclass(frozen=True)

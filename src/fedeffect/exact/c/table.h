@@ -1,7 +1,7 @@
 /* The kernels are written once, and compiled for each path. */
 #include "sums.h"
 
-#include "features.h"
+#include "feature_map.h"
 #include "linalg.h"
 #include "maths.h"
 
