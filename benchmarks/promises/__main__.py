@@ -1,9 +1,9 @@
 """Records what clients are told while faults are injected, and checks it against the promises.
 
 \b
-python -m benchmarks.promises record FLEET OUT --seconds 1800    # FLEET is from benchmarks.fleet
-python -m benchmarks.promises check FLEET OUT
-python -m benchmarks.promises local OUT --coordinators 5         # both, with faults, on this machine
+python -m benchmarks.promises record FLEET FOLDER --seconds 1800    # FLEET is from benchmarks.fleet
+python -m benchmarks.promises check FLEET FOLDER
+python -m benchmarks.promises local FOLDER --coordinators 5         # both, with faults, on this machine
 """
 
 import asyncio
@@ -30,24 +30,24 @@ def main() -> None:
 
 @main.command()
 @click.argument("fleet", type=Path)
-@click.argument("out", type=Path)
+@click.argument("folder", type=Path)
 @click.option("--seconds", default=60.0, help="How long the load lasts. Heal all faults by about then.")
 @click.option("--submitters", default=4, help="Each keeps one study pending.")
 @click.option("--patience", default=300.0, help="Afterwards, give up once nothing has moved for this long.")
 @click.option("--seed", default=0)
-def record(fleet: Path, out: Path, seconds: float, submitters: int, patience: float, seed: int) -> None:
+def record(fleet: Path, folder: Path, seconds: float, submitters: int, patience: float, seed: int) -> None:
     """Load a running network, wait for every study, then read and audit every version."""
     settings = run.Settings(submitters, seed, patience, auditors=max(1, len(os.sched_getaffinity(0)) - 1))
-    asyncio.run(run.record(Fleet(fleet), out, lambda: asyncio.sleep(seconds), settings))
+    asyncio.run(run.record(Fleet(fleet), folder, lambda: asyncio.sleep(seconds), settings))
 
 
 @main.command()
 @click.argument("fleet", type=Path)
-@click.argument("out", type=Path)
-def check(fleet: Path, out: Path) -> None:
+@click.argument("folder", type=Path)
+def check(fleet: Path, folder: Path) -> None:
     """Print the probe's waits and the verdict. Exits with 1 if a promise was broken."""
-    record = Record.of(read_lines(out))
-    print(*outages.gaps(record), *outages.by_fault(record, out), *verdict.extent(record), sep="\n")
+    record = Record.of(read_lines(folder))
+    print(*outages.gaps(record), *outages.by_fault(record, folder), *verdict.extent(record), sep="\n")
     found = verdict.violations(record, Counts.of_each_question(Fleet(fleet).world))
     for name, sentences in found.items():
         print(f"{f'FAILED {len(sentences)}' if sentences else 'ok':10} {name}")
@@ -57,7 +57,7 @@ def check(fleet: Path, out: Path) -> None:
 
 
 @main.command()
-@click.argument("out", type=Path)
+@click.argument("folder", type=Path)
 @click.option("--coordinators", default=3)
 @click.option("--scenario", default="demo")
 @click.option("--scale", default=0.05)
@@ -71,7 +71,7 @@ def check(fleet: Path, out: Path) -> None:
 @click.option("--probe-every", default=0.4, help="Seconds between the probe's studies. Sites start on each.")
 @click.option("--seed", default=0)
 def local(
-    out: Path, count: int, only: tuple[str, ...], too_much: bool, submitters: int, seed: int, **trial: Any
+    folder: Path, count: int, only: tuple[str, ...], too_much: bool, submitters: int, seed: int, **trial: Any
 ) -> None:
     """Start a network on this machine, record it under faults, and check the record."""
     if trial["hosts"]:
@@ -84,8 +84,8 @@ def local(
     )
     kinds += ["kill-all", "pause", faults.TOO_MUCH] if too_much else []
     settings = run.Settings(submitters, seed, probe_every_s=trial.pop("probe_every"))
-    fleet = asyncio.run(nemesis.torment(out, nemesis.Trial(kinds, **trial), settings))
-    click.get_current_context().invoke(check, fleet=fleet.path, out=out)
+    fleet = asyncio.run(nemesis.torment(folder, nemesis.Trial(kinds, **trial), settings))
+    click.get_current_context().invoke(check, fleet=fleet.path, folder=folder)
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
-SUBNET = "10.77.0"
+SUBNET = "10.213.0"
 CLIENTS = f"{SUBNET}.254"
 PRIVATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
 """Whatever runs under this leaves no link, mount or process behind, however it ends."""
