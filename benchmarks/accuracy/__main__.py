@@ -12,7 +12,7 @@ from rich.console import Console
 from rich.progress import track
 from rich.table import Table
 
-from benchmarks.accuracy import pooled, real
+from benchmarks.accuracy import markdown, pooled, real
 from benchmarks.accuracy.cases import CASES, Check
 from benchmarks.accuracy.draws import Job, Store, run
 from benchmarks.accuracy.figures import Figure
@@ -55,7 +55,7 @@ def main(
     store: Path,
     data: Path,
 ) -> None:
-    """Run the named cases, or all, and save STORE/figures.json. Exits with 1 if a target is missed."""
+    """Run the named cases, or all, and save STORE/figures.json and .md. Exits with 1 on a miss."""
     if shard and shard[0] >= shard[1]:
         raise click.BadParameter("I counts from 0, so it must be less than N.", param_hint="--shard")
     if not data.is_dir() and REAL_CASES.keys() & cases:
@@ -139,6 +139,7 @@ def _report(figures: list[Figure], folder: Path, settings: dict[str, float]) -> 
         Console().print(table, "")
     listed = [{**msgspec.structs.asdict(figure), "verdict": figure.verdict} for figure in figures]
     folder.mkdir(parents=True, exist_ok=True)
+    (folder / "figures.md").write_text(markdown.tables(figures))
     (folder / "figures.json").write_bytes(
         msgspec.json.format(msgspec.json.encode({**settings, "figures": listed}))
     )
