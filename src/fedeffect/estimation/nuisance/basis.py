@@ -7,6 +7,7 @@ import numpy as np
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Model
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.newton import FREE, Prior
+from fedeffect.estimation.nuisance.sparsity import MANY_FLAGS
 from fedeffect.estimation.nuisance.terms import (
     MOST_ATOMS,
     Atom,
@@ -23,10 +24,11 @@ from fedeffect.exact.random import Stream
 
 _MOST_ARM_SLOPES = 96
 _AHEAD = 16  # learned terms that come before any slope by arm
-_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, _GROUPS = range(1, 8)
+_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(1, 9)
 _SPREAD = {
     FREE: 3.0,
     _LINEAR: 0.2,
+    SPARSE: 0.2,
     _CURVED: 0.05,
     _LEARNED: 0.5,
     _WEAK: 0.07,
@@ -116,6 +118,8 @@ def _group(columns: Columns, term: Term) -> int:
     linear = single and atoms[0] == columns.linear(atoms[0].source[0][0])
     if len(atoms) < len(term):
         return _ARM_LINEAR if linear else _ARM_OTHER
+    if linear and columns.treatment - columns.numbers >= MANY_FLAGS and columns.is_indicator(atoms[0].source):
+        return SPARSE
     return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.WAVE else _LEARNED
 
 

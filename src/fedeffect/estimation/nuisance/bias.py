@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.nuisance.basis import SPARSE
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.selection import project
@@ -21,7 +22,7 @@ BIAS_TERMS = 2
 # The parts: learned terms whose Wald statistic was under 64, those under 256, and all that is nonlinear.
 _WORTH_BELOW = (7, 9, 256)
 _SHARES, _POWERS = np.array([2.0, 0.7, 1.0]), np.array([0.12, 0.12, 1.2])
-_BLIND_ROWS = 4000
+_BLIND_ROWS, _SPARSE_ROWS = 4000, 18_000
 PARTS = len(_WORTH_BELOW)
 
 
@@ -54,6 +55,9 @@ def parts_of(design: Design, used: Index, coefficients: Floats, curvature: Float
     for part, below in zip(parts, _WORTH_BELOW, strict=True):
         part[used] = coefficients[used] - project(curvature, coefficients[used], levels >= below, penalty)
     parts *= np.sqrt(shares(design.reach))[:, None]
+    if (flags := design.prior.group[used] == SPARSE).any():  # too many to fit without shrinking them
+        theirs = coefficients[used] - project(curvature, coefficients[used], ~flags, penalty)
+        parts[-1, used] += theirs * np.sqrt(min(_SPARSE_ROWS / max(design.plan.rows, 1), 1.0))
     return parts * [design.columns.arm not in term for term in design.terms]
 
 

@@ -34,6 +34,7 @@ class Plan(msgspec.Struct, frozen=True):
     learned: int  # the most terms that the map may learn
     proposed: int  # the terms, and then the directions, that a Map summary has room for
     directions: int
+    rows: int  # those on which coefficients are fitted, over all sites
 
     def seeded(self, learned: int) -> int:
         """The random features that make up the number asked for."""
@@ -50,10 +51,11 @@ def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
     features = problem.features or _MOST_LADDERS + _MOST_LEARNED
     ladders = min(rungs * columns.numbers, room, _MOST_LADDERS, features)
     learned = min(_MOST_LEARNED, rows // 100, largest // 5, features - ladders)
+    fitted = sum(min(size, fit_rows(problem)) for size in sizes.values())
     searching = searching_sites(problem, sizes) if learned and columns.treatment else ()
     searched = [min(sizes[site], search_rows(problem)) for site in searching]
     proposed, directions = search_room(columns, max(searched, default=0), _USUAL)
-    return Plan(problem, folds, ladders, learned, min(proposed, learned), directions)
+    return Plan(problem, folds, ladders, learned, min(proposed, learned), directions, fitted)
 
 
 def reach_of(problem: Problem, sizes: Sequence[int]) -> int:

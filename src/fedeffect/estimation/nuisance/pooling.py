@@ -10,7 +10,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.nuisance.basis import SPARSE
 from fedeffect.estimation.nuisance.newton import Prior, Quadratic, factorise
+from fedeffect.estimation.nuisance.sparsity import sparse_variances
 from fedeffect.exact import linalg
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
@@ -111,7 +113,11 @@ def _modes(folds: Sequence[Quadratic], prior: Prior, weight: float, rows: int) -
     lenience = min(max(min(weight, rows / 16) / (_WEIGHT_PER_TERM * size), 1.0), _MOST_LENIENCE)
     for quadratic in folds:
         tuned = quadratic.posterior(prior, prior.variance, 1.0, 2 if size > 200 else _TUNINGS)
-        modes.append(quadratic.posterior(prior, lenience * tuned.variance, tuned.dispersion, 0).mode)
+        variance = lenience * tuned.variance
+        if (flags := prior.group == SPARSE).any():
+            information = linalg.diagonal(quadratic.curvature)[flags] / tuned.dispersion
+            variance[flags] = sparse_variances(information, tuned.mode[flags], tuned.variance[flags])
+        modes.append(quadratic.posterior(prior, variance, tuned.dispersion, 0).mode)
     return np.array(modes)
 
 
