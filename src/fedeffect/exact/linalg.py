@@ -69,12 +69,14 @@ def dot(u: ArrayLike, v: ArrayLike) -> Floats:
 
 def cholesky(a: ArrayLike) -> Floats:
     """The lower-triangular L with L L' = a. Only the lower triangle of `a` counts."""
-    upper = transpose(floats(a)).copy()
-    size = upper.shape[-1]
+    square = floats(a)
+    size, stack = square.shape[-1], square.shape[:-2]
     if native.kernels:
-        if (sound := native.kernels.cholesky(_layers(upper, upper.shape[:-2]))) < size:
+        upper = np.empty(square.shape)
+        if (sound := native.kernels.cholesky(_layers(square, stack), _layers(upper, stack))) < size:
             raise NotPositiveDefinite(f"pivot {sound} of {size} is not positive")
         return transpose(upper)
+    upper = transpose(square).copy()
     for start in range(0, size, _PANEL):  # a panel of rows stays in cache while earlier rows update it
         stop = min(start + _PANEL, size)
         panel = upper[..., start:stop, start:].copy()

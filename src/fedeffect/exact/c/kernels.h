@@ -41,7 +41,7 @@ typedef struct {
     Status (*histogram)(const int16_t *codes, const int8_t *feature, Size rows, const int16_t *residuals,
                         const int16_t *weights, Size models, int64_t *total);
     void (*matmul)(Strided a, const double *b, Size m, Size k, Size n, double *product);
-    Size (*cholesky)(double *upper, Size n); /* how many pivots were positive before the first that was not */
+    Size (*cholesky)(Strided a, Size n, double *upper); /* the first pivot that is not positive, or n */
     void (*solve_lower)(Strided lower, Size n, Size m, double *x);
     Status (*total)(const double *x, const double *factors, Size outer, Size count, Size inner, double *sums);
     void (*polynomial)(const double *coefficients, Size terms, const double *x, Size count, double *values);

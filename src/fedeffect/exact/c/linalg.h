@@ -73,7 +73,12 @@ KERNEL Size factor_rows(double *upper, Size stride, Size count, Size n) {
     return count;
 }
 
-KERNEL Size cholesky(double *upper, Size n) {
+KERNEL Size cholesky(Strided a, Size n, double *upper) {
+    for (Size top = 0; top < n; top += 8) { /* transposed by bands, so that whole cache lines are read */
+        for (Size j = top; j < n; j++)
+            if (top + 8 <= n) EACH(i, 8) upper[(top + i) * n + j] = *from(a, j, top + i).at;
+            else for (Size i = top; i < n; i++) upper[i * n + j] = *from(a, j, i).at;
+    }
     const Size done = factor_rows(upper, n, n, n);
     for (Size i = 0; i < n; i++) memset(upper + i * n, 0, i * sizeof *upper);
     return done;

@@ -6,7 +6,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 3, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 4, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -161,10 +161,10 @@ FUNCTION(matmul, "dsmk~ dskn dsmn!") {
     return DONE;
 }
 
-FUNCTION(cholesky, "dsnn!") {
+FUNCTION(cholesky, "dsnn~ dsnn!") {
     call->result = SIZE('n');
     for (Size s = 0; s < SIZE('s'); s++) {
-        const Size done = kernels->cholesky(layer(call->array, s), SIZE('n'));
+        const Size done = kernels->cholesky(strided(call->array, s), SIZE('n'), layer(call->array + 1, s));
         if (done < call->result) call->result = done;
     }
     return DONE;

@@ -3,8 +3,7 @@
 enum {
     SAFE_TERMS = 256, /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
     PAIRS = REGISTERS / 8, /* of features, which `predict` holds in registers */
-    SPAN = 2048,      /* rows that `curvature` takes at a time */
-    PANEL = 128,      /* features of `curvature`'s right block that stay in the second-level cache */
+    PANEL = 64,       /* features of `curvature`'s right block that stay in the second-level cache */
 };
 
 /* Lane i of pairs[k] gets row 4 i + k of the two features, as shorts. */
@@ -128,7 +127,11 @@ typedef int16_t Staged;
 #define OFFSET 0
 #define add_products(sum, a, b) add_pairs(sum, *(const Shorts *)(a), *(const Shorts *)(b))
 #endif
-enum { STEP = WIDTH / sizeof(Staged), ACROSS = REGISTERS / 8 };
+enum {
+    STEP = WIDTH / sizeof(Staged),
+    SPAN = 2048 / sizeof(Staged), /* rows at a time */
+    ACROSS = REGISTERS / 8,       /* right features at a time */
+};
 
 /* Copy `count` rows of one feature, padded with zeros to `padded`, and return their sum. */
 INLINE int32_t stage(const int8_t *restrict feature, Size count, Size padded, int offset, Staged *restrict copy) {
