@@ -46,3 +46,20 @@ I first counted fitted propensities under 2%. In a network of 18,000 where nobod
 passed: the model had found only part of the rule. Sites now also look, with no model, for a level or an end of a
 number's range where one arm is empty though 20 patients were expected. That finds the rule in a network of 9,000, and
 names the column.
+
+## Missing outcomes
+
+The model of being observed does not guide the search for features, and the bias allowance has no term for it. I
+expected that to show. On 40 sites and 200,000 rows, as the distance from an oracle who sees every outcome, in its
+standard errors:
+
+| World | Without loss | With a quarter or so lost |
+|---|---|---|
+| Confounding by thresholds (3 seeds) | 1.7 | 2.2 |
+| By interactions (3) | 0.2 | 0.8 |
+| By interactions, with a jagged effect that varies by site (4) | -0.3 | -0.2 |
+| No confounding, and loss that depends steeply on severity and arm (8) | | 0.2 |
+
+Loss itself adds noise of about 0.7 to each run, so none of these differences is sure. The features that matter are
+those in the outcome model, which does guide the search, and an error common to both arms largely cancels in their
+difference. Making it a third guide would add about half to the cost of such studies. It was not tested at 60M rows.

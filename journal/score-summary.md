@@ -58,6 +58,21 @@ Fixed point needs a largest value, and costs have none. Clipping would bias the 
 of sums whose values are too large for one exact BLAS product is split into digits, and blocks are added as Python
 integers. An outcome of 1e15 among others near 10 comes through whole. Ordinary blocks need one product.
 
+## What the pass costs
+
+With the models' predictions stubbed out, on 2M rows of 50 covariates and 10 subgroups, on a machine so busy that only
+ratios within one run can be trusted:
+
+| Change | Before | After |
+|---|---|---|
+| Thin products in stretches of 512 rows, where BLAS skips its packing | 23 and 27 ns a row | 8 and 11 |
+| The Gram matrix as two bytes a value, in the integer kernel | 23% of the pass in products | 13% |
+| The variance's shape from the first 524,288 rows | A second Gram matrix over every row | A fixed cost |
+
+Blocks of 8,192 rows fit the cache better than 32,768, but two threads then fought over the interpreter's lock and were
+slower than one. The pass now has no single hot spot, and fusing it in C is what is left.
+Whole studies of that table took 21 core-seconds, 25 with a survival outcome and 30 with ten negative controls.
+
 ## Agreement
 
 | 20,000 rows, three sites | Federated | DoubleML on the pooled rows |
