@@ -246,3 +246,11 @@ def test_catheterisation_in_six_sites_is_within_one_standard_error_of_the_publis
     estimate = real.estimate_of(real.REFERENCES["rhc-proxies"], DATA)
     assert len(estimate.transfer.sites) == 6
     assert estimate.effect.estimate == pytest.approx(-1.80, abs=0.43)
+
+
+def test_an_arm_of_one_patient_cannot_swamp_the_network_under_a_relaxed_policy():
+    world = Hidden(sizes=(12, 1500))
+    sites = world.draw(0)
+    sites["site_00"]["a"][:] = np.arange(12) == 0
+    effect = run(world.study(), sites, limits=Limits(min_cell=1, rows_per_entry=0.01)).estimate.face_value
+    assert abs(effect.estimate - world.effect) < 0.75 * (effect.high - effect.low) < 1

@@ -19,6 +19,7 @@ from fedeffect.exact.maths import Floats, total
 FOLDS = 12
 _BLOCK_ROWS, _LEAST_ARM_ROWS = 8192, 8192
 _UNIT = 1024
+_WIDEST_GAP = 6.0
 
 
 @dataclass(frozen=True)
@@ -118,5 +119,6 @@ def _means(layout: Layout, sums: dict[str, Floats], centres: Floats, pairs: Floa
     gram = matmul(matmul(centring, sums["gram"]), transpose(centring)) / (_UNIT**2 * odds[..., None, None])
     gram *= _across_sides(layout, pairs)
     gap = matvec(centring, sums["other"] - sums["own"]) / (ONE * odds[..., None])
+    gap = np.clip(gap, -_WIDEST_GAP, _WIDEST_GAP)  # it is unbounded where the other folds lack an arm
     effective = np.minimum(odds * odds / squares, rows) * np.minimum(patients / rows, 1.0)
     return Moments(gram, effective, gap, 1 / (1 / effective + 1 / patients[..., ::-1]))
