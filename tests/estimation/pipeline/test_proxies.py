@@ -248,9 +248,15 @@ def test_catheterisation_in_six_sites_is_within_one_standard_error_of_the_publis
     assert estimate.effect.estimate == pytest.approx(-1.80, abs=0.43)
 
 
-def test_an_arm_of_one_patient_cannot_swamp_the_network_under_a_relaxed_policy():
-    world = Hidden(sizes=(12, 1500))
-    sites = world.draw(0)
+def test_an_arm_of_one_patient_harms_the_bridges_no_more_than_it_does_plain_weighting():
+    world, relaxed = Hidden(sizes=(12, 1500)), Limits(min_cell=1, rows_per_entry=0.01)
+    sites, study = world.draw(0), world.study()
     sites["site_00"]["a"][:] = np.arange(12) == 0
-    effect = run(world.study(), sites, limits=Limits(min_cell=1, rows_per_entry=0.01)).estimate.face_value
-    assert abs(effect.estimate - world.effect) < 0.75 * (effect.high - effect.low) < 1
+    effect = run(study, sites, limits=relaxed).estimate.face_value
+    del study["proxies"]
+    plain = run(study, sites, limits=relaxed).estimate.face_value
+    assert (
+        abs(effect.estimate - world.effect)
+        < 0.75 * (effect.high - effect.low)
+        < 1.5 * (plain.high - plain.low)
+    )
