@@ -58,6 +58,7 @@ standard errors:
 | Confounding by thresholds (3 seeds) | 1.7 | 2.2 |
 | By interactions (3) | 0.2 | 0.8 |
 | By interactions, with a jagged effect that varies by site (4) | -0.3 | -0.2 |
+| By thresholds, likewise (6) | -0.7 | -1.0 |
 | No confounding, and loss that depends steeply on severity and arm (8) | | 0.2 |
 
 Loss itself adds noise of about 0.7 to each run, so none of these differences is sure. The features that matter are

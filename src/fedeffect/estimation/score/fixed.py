@@ -48,7 +48,7 @@ def _multiply(left: Floats, right: Floats) -> Floats:
     """In short stretches, for which BLAS has kernels that skip the packing: three times quicker when thin."""
     whole = left.shape[1] - left.shape[1] % _STRETCH
     if len(left) == 1 or left is right or not (whole and len(left) and len(right)):
-        return left @ right.T
+        return np.dot(left, right.T)  # which, unlike @, lets other threads run however small its result
     lefts, rights = (side[:, :whole].reshape(len(side), -1, _STRETCH) for side in (left, right))
     stretches = lefts.transpose(1, 0, 2) @ rights.transpose(1, 2, 0)
     return stretches.sum(0) + left[:, whole:] @ right[:, whole:].T
