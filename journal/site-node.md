@@ -1,4 +1,4 @@
-# The site node: one way out, one version, one task at a time
+# The site node: one way out, one version, one task at a time (then two)
 
 ## One way out
 
@@ -39,6 +39,24 @@ cancelling and the memory limit act between blocks of rows, and are not hard lim
 Taking analysts in turn by *task* is unfair when one's rounds take ten times as long, so the scheduler is start-time
 fair queueing on seconds used. Within an analyst the oldest study goes first, which finishes studies one by one
 and keeps few working folders alive.
+
+## Then two tasks, and studies in order
+
+Both halves of that proved wrong under load. In a burst of six Meridian studies the busiest site used 26 CPU-s a
+study in 32 s on two cores: one task keeps less than one core busy, so a second would not have halved anything. And
+fair queueing among *different* analysts is round-robin, so all six finished together, between 120 and 190 s.
+
+There are now two lanes behind one lock. A task lets go of it only to compute for a study whose clearance is already
+recorded, so the differencing argument is unchanged. Short of memory, the later task stops and runs alone afterwards;
+only a task on its own can be declined, so company never changes an answer. And each analyst's leading study keeps
+its place in the queue from round to round.
+
+| Four analysts' studies at once; one 400,000-row site, pinned to two cores of a busy machine | Finished after | Peak |
+|---|---|---|
+| One lane, turns by round | 53, 55, 55, 55 s | 451 MiB |
+| Two lanes, leading studies first | 38, 40, 40, 50 s | 632 MiB |
+
+The digests were the same. These are single runs, and other work shared both cores.
 
 ## What a site costs
 

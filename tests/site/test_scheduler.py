@@ -1,3 +1,5 @@
+from msgspec.structs import replace
+
 from fedeffect.site.scheduler import LATE_WAIT_S, Scheduler
 from fedeffect.wire.api import Task
 
@@ -38,6 +40,30 @@ def test_time_away_earns_no_credit():
         finish(scheduler, 1)
     scheduler.update([*first, *(task(f"b{i}", "bob") for i in range(60))], 0)
     assert [finish(scheduler, 1).owner for _ in range(10)].count("bob") == 5
+
+
+def test_the_studies_of_several_analysts_finish_one_after_another():
+    scheduler, rounds, finished = Scheduler(), dict.fromkeys("abc", 1), []
+    while rounds:
+        listed = [replace(task(s, s), round=n, final=n == 4) for s, n in rounds.items()]
+        scheduler.update(listed, 0)
+        done = finish(scheduler, 5)
+        finished.append(done.study)
+        rounds[done.study] += 1
+        if done.final:
+            del rounds[done.study]
+    assert "".join(finished) == "aaaabbbbcccc"
+
+
+def test_a_second_task_is_never_of_the_same_study_nor_beside_one_that_needs_all_the_memory():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    stopping = scheduler.take(0)
+    scheduler.update([replace(task("a"), round=1), task("b")], 0)
+    stopping.alone = True
+    assert scheduler.take(0, [stopping]) is None
+    stopping.alone = False
+    assert scheduler.take(0, [stopping]).task.study == "b"
 
 
 def test_late_tasks_give_way_but_not_for_ever():

@@ -1,13 +1,13 @@
 """Turns a request into an answer or a refusal. All of a site's work on patients' rows starts here.
 
-It runs on one thread, one task at a time. That bounds memory however many studies wait, and means that
-no study can slip between another's differencing check and the record of what it released.
+Only the holder of the turn (see `lanes`) may call it.
 """
 
 import json
 import shutil
 import sqlite3
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
+from contextlib import AbstractContextManager, nullcontext
 from importlib.metadata import version
 
 from msgspec.structs import asdict
@@ -38,6 +38,8 @@ from fedeffect.wire import api
 
 PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
 """A full disk, or a table caught while it is being copied: worth another try before declining."""
+
+Aside = Callable[[], AbstractContextManager[None]]
 
 _RELEASE = version("fedeffect")
 _OUTBOX_SHARE = 10
@@ -76,9 +78,17 @@ class Responder:
         return api.Registration(rows=table.rows, columns=self._offers[key], extract_date=date)
 
     def respond(
-        self, task: api.Task, body: bytes, policy: Policy, wanted: Callable[[], bool]
+        self,
+        task: api.Task,
+        body: bytes,
+        policy: Policy,
+        wanted: Callable[[], bool],
+        aside: Aside = nullcontext,
     ) -> Answer | Refusal:
-        """Raises only `Held`, `Abandoned` or a passing fault. No unexpected exception's text is released."""
+        """Raises only `Held`, `Abandoned` or a passing fault. No unexpected exception's text is released.
+
+        `aside` is entered for any computing that may overlap with another task.
+        """
         question, pin = None, task.pin
         try:
             request = Message.decode(body)
@@ -89,7 +99,7 @@ class Responder:
             snapshot = self._pins.snapshot(task)
             pin = self._pins.token(task.study, snapshot.version)
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
-            return self._answer(task, pin, request, snapshot, policy.release, workspace)
+            return self._answer(task, pin, request, snapshot, policy.release, workspace, aside)
         except (Held, Abandoned, *PASSING_FAULTS):
             raise
         except (NotEstimable, StudyError) as error:
@@ -119,10 +129,10 @@ class Responder:
             self.approvals.forget_undecided(study)
             self._pins.drop(study)
 
-    def make_room(self, policy: Policy) -> None:
+    def make_room(self, policy: Policy, in_use: Collection[str] = ()) -> None:
         limit_bytes = policy.resources.disk_mb * MB
         self._outbox.shrink(limit_bytes // _OUTBOX_SHARE)
-        self._workspaces.shrink(limit_bytes - limit_bytes // _OUTBOX_SHARE)
+        self._workspaces.shrink(limit_bytes - limit_bytes // _OUTBOX_SHARE, in_use)
 
     def drop_old_tables(self) -> None:
         """Delete each version of the table that no study is pinned to, and all that was derived from it."""
@@ -153,13 +163,13 @@ class Responder:
         snapshot: Snapshot,
         release: Release,
         workspace: Workspace,
+        aside: Aside,
     ) -> Answer:
         question = estimation.question_of(request)
         table = Permitted(snapshot, question)
         sets_key = sha256(canonical_json([definition(question), snapshot.version, release]))
-        clearance = self._history.clearance(sets_key) or self._clear(
-            sets_key, question, table, release, workspace
-        )
+        recorded = self._history.clearance(sets_key)
+        clearance = recorded or self._clear(sets_key, question, table, release, workspace)
         key = sha256(canonical_json([_RELEASE, self._site, task.request, sets_key]))
         if self._outbox.answer(key) is not None:
             return Answer(task, pin, request, clearance, key, None)
@@ -168,7 +178,8 @@ class Responder:
             rows_per_entry=release.rows_per_entry,
             withheld_subgroups=clearance.withheld,
         )
-        draft = estimation.answer(request, self._site, table, limits, workspace)
+        with aside() if recorded else nullcontext():
+            draft = estimation.answer(request, self._site, table, limits, workspace)
         return Answer(task, pin, request, clearance, key, draft)
 
     def _clear(

@@ -3,16 +3,21 @@
 Analysts take turns by start-time fair queueing. Each has a tag, which grows by the seconds spent on their
 work; the lowest tag goes next. An analyst who has been away starts at the tag of the task last begun, so
 waits for at most the task that is running and one each from the others, and has saved up no credit.
+
+Each analyst's leading study keeps the tag that it began with. So the studies of several analysts finish
+one after another, where taking turns round by round would make them all finish last.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from fedeffect.wire.api import Activity, Task
 
 LATE_WAIT_S = 300.0
 """A study that has already published gives way to pending ones, but not for longer than this."""
+LEAD_S = 120.0
+"""A study that has had no task here for this long may have been cancelled, and no longer leads."""
 FIRST_RETRY_S = 0.25
 LAST_RETRY_S = 30.0
 
@@ -28,14 +33,23 @@ class Job:
     tries: int = 0
     faults: int = 0
     not_before: float = 0.0
+    alone: bool = False
+    """It ran short of memory beside another task."""
     wanted: bool = True
     """The computing thread reads this between blocks of rows."""
+
+
+class _Lead(NamedTuple):
+    study: str
+    tag: float
+    listed_at: float
 
 
 @dataclass
 class Scheduler:
     jobs: dict[tuple[str, int, str], Job] = field(default_factory=dict)
     _tags: dict[str, float] = field(default_factory=dict)
+    _leads: dict[str, _Lead] = field(default_factory=dict)
     _turn: float = 0.0
 
     def update(self, tasks: Iterable[Task], asked_at: float) -> None:
@@ -49,19 +63,33 @@ class Scheduler:
                 job.state = "queued"  # its coordinator was lost before the round closed
         for job in before.values():
             job.wanted = False
+        listed = {job.task.study for job in self.jobs.values()}
+        self._leads = {
+            owner: lead._replace(listed_at=asked_at) if lead.study in listed else lead
+            for owner, lead in self._leads.items()
+            if lead.study in listed or asked_at < lead.listed_at + LEAD_S
+        }
 
-    def take(self, now: float) -> Job | None:
-        ready = [job for job in self.jobs.values() if job.state == "queued" and job.not_before <= now]
+    def take(self, now: float, beside: Collection[Job] = ()) -> Job | None:
+        """The next task, if it may start `beside` those in hand. A study's rounds share one folder."""
+        busy = {job.task.study for job in beside}
+        ready = [j for j in self.in_state("queued") if j.not_before <= now and j.task.study not in busy]
         if not ready:
             return None
         job = min(ready, key=lambda j: (j.task.late and now < j.listed_at + LATE_WAIT_S, self._tag(j)))
-        self._turn = self._tag(job)
-        self._tags = {owner: tag for owner, tag in self._tags.items() if tag > self._turn}
+        if beside and any(each.alone for each in (job, *beside)):
+            return None
+        task, tag = job.task, self._tag(job)
+        self._turn = max(self._turn, tag)
+        self._tags = {owner: later for owner, later in self._tags.items() if later > self._turn}
+        lead = self._leads.setdefault(task.owner, _Lead(task.study, tag, now))
+        if lead.study == task.study and (task.final or task.dry_run):
+            del self._leads[task.owner]
         job.state, job.began_at = "computing", now
         return job
 
     def charge(self, job: Job, seconds: float) -> None:
-        self._tags[job.task.owner] = self._tag(job) + seconds
+        self._tags[job.task.owner] = self._tags.get(job.task.owner, self._turn) + seconds
 
     def put_back(self, job: Job, state: State, now: float) -> None:
         """Each further try at one task waits twice as long as the last."""
@@ -80,4 +108,7 @@ class Scheduler:
         )
 
     def _tag(self, job: Job) -> float:
+        lead = self._leads.get(job.task.owner)
+        if lead is not None and lead.study == job.task.study:
+            return lead.tag
         return self._tags.get(job.task.owner, self._turn)

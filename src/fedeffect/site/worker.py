@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -13,11 +12,12 @@ import msgspec
 from fedeffect.site.events import Events, cause
 from fedeffect.site.gate import Gate, Parcel, Refusal
 from fedeffect.site.home import SiteHome
+from fedeffect.site.lanes import LANES, Lanes
 from fedeffect.site.link import Link
 from fedeffect.site.policy import PolicyError
 from fedeffect.site.responder import PASSING_FAULTS, Held, Responder
 from fedeffect.site.scheduler import FIRST_RETRY_S, Job, Scheduler
-from fedeffect.site.workspaces import Abandoned
+from fedeffect.site.workspaces import Abandoned, memory_share, threads
 from fedeffect.wire.dial import Rejected, Unreachable
 
 T = TypeVar("T")
@@ -28,6 +28,9 @@ TROUBLE = (Unreachable, Rejected, PolicyError, msgspec.DecodeError, *PASSING_FAU
 FAULTS_BEFORE_DECLINING = 8
 """With the scheduler's doubling waits, about half a minute."""
 UPLOADS_AT_ONCE = 4
+ROOM_FOR_TWO, CROWDED, TIGHT = 0.45, 0.7, 0.9
+"""Shares of the memory limit: a second task starts only below the first, and stops above the second. Above
+the third, a task that has had company starts again alone."""
 _SUMMARY_REFUSED = (400, 409, 413)
 
 
@@ -42,40 +45,62 @@ class Worker:
     stirred: asyncio.Event = field(default_factory=asyncio.Event)
     """Set when the scheduler may have a new task."""
     _uploads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(UPLOADS_AT_ONCE))
-    _thread: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1, "responder"))
+    _lanes: Lanes = field(default_factory=Lanes)
+    _in_hand: dict[int, Job] = field(default_factory=dict)
+    """By lane, in the order that they began."""
 
     async def run(self) -> None:
-        """Until cancelled. Then the task in hand stops at its next block of rows."""
+        """Until cancelled. Then the tasks in hand stop at their next block of rows."""
         try:
-            async with asyncio.TaskGroup() as deliveries:
+            async with asyncio.TaskGroup() as tasks:
                 while True:
                     await self._uploads.acquire()  # summaries must not pile up behind a slow link
                     job = await self._next_job()
-                    if parcel := await self._attempt(job):
-                        deliveries.create_task(self._deliver(job, parcel))
-                    else:
-                        self._uploads.release()
+                    lane = min(set(range(LANES)) - self._in_hand.keys())
+                    self._in_hand[lane] = job
+                    tasks.create_task(self._do(lane, job))
         finally:
             self.scheduler.update((), time.monotonic())
-            await asyncio.to_thread(self._thread.shutdown, cancel_futures=True)
+            await asyncio.to_thread(self._lanes.close)
 
     async def call(self, work: Callable[[], T]) -> T:
-        """Run on the one thread that may use the responder."""
-        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+        """Run with the sole use of the responder."""
+        return await self._lanes.run(0, work)
 
     async def _next_job(self) -> Job:
-        while (job := self.scheduler.take(time.monotonic())) is None:
+        while not (
+            self._has_room() and (job := self.scheduler.take(time.monotonic(), self._in_hand.values()))
+        ):
             self.stirred.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(FIRST_RETRY_S if self.scheduler.in_state("queued") else None):
                     await self.stirred.wait()
         return job
 
-    async def _attempt(self, job: Job) -> Parcel | None:
+    def _has_room(self) -> bool:
+        if not self._in_hand:
+            return True
+        try:
+            resources = self.home.policy().resources
+        except TROUBLE:
+            return False
+        return len(self._in_hand) < min(LANES, threads(resources)) and memory_share(resources) < ROOM_FOR_TWO
+
+    async def _do(self, lane: int, job: Job) -> None:
+        try:
+            parcel = await self._attempt(lane, job)
+            del self._in_hand[lane]
+            self.stirred.set()
+            if parcel:
+                await self._deliver(job, parcel)
+        finally:
+            self._uploads.release()
+
+    async def _attempt(self, lane: int, job: Job) -> Parcel | None:
         names = {"study": job.task.study, "round": job.task.round}
         try:
             request = await self.link.request(job.task)
-            return await self.call(lambda: self._compute(job, request))
+            return await self._lanes.run(lane, lambda: self._compute(job, request))
         except Abandoned:
             self.scheduler.put_back(job, "queued", time.monotonic())
             self.events.log("abandoned", **names)
@@ -92,13 +117,21 @@ class Worker:
         return None
 
     def _compute(self, job: Job, request: bytes) -> Parcel:
-        def wanted() -> bool:
-            return job.wanted and not self.home.withdrawn_file.exists()
-
         task, policy = job.task, self.home.policy()
+        shared = gave_way = False
+
+        def wanted() -> bool:
+            """Short of memory, the later of two tasks gives way; only a task on its own is ever declined."""
+            nonlocal shared, gave_way
+            first, *others = list(self._in_hand.values()) or [job]
+            shared = shared or bool(others)
+            if shared and memory_share(policy.resources) > (TIGHT if first is job else CROWDED):
+                job.alone = gave_way = True
+            return job.wanted and not gave_way and not self.home.withdrawn_file.exists()
+
         try:
-            self.responder.make_room(policy)
-            answer = self.responder.respond(task, request, policy, wanted)
+            self.responder.make_room(policy, [each.task.study for each in list(self._in_hand.values())])
+            answer = self.responder.respond(task, request, policy, wanted, self._lanes.aside)
         except PASSING_FAULTS:
             job.faults += 1
             if job.faults < FAULTS_BEFORE_DECLINING:
@@ -117,8 +150,6 @@ class Worker:
             outcome = await self._send(job, parcel)
         except TROUBLE as error:
             outcome = cause(error)
-        finally:
-            self._uploads.release()
         self.scheduler.put_back(job, "answered", time.monotonic())
         self.events.log(
             parcel.kind,

@@ -28,6 +28,10 @@ def threads(resources: Resources) -> int:
     return min(resources.cores, available or 1)
 
 
+def memory_share(resources: Resources) -> float:
+    return _private_bytes() / (resources.memory_mb * MB)
+
+
 class Workspaces:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
@@ -37,7 +41,7 @@ class Workspaces:
         def checkpoint() -> None:
             if not wanted():
                 raise Abandoned
-            if _private_bytes() > resources.memory_mb * MB:
+            if memory_share(resources) > 1:
                 raise MemoryError
 
         own, shared = self._folder / version / _name(study), self._folder / version / _SHARED
@@ -55,9 +59,12 @@ class Workspaces:
             if folder.name not in versions:
                 shutil.rmtree(folder)
 
-    def shrink(self, limit_bytes: int) -> None:
+    def shrink(self, limit_bytes: int, in_use: Collection[str] = ()) -> None:
         """Delete the least recently used folders, shared ones last. Also leave the disk half its room."""
-        sizes = {folder: _bytes_under(folder) for folder in self._folder.glob("*/*")}
+        spared = {_name(study) for study in in_use}
+        sizes = {
+            folder: _bytes_under(folder) for folder in self._folder.glob("*/*") if folder.name not in spared
+        }
         used = sum(sizes.values())
         limit_bytes = min(limit_bytes, (used + shutil.disk_usage(self._folder).free) // 2)
         for folder in sorted(sizes, key=lambda folder: (folder.name == _SHARED, folder.stat().st_mtime)):
