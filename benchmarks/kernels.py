@@ -44,6 +44,7 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     head, most, parents = block[:600], block[:1600], block[600:664]
     coefficients, residuals = (rng.integers(-32767, 32768, (MODELS, n), np.int16) for n in (FEATURES, ROWS))
     weights, covariate = rng.integers(0, 256, ROWS, np.int16), np.arange(64, dtype=np.int32) % 25
+    rules = most * (rng.random(most.shape) < rng.choice([0.1, 1], (len(most), 1)))
     half = np.flatnonzero(rng.random(ROWS) < 0.5)
     binned = codes, covariate, parents, residuals, residuals
     return {
@@ -54,6 +55,7 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
         "accumulate, 4,000 x 3": lambda: exact.accumulate(block, residuals),
         "curvature, 600 x 600, symmetric": added(exact.curvature, (head, head), 600, 600),
         "curvature, 1,600 x 1,600, symmetric": added(exact.curvature, (most, most), 1600, 1600),
+        "curvature, the same, half of them 90% zeros": added(exact.curvature, (rules, rules), 1600, 1600),
         "curvature, 64 x 600": added(exact.curvature, (parents, head), 64, 600),
         "weigh, 600": lambda: exact.weigh(head, weights, weights),
         "histogram, 64 x 3": added(exact.histogram, binned, 64, exact.BINS, 2, MODELS),

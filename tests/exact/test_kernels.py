@@ -123,10 +123,15 @@ def test_products_with_shorts(rng, features, rows, models):
     assert_twins(lambda: exact.weigh(block, weights, dither))
 
 
+@pytest.mark.parametrize(
+    ("features", "shares"), [(sizes(64, 130), [1]), (sizes(130, 400), [0, 0.01, 0.01, 0.1, 0.2, 0.33, 1])]
+)
 @thorough
-@given(generators, sizes(64, 130), st.none() | sizes(64, 130), ROWS)
-def test_curvature(rng, lefts, rights, rows):
-    left = block_of(rng, lefts, rows)
+@given(st.data(), generators, sizes(32, 64, 700, 2048, 4096))
+def test_curvature(features, shares, data, rng, rows):
+    """A feature has one of the `shares` of rows that are not zero. Many sparse ones take another route."""
+    lefts, rights = data.draw(features), data.draw(st.none() | features)
+    left = block_of(rng, lefts, rows) * (rng.random((lefts, rows)) < rng.choice(shares, (lefts, 1)))
     right = left if rights is None else block_of(rng, rights, rows)
     before = rng.integers(-(2**50), 2**50, (len(left), len(right)))
 

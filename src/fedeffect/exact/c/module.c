@@ -148,7 +148,7 @@ FUNCTION(take, "hvr qk hvk!") {
 }
 
 /* One matrix of a stack. */
-static double *layer(const Py_buffer *stack, Size at) { return (double *)((char *)stack->buf + at * stack->strides[0]); }
+static double *layer(const Py_buffer *stack, Size at) { return (void *)((char *)stack->buf + at * stack->strides[0]); }
 
 static Strided strided(const Py_buffer *stack, Size at) {
     return (Strided){layer(stack, at), stack->strides[1] / stack->itemsize, stack->strides[2] / stack->itemsize};

@@ -1,12 +1,11 @@
 /* Integer sums over a block of features. They are exact, so their order is free. */
 
 enum {
-    SAFE_TERMS = 256, /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
+    SAFE_TERMS = 256,      /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
     PAIRS = REGISTERS / 8, /* of features, which `predict` holds in registers */
-    PANEL = 64,       /* features of `curvature`'s right block that stay in the second-level cache */
 };
 
-/* Lane i of pairs[k] gets row 4 i + k of the two features, as shorts. */
+/* Lane i of pairs[k] gets byte 4 i + k of both vectors, as shorts. */
 INLINE void pair_up(Bytes first, Bytes second, Shorts pairs[4]) {
     Words a = (Words)first, b = (Words)second;
     Words halves[2] = {(a & 0xffff) | b << 16, a >> 16 | (b & 0xffff0000)};
@@ -57,8 +56,10 @@ INLINE void flush(int32_t *sums, Size rows, Size models, int64_t *total, Size st
 KERNEL Strip *strips_of(const int16_t *coefficients, Size features, Size models, const int32_t *wanted, Size count) {
     Strip *strips = calloc((count / (2 * PAIRS) + 1) * models + 1, sizeof *strips);
     for (Size m = 0; strips && m < models; m++)
-        for (Size f = 0; f < count; f++)
-            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficients[m * features + (wanted ? wanted[f] : f)];
+        for (Size f = 0; f < count; f++) {
+            const int16_t coefficient = coefficients[m * features + (wanted ? wanted[f] : f)];
+            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficient;
+        }
     return strips;
 }
 
@@ -114,92 +115,6 @@ KERNEL Status accumulate(const int8_t *block, Size features, Size rows, const in
         for (Size m = 0; m < models; m += 3) EACH(more, 3) if (least(models - m, 3) == more + 1)
             accumulate_tile(block + f * rows, least(4, features - f), features, rows, residuals + m * rows, more + 1,
                             total + m * features + f);
-    return DONE;
-}
-
-/* `curvature` copies its operands into the form that the path multiplies fastest. */
-#ifdef HAS_QUADS
-typedef int8_t Staged;
-#define OFFSET 128 /* makes the left operand unsigned; taken off again through the right one's sums */
-#define add_products(sum, a, b) add_quads(sum, *(const Bytes *)(a), *(const Bytes *)(b))
-#else
-typedef int16_t Staged;
-#define OFFSET 0
-#define add_products(sum, a, b) add_pairs(sum, *(const Shorts *)(a), *(const Shorts *)(b))
-#endif
-enum {
-    STEP = WIDTH / sizeof(Staged),
-    SPAN = 2048 / sizeof(Staged), /* rows at a time */
-    ACROSS = REGISTERS / 8,       /* right features at a time */
-};
-
-/* Copy `count` rows of one feature, padded with zeros to `padded`, and return their sum. */
-INLINE int32_t stage(const int8_t *restrict feature, Size count, Size padded, int offset, Staged *restrict copy) {
-    int32_t sum = 0;
-    for (Size row = 0; row < count; row++) sum += feature[row], copy[row] = (Staged)(feature[row] ^ offset);
-    memset(copy + count, 0, (padded - count) * sizeof(Staged));
-    return sum;
-}
-
-/* products[j][i], for four staged features i on the left and `count` features j on the right. */
-KERNEL void multiply_staged(const Staged *left, const Staged *right, Size count, Size padded, Four products[PANEL]) {
-    for (Size at = 0; at < count; at += ACROSS, right += ACROSS * padded) {
-        Ints sums[ACROSS][4] = {0};
-        for (Size row = 0; row < padded; row += STEP) EACH(j, ACROSS) EACH(i, 4)
-            sums[j][i] = add_products(sums[j][i], left + i * padded + row, right + j * padded + row);
-        EACH(j, ACROSS) products[at + j] = lane_sums(sums[j]);
-    }
-}
-
-/* Up to PANEL staged features of the right block, from `start` on. */
-typedef struct {
-    Size start, count;
-    Staged *values;
-    int32_t excess[PANEL];
-} Panel;
-
-/* Add the products of a panel with `count` (at most four) left features from `top` on. A symmetric total
- * gets them on both sides of its diagonal, from the products on and below it. */
-INLINE void add_panel(const Staged *left, Size top, Size count, const Panel *panel, Size padded, int symmetric,
-                      int64_t *total, Size stride) {
-    const Size wide = symmetric ? least(panel->count, top + count - panel->start) : panel->count;
-    int64_t *own = total + top * stride + panel->start, *mirror = symmetric ? total + panel->start * stride + top : own;
-    for (Size i = 0; i < count; i++)
-        for (Size j = 0; j < wide; j += 8) __builtin_prefetch(own + i * stride + j, 1, 2);
-    for (Size j = 0; symmetric && j < wide; j++) __builtin_prefetch(mirror + j * stride + count - 1, 1, 2);
-    Four products[PANEL];
-    multiply_staged(left, panel->values, wide, padded, products);
-    for (Size j = 0; j < wide; j++) {
-        const Four sums = products[j] - panel->excess[j];
-        const Size diagonal = symmetric ? panel->start + j - top : -1;
-        EACH(i, 4) {
-            if (i < count && i >= diagonal) own[i * stride + j] += sums[i];
-            if (i < count && i > diagonal && symmetric) mirror[j * stride + i] += sums[i];
-        }
-    }
-}
-
-KERNEL Status curvature(const int8_t *left, Size lefts, const int8_t *right, Size rights, Size rows, int64_t *total) {
-    const int symmetric = left == right && lefts == rights;
-    const Size room = round_up(least(rows, SPAN), STEP), tall = round_up(lefts, 4);
-    Staged *staged = scratch((tall + PANEL) * room * sizeof(Staged));
-    if (!staged) return NO_MEMORY;
-    Panel panel = {.values = staged + tall * room};
-    for (Size row = 0; row < rows; row += SPAN) {
-        const Size count = least(SPAN, rows - row), padded = round_up(count, STEP);
-        for (Size i = 0; i < tall; i++)
-            stage(left + least(i, lefts - 1) * rows + row, count, padded, OFFSET, staged + i * padded);
-        for (panel.start = 0; panel.start < rights; panel.start += PANEL) {
-            panel.count = least(PANEL, rights - panel.start);
-            for (Size j = 0; j < round_up(panel.count, ACROSS); j++) {
-                const int8_t *feature = right + least(panel.start + j, rights - 1) * rows + row;
-                panel.excess[j] = OFFSET * stage(feature, count, padded, 0, panel.values + j * padded);
-            }
-            for (Size top = symmetric ? panel.start : 0; top < lefts; top += 4)
-                add_panel(staged + top * padded, top, least(4, lefts - top), &panel, padded, symmetric, total, rights);
-        }
-    }
-    free(staged);
     return DONE;
 }
 

@@ -1,6 +1,7 @@
 /* The kernels are written once, and compiled for each path. */
 #include "sums.h"
 
+#include "curvature.h"
 #include "feature_map.h"
 #include "linalg.h"
 #include "maths.h"
