@@ -47,7 +47,7 @@ unharmed, but the transport of its patient mix is wrong, and the warning names i
 ## Reading it back
 
 The cohort is encoded once and spilled: a bit for a flag, a byte for a level, two for a number. 1,000 covariates take
-140 bytes a row. Only one chunk is mapped at a time, because mapped pages count as the process's memory.
+140 bytes a row. Only two chunks are mapped at a time, because mapped pages count as the process's memory.
 
 My first version shortened chunks as a study got wider, to bound memory. At 1,000 covariates it then spent most of its
 time opening column files. Packing each flag as it is read keeps chunks long, and cut 400,000 rows from 6.1 s to 1.7 s.

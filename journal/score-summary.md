@@ -71,7 +71,17 @@ ratios within one run can be trusted:
 
 Blocks of 8,192 rows fit the cache better than 32,768, but two threads then fought over the interpreter's lock and were
 slower than one. The pass now has no single hot spot, and fusing it in C is what is left.
-Whole studies of that table took 21 core-seconds, 25 with a survival outcome and 30 with ten negative controls.
+
+Whole studies of one site, in one process with two threads, on that table repeated to 8M rows and already ingested:
+
+| Study | Seconds | Core-seconds | Peak memory |
+|---|---|---|---|
+| The main job | 16 | 26 | 330 MiB |
+| Ten negative controls | 23 | 37 | 359 MiB |
+| Survival, with a competing event | 28 | 48 | 360 MiB |
+| 1,000 covariates (another table) | 44 | 68 | 557 MiB |
+
+The last took 52 s while each read mapped its chunk afresh, and so faulted in pages for a thousand columns.
 
 ## Agreement
 

@@ -74,6 +74,6 @@ class Packer:
         stored = np.empty((len(members), width), dtype)
         for row, index in zip(stored, members, strict=True):
             values = self.table.read(self.encoder.encoding.described[index].name, *span)
-            codes = self.encoder.encode(index, values)[kept]
-            row[:] = np.packbits(codes.astype(bool)) if field == FLAGS else codes
+            codes = self.encoder.encode(index, values)
+            row[:] = np.packbits(codes.astype(bool)[kept]) if field == FLAGS else codes[kept]
         return stored

@@ -7,6 +7,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -63,7 +64,7 @@ def _write(file: BinaryIO, chunks: Iterable[Fields], note: bytes) -> None:
 
 
 class Spill:
-    """Maps one chunk at a time, since pages that stay mapped count as the process's memory."""
+    """Maps only the latest chunks, since pages that stay mapped count as the process's memory."""
 
     def __init__(self, path: Path) -> None:
         self._file = path.open("rb", buffering=0)
@@ -72,8 +73,10 @@ class Spill:
         index = msgspec.msgpack.decode(os.pread(self._file.fileno(), length, end - length), type=_Index)
         self._fields, self._chunks, self.note = index.fields, index.chunks, index.note
         self._stops = [chunk.stop for chunk in index.chunks]
+        self._mapped = lru_cache(maxsize=2)(self._map)
 
     def close(self) -> None:
+        self._mapped.cache_clear()
         self._file.close()
 
     def pieces(self, start: int, stop: int) -> Iterator[tuple[slice, "Piece"]]:
@@ -83,17 +86,18 @@ class Spill:
             if low >= stop:
                 return
             if low < high:
-                first = chunk.offsets[0] - chunk.offsets[0] % mmap.ALLOCATIONGRANULARITY
-                data = mmap.mmap(
-                    self._file.fileno(), chunk.offsets[-1] - first, access=mmap.ACCESS_READ, offset=first
-                )
-                arrays = [
-                    np.frombuffer(data, dtype, count * width, offset - first).reshape(count, width)
-                    for (dtype, count), offset, width in zip(
-                        self._fields, chunk.offsets, chunk.widths, strict=False
-                    )
-                ]
-                yield slice(low - start, high - start), Piece(arrays, low - chunk.start, high - chunk.start)
+                piece = Piece(self._mapped(chunk), low - chunk.start, high - chunk.start)
+                yield slice(low - start, high - start), piece
+
+    def _map(self, chunk: _Chunk) -> Fields:
+        first = chunk.offsets[0] - chunk.offsets[0] % mmap.ALLOCATIONGRANULARITY
+        data = mmap.mmap(
+            self._file.fileno(), chunk.offsets[-1] - first, access=mmap.ACCESS_READ, offset=first
+        )
+        return [
+            np.frombuffer(data, dtype, count * width, offset - first).reshape(count, width)
+            for (dtype, count), offset, width in zip(self._fields, chunk.offsets, chunk.widths, strict=False)
+        ]
 
 
 class Piece:
