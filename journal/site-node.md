@@ -56,7 +56,8 @@ its place in the queue from round to round.
 | One lane, turns by round | 53, 55, 55, 55 s | 451 MiB |
 | Two lanes, leading studies first | 38, 40, 40, 50 s | 632 MiB |
 
-The digests were the same. These are single runs, and other work shared both cores.
+The digests were the same. These are single runs, and other work shared both cores. Three studies at once on
+8M rows with 4,000 features peaked at 656 MiB.
 
 ## What a site costs
 
