@@ -1,5 +1,5 @@
-/* Features, a tile of rows at a time. Only the columns, and the atoms that several features share, are
- * stored. Every other value goes from its source to the feature's bytes in registers. */
+/* Features, a tile of rows at a time. A feature's first atom stays in registers if no other feature has it.
+ * The columns, the directions and the other atoms are stored for the tile. */
 
 enum {
     DEPTH = 8, /* vectors in a tile */
@@ -18,7 +18,7 @@ typedef struct {
 
 typedef struct {
     const FeatureMap *map;
-    Tile *sources;   /* the columns, the directions, then the shared atoms */
+    Tile *sources;   /* the columns, the directions, then the stored atoms */
     int32_t *stored; /* for each atom, its place in `sources`, or -1 */
     Term *terms;     /* the directions' weights that are not zero */
     Size *ends;      /* where each direction's terms end */
@@ -44,7 +44,7 @@ KERNEL Status prepare(Work *work, const FeatureMap *map, const int16_t *coeffici
         int wanted = !coefficients;
         for (Size m = 0; m < models; m++) wanted |= coefficients[m * map->features + f] != 0;
         if (wanted) work->wanted[work->count++] = (int32_t)f;
-        EACH(k, 3) work->stored[map->factors[3 * f + k]] += wanted;
+        EACH(k, 3) work->stored[map->factors[3 * f + k]] += wanted * (k ? 2 : 1);
     }
     Size places = map->columns + map->directions, end = 0;
     for (Size atom = 1; atom <= map->atoms; atom++) work->stored[atom] = work->stored[atom] > 1 ? places++ : -1;
@@ -101,21 +101,14 @@ KERNEL void read_tile(const Work *work, const int16_t *codes, Size rows, Size co
         }
 }
 
-INLINE void factor_values(const Work *work, Size atom, Floats t[DEPTH]) {
-    if (atom == 0) EACH(j, DEPTH) t[j] = all(1);
-    else if (work->stored[atom] < 0) atom_values(work, atom, t);
-    else EACH(j, DEPTH) t[j] = work->sources[work->stored[atom]].part[j];
-}
-
 /* One feature's values in the tile that was read last. */
 INLINE void write_feature(const Work *work, Size feature, int8_t values[TILE]) {
     const int32_t *atoms = work->map->factors + 3 * feature;
-    Floats product[DEPTH], t[DEPTH];
-    factor_values(work, atoms[0], product);
-    EACH(k, 2) if (atoms[k + 1]) {
-        factor_values(work, atoms[k + 1], t);
-        EACH(j, DEPTH) product[j] *= t[j];
-    }
+    Floats product[DEPTH];
+    if (atoms[0] == 0) EACH(j, DEPTH) product[j] = all(1);
+    else if (work->stored[atoms[0]] < 0) atom_values(work, atoms[0], product);
+    else EACH(j, DEPTH) product[j] = work->sources[work->stored[atoms[0]]].part[j];
+    EACH(k, 2) if (atoms[k + 1]) EACH(j, DEPTH) product[j] *= work->sources[work->stored[atoms[k + 1]]].part[j];
     EACH(j, DEPTH) product[j] *= work->map->gain[feature];
     EACH(j, DEPTH / 4) ((Bytes *)values)[j] = rounded(product + 4 * j);
 }
