@@ -84,6 +84,10 @@ gain (0.41 to 0.69), and forty nothing measurable. No rule can both gain under a
 - **Choosing between the wide and the narrow start by evidence alone** let two odd sites among ten hide each other: the
   largest, 30 standard errors out, was flagged in 63% of draws. Favouring the narrow core by 7 nats rather than 2 made
   that 88%, with false flags unchanged at 0-4%, because under a true spread a narrow start widens by itself.
+- **An equal share of the error rate for every site** missed large sites that were five or six standard errors out, and
+  those are the ones that move the headline. End to end on `corrupt`, the headline's error was 0.21 of the pool's, against
+  a target of 0.2. Spending half of the rate by rows, and easing the test once a site is found, gave 0.16 of face value's,
+  but flagged 6% of networks with a slight true spread. A warier prior in that test gave 0.17 and 4%.
 
 ## Not solved
 

@@ -105,6 +105,16 @@ def test_a_discordant_largest_site_is_replaced_and_both_readings_are_spanned():
     assert profile.estimate == pytest.approx(1, abs=0.12) and profile.high > 1.5
 
 
+def test_two_odd_sites_among_ten_do_not_hide_each_other():
+    estimate = run(hospitals([2.0, 0, 0, 0, 0, 0, 0, -1.5, 0, 0])).estimate
+    assert [site.site for site in estimate.sites if site.status == "discordant"] == ["site_00", "site_07"]
+
+
+def test_one_odd_site_among_five_is_found():
+    estimate = run(hospitals([0, 2.0, 0, 0, 0])).estimate
+    assert [site.site for site in estimate.sites if site.status == "discordant"] == ["site_01"]
+
+
 def test_nobody_is_replaced_when_the_network_has_families():
     estimate = run(hospitals([0.0] * 6 + [2.0] * 4)).estimate
     assert [site.family for site in estimate.sites] == [1] * 6 + [2] * 4

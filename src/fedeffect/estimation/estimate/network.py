@@ -165,6 +165,15 @@ def _unlike(borrowing: Borrowing, effects: Sequence[Effect]) -> Flags:
     own, error, degrees, allowance = np.array(
         [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
     ).T
-    gap, level = np.abs(own - borrowing.implied), FALSE_ALARM / len(own)
-    real = (borrowing.surprise < level) & (gap > t_quantile(1 - level / 2, degrees) * error)
-    return borrowing.outside & real & (gap > MARGIN * borrowing.evidence.scaling.unit + allowance)
+    gap, rows = np.abs(own - borrowing.implied), borrowing.evidence.rows
+    suspect = borrowing.outside & (gap > MARGIN * borrowing.evidence.scaling.unit + allowance)
+    # Half of the error rate is spent by rows, since a large site that is missed does the most harm.
+    level = FALSE_ALARM * (1 / len(rows) + rows / total(rows)) / 2
+    beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * len(rows)), degrees) * error
+    found = np.zeros(len(rows), bool)
+    while True:
+        # Each site found eases the test, as in a false discovery rate. The first must pass unaided.
+        passing = suspect & beyond_chance & (borrowing.surprise < level * (1 + 2 * np.count_nonzero(found)))
+        if np.array_equal(passing, found):
+            return found
+        found = passing

@@ -20,6 +20,8 @@ MARGIN = 1.1
 """Variances are raised by this, as the predictions take the learned quantities as known."""
 GROSS = 6.0
 """A site this many standard deviations out is no evidence on how far ordinary sites differ."""
+WARY = 0.1
+"""When a site is on trial, the prior probability that the others do not differ at all."""
 SITES_PER_ERROR, LEAST_CAP, MOST_CAP = 6, 0.5, 2.4
 """Borrowing moves a site by at most one of its own standard errors for every six sites, within these caps.
 
@@ -176,5 +178,5 @@ def _surprise(evidence: Evidence, model: Model, main: int) -> Floats:
     variance = (evidence.variance + model.forecast.doubt[LEVEL, :, main])[:, None] + model.spread_grid
     usual = evidence.variance + model.forecast.doubt[LEVEL, :, main] + model.guess.spread[LEVEL]
     each[model.forecast.misfit[LEVEL, :, main] > GROSS * GROSS * usual] = 0.0
-    belief = shares(log(spread_prior()) + total(each, 0) - each)
+    belief = shares(log(spread_prior(WARY)) + total(each, 0) - each)
     return dot(belief, 2 * normal_cdf(-np.sqrt(model.forecast.misfit[LEVEL, :, main, None] / variance)))
