@@ -46,3 +46,12 @@ network, so that restarted sites sent summaries of a newer shape.
 - **A study that waits for every site can have two digests.** Sites that lost their disks lost their differencing
   history, and then released what they had declined or withheld. So a digest depends on each site's history as well
   as on its rows. The check stays, and fails on `meridian` when sites' disks are emptied.
+- **A site that started on a full disk exited,** though a running one rode it out. It took two faults in a row on one
+  site, and ended three long runs before their sweeps. Nodes now wait for room, and the nemesis finishes its record
+  before it reports a crash.
+- **A return costs more than a death, and more with etcd,** which starts a new cluster for each epoch
+  ([figures](../docs/promises.md#results)). Once, two of five were cut off 2.5 s into an epoch, and no write succeeded
+  for its first 5.5 s. Probably the cluster had not formed yet; I did not confirm it.
+
+The probe was heavier than I had planned: with 40 sites, 3,456 of 4,084 summaries were Profile rounds, mostly for studies
+that it had already cancelled. The long run on one machine therefore submits a probe every 1.5 s.
