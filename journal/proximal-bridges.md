@@ -38,6 +38,8 @@ Bias does not shrink with rows and width is cheap, so 16. A site takes a term fo
 networks stay near linear. With 8 kinds and only one bridge curved (100,000 rows, 8 draws), the bias was 0.013 (SE 0.034)
 for the outcome's and -0.001 (0.014) for the treatment's. **With both curved, about one standard error remains.**
 
+On the four `latent` worlds (40 draws each), the intervals covered 158 times in 160, at 1.05 to 1.21 times the oracle's width.
+
 ## Small sites: a Bridge round
 
 Sending the moments in the Score summary would save a round, but every subgroup, basis and variance sum would then have to
@@ -100,8 +102,8 @@ of every proxy and of the outcome blank, by arm and covariate, and one pair blan
 
 ## RHC
 
-The target was within 0.43 of the published -1.80 days. Six sites give **-1.46 (-2.33 to -0.60)** at the default seed. Over ten
-seeds the mean is -1.49, from -1.30 to -1.65, and **eight of the ten are within the target.**
+The target was within 0.43 of the published -1.80 days. Six sites give **-1.43 (-2.30 to -0.56)** at the default seed, and
+changes to the shared models have moved that between -1.41 and -1.46. Over ten seeds the mean is -1.49, from -1.30 to -1.65, and **eight of the ten are within the target.**
 
 The first guess was that small sites, or the transform for skewed proxies, pulled it in. Neither does: no proxy there is
 transformed, and two folds or five give the same mean. `journal/paths/rhc_two_stage.py` finds the cause in the pooled rows:
@@ -120,14 +122,18 @@ did not tune towards it further.
 
 ## Cost
 
-One site of 8M rows from its snapshot, on two threads of a busy machine, with default features and every planned term in use.
-One run each; reading the file adds 12 core-seconds to all three.
+One site of 8M rows from its snapshot, on two threads of a busy machine, with every planned term in use.
+One run each; reading the file adds 12 core-seconds to every row.
 
 | Study | Core-seconds | Peak MiB |
 |---|---|---|
-| No proxies | 25.4 | 333 |
-| One a side | 31.3 | 344 |
-| Two a side | 43.0 | 401 |
+| No proxies | 23.5 | 345 |
+| Eight a side | 57.8 | 593 |
+| Sixteen a side, the most allowed | 78.7 | 640 |
+| No proxies, 4,000 features | 23.6 | 381 |
+| Two a side, 4,000 features | 34.1 | 470 |
+
+Sixteen a side takes 3.3 times the main job's rounds, and 2.6 times with the file's reading counted.
 
 ## Not solved
 
