@@ -38,6 +38,19 @@ def test_a_severity_index_is_found_as_a_direction():
     assert outcome_error(shared, sites["site 1"]) < 0.6 * outcome_error(additive, sites["site 1"])
 
 
+def test_a_threshold_on_a_points_score_is_learned_by_the_second_layer(monkeypatch):
+    def score(x):
+        points = (x[:6] > 0.8).sum(axis=0) + x[6] + x[7]
+        return 0.3 * points + 1.2 * (points >= 3) - 1
+
+    sites = make_sites([60_000], score, "identity")
+    shared = share(problem("identity"), sites)
+    assert shared.message.arrays["nuisance.units"].any()
+    monkeypatch.setattr("fedeffect.estimation.nuisance.search.grow._LEAST_UNITS", 999)
+    shallow = share(problem("identity"), sites)
+    assert outcome_error(shared, sites["site 0"]) < 0.7 * outcome_error(shallow, sites["site 0"])
+
+
 def test_the_nonlinear_part_measures_the_bias_that_it_removed():
     sites = make_sites([20_000], network.rule)
     site = sites["site 0"]

@@ -7,6 +7,8 @@ few rows finds too little to judge by, so a share of all that is nonlinear is ad
 The shares are calibrated on simulated networks. They give an allowance, not a bound.
 """
 
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,8 +16,10 @@ import numpy as np
 from fedeffect.estimation.nuisance.basis import SPARSE
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.likelihood import Index
+from fedeffect.estimation.nuisance.newton import Fit
 from fedeffect.estimation.nuisance.selection import project
-from fedeffect.exact.maths import Floats, exp, log
+from fedeffect.exact.linalg import dot, matmul
+from fedeffect.exact.maths import Floats, exp, log, total
 
 BIAS_TERMS = 2
 
@@ -23,6 +27,7 @@ BIAS_TERMS = 2
 _WORTH_BELOW = (7, 9, 256)
 _SHARES, _POWERS = np.array([2.0, 0.7, 1.0]), np.array([0.12, 0.12, 1.2])
 _BLIND_ROWS, _SPARSE_ROWS = 4000, 18_000
+_CROWDED, _CROWD_STEP, _MOST_CROWDING = 550.0, 130.0, 3.5
 PARTS = len(_WORTH_BELOW)
 
 
@@ -45,8 +50,25 @@ def shares(reach: int) -> Floats:
     return _SHARES * exp(_POWERS * log(_BLIND_ROWS / max(reach, _BLIND_ROWS)))
 
 
-def parts_of(design: Design, used: Index, coefficients: Floats, curvature: Floats) -> Floats:
-    """(PARTS, terms): coefficients for one model's `Predictions.parts`, averaged over the arms."""
+def parts_of(design: Design, fit: Fit, guides: Sequence[int], rows: int) -> Floats:
+    """(guides, PARTS, terms): coefficients for `Predictions.parts`, from a fit to so many rows.
+
+    The faint terms' bias, as a chi-square at the search's rows, says how crowded the threshold was. A few
+    terms there are the tail of a list that is running out. A crowd is the edge of a shape that these terms
+    can only nibble at, and several times more of it lies beyond.
+    """
+    parts = np.array([_parts(design, design.used[m], fit.coefficients[m], fit.curvature[m]) for m in guides])
+    if len(guides) > 1:
+        curvature, (first, second) = fit.curvature[guides[0]], parts[:2, :-1][:, :, design.used[guides[0]]]
+        weights = [fit.curvature[m][0, 0] / fit.dispersion[m] for m in guides[:2]]
+        per_weight = float(total(dot(first, matmul(second, curvature)))) / max(curvature[0, 0], 1e-9)
+        crowd = abs(per_weight) * math.sqrt(weights[0] * weights[1]) * design.reach / max(rows, 1)
+        parts[:, :-1] *= math.sqrt(np.clip(1 + (crowd - _CROWDED) / _CROWD_STEP, 1, _MOST_CROWDING))
+    return parts
+
+
+def _parts(design: Design, used: Index, coefficients: Floats, curvature: Floats) -> Floats:
+    """One model's, averaged over the arms."""
     worth = dict(zip(design.learned, design.worth.tolist(), strict=True))
     worth |= dict.fromkeys(design.ladders, _WORTH_BELOW[-2])
     plain = [tuple(atom for atom in design.terms[at] if atom != design.columns.arm) for at in used]

@@ -143,7 +143,7 @@ def _count(
         counted = block.first & block.known.all(axis=0)
         for arm in (0, 1):
             if len(rows := np.flatnonzero(counted & (block.codes[-1] == arm))):
-                support = (exact.features(fmap, exact.take(block.codes, rows)) != 0).view(np.int8)
+                support = (fmap.features(exact.take(block.codes, rows)) != 0).view(np.int8)
                 holds[arm] += exact.accumulate(support, np.ones((1, len(rows)), np.int16))[0]
                 for group, sums in zip(groups, together, strict=True):
                     members = support[group]

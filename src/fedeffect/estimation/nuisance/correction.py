@@ -16,7 +16,8 @@ from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows
 from fedeffect.estimation.nuisance.sample import Sample, each_fold, with_arm
-from fedeffect.exact.features import FeatureMap, take
+from fedeffect.estimation.nuisance.terms import Map
+from fedeffect.exact.features import take
 from fedeffect.exact.maths import expit
 from fedeffect.exact.message import Message
 
@@ -37,8 +38,8 @@ class Predictor:
     """`head` is the map without its seeded features. Parts are found for the first `sampled` lots only, and
     enlarged to stand for the rest."""
 
-    fmap: FeatureMap
-    head: FeatureMap
+    fmap: Map
+    head: Map
     models: Sequence[Model]
     folds: Sequence[_Fold]
     sampled: int
@@ -93,9 +94,7 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
         rows = [
             [row * control, row] if m.by_arm else [row] for row, m in zip(coefficients, models, strict=True)
         ]
-        parts = [
-            parts_of(design, design.used[m], result.coefficients[m], result.curvature[m]) for m in guides
-        ]
+        parts = parts_of(design, result, guides, int(sample.known[guides[0]]))
         bends = zip(fit_bends(likelihood, result.coefficients), rows, strict=True)
         return _Fold(
             Linear(np.concatenate(rows)),

@@ -13,7 +13,7 @@ from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.newton import Prior
 from fedeffect.estimation.nuisance.plan import Plan
-from fedeffect.estimation.nuisance.terms import Columns, Term, directions_of, pack, unpack
+from fedeffect.estimation.nuisance.terms import Columns, Term, pack, unpack
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
@@ -60,8 +60,8 @@ class Design:
     @classmethod
     def of(cls, request: Message) -> "Design":
         header = Header.of(request)
-        table, weights = request.arrays["nuisance.terms"], request.arrays["nuisance.directions"]
-        learned = unpack(table, weights, Columns(header.plan.problem.covariates).treatment)
+        arrays = {name: request.arrays[f"nuisance.{name}"] for name in ("terms", "directions", "units")}
+        learned = unpack(arrays, Columns(header.plan.problem.covariates))
         return cls(
             header.task,
             header.plan,
@@ -75,7 +75,7 @@ class Design:
 
     def message(self) -> Message:
         arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
-        arrays |= pack(self.learned, len(self.learned), len(directions_of(self.learned)), self.columns)
+        arrays |= pack(self.learned, self.columns)
         sizes = tuple(map(len, self.pooled))
         header = msgspec.to_builtins(
             Header(self.task, self.plan, self.width, self.departures, self.reach, sizes)

@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
+from fedeffect.estimation.nuisance.terms import Map
 from fedeffect.exact import features as exact
-from fedeffect.exact.features import FULL_SCALE, FeatureMap
+from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats, exp, expit, log, total
 from fedeffect.exact.random import Stream
 
@@ -39,8 +40,8 @@ class Linear:
     def __call__(self, features: Features) -> Floats:
         return exact.predict(features, self._whole) * self._unit
 
-    def of_codes(self, fmap: FeatureMap, codes: NDArray[np.int16]) -> Floats:
-        return exact.predict_codes(fmap, codes, self._whole) * self._unit
+    def of_codes(self, fmap: Map, codes: NDArray[np.int16]) -> Floats:
+        return fmap.predict(codes, self._whole) * self._unit
 
 
 @dataclass(frozen=True)
@@ -63,7 +64,7 @@ class Evaluation:
 
 
 class Likelihood:
-    def __init__(self, sample: Sample, models: Sequence[Model], fmap: FeatureMap) -> None:
+    def __init__(self, sample: Sample, models: Sequence[Model], fmap: Map) -> None:
         self.sample, self.models, self.fmap = sample, models, fmap
         self.logistic = np.array([model.link == "logistic" for model in models])
         self._residual_unit = np.where(self.logistic, 32767.0, 1024.0)[:, None]
@@ -89,7 +90,7 @@ class Likelihood:
         linear = Linear(coefficients)
 
         def on(block: Block) -> Result:
-            features = exact.features(self.fmap, block.codes)
+            features = self.fmap.features(block.codes)
             return work(block, features, self.errors(linear(features), block.labels, block.known))
 
         return self.sample.each(on)

@@ -7,7 +7,7 @@ from itertools import accumulate
 import msgspec
 
 from fedeffect.estimation.nuisance.inputs import Problem
-from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Columns
+from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Columns, Room
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.random import hash64
 
@@ -20,6 +20,7 @@ _NETWORK_SEARCH_ROWS = 2_400_000
 _MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12
 _SMALL_STUDY, _CRAMPED = 20_000, 200
 _SMALL_SEARCH_ROWS, _MOST_SEARCHING = 150_000, 40
+_MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000
 _ROWS_PER_DIRECTION = 1000
 _MOST_LADDERS, _MOST_LEARNED = 300, 1000
 _LEAST_POOLED = 5  # sites, so that a bad one is outvoted
@@ -32,8 +33,7 @@ class Plan(msgspec.Struct, frozen=True):
     folds: int
     ladders: int
     learned: int  # the most terms that the map may learn
-    proposed: int  # the terms, and then the directions, that a Map summary has room for
-    directions: int
+    room: Room  # in a Map summary
     rows: int  # those on which coefficients are fitted, over all sites
 
     def seeded(self, learned: int) -> int:
@@ -54,8 +54,10 @@ def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
     fitted = sum(min(size, fit_rows(problem)) for size in sizes.values())
     searching = searching_sites(problem, sizes) if learned and columns.treatment else ()
     searched = [min(sizes[site], search_rows(problem)) for site in searching]
-    proposed, directions = search_room(columns, max(searched, default=0), _USUAL)
-    return Plan(problem, folds, ladders, learned, min(proposed, learned), directions, fitted)
+    proposal = search_room(columns, max(searched, default=0), _USUAL)
+    return Plan(
+        problem, folds, ladders, learned, proposal._replace(terms=min(proposal.terms, learned)), fitted
+    )
 
 
 def reach_of(problem: Problem, sizes: Sequence[int]) -> int:
@@ -73,11 +75,15 @@ def search_rows(problem: Problem) -> int:
     return min(SEARCH_ROWS, _SEARCH_CODES // max(len(problem.covariates), 1))
 
 
-def search_room(columns: Columns, rows: int, limits: Limits) -> tuple[int, int]:
-    """How many terms and directions a site with so many rows may propose."""
-    entries = min(rows, SEARCH_ROWS) / max(limits.rows_per_entry, 1.0)
-    directions = min(_MOST_DIRECTIONS, entries // (2 * columns.mixable), rows // _ROWS_PER_DIRECTION)
-    return int(min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS))), int(directions)
+def search_room(columns: Columns, rows: int, limits: Limits) -> Room:
+    """What a site with so many rows may propose."""
+    entries = int(min(rows, SEARCH_ROWS) / max(limits.rows_per_entry, 1.0))
+    terms = min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS))
+    if entries >= _LEAST_DEEP_ENTRIES:
+        return Room(terms, 2 * _MOST_DIRECTIONS, _MOST_UNITS)
+    return Room(
+        terms, min(_MOST_DIRECTIONS, entries // (2 * columns.mixable), rows // _ROWS_PER_DIRECTION), 0
+    )
 
 
 def searching_sites(problem: Problem, sizes: Mapping[str, int]) -> tuple[str, ...]:

@@ -50,7 +50,7 @@ class Shared:
 def begin(problem: Problem, sizes: Mapping[str, int]) -> Round | Shared:
     sizes = {site: int(rows) for site, rows in sizes.items() if rows > 0}
     design = Design("search", planning.make_plan(problem, sizes))
-    if not design.plan.proposed:
+    if not design.plan.room.terms:
         return _ask_for_curvature(design, sizes)
     return Round("map", design.message(), Message({"sizes": sizes}), planning.searching_sites(problem, sizes))
 
@@ -80,7 +80,7 @@ def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[s
     """The allowance for bias must go by the sites that did search, not those that were asked to."""
     given, proposals = set(design.terms), {}
     for site, arrays in answers.items():
-        terms = unpack(arrays["terms"], arrays["directions"], design.columns.treatment)
+        terms = unpack(arrays, design.columns)
         if any(terms):
             pairs = zip(terms, arrays["worth"].tolist(), strict=True)
             proposals[site] = [(term, worth) for term, worth in pairs if term not in given]

@@ -1,5 +1,6 @@
 """A site's half of the Map and Fit rounds, and the shapes of what it sends."""
 
+import math
 from dataclasses import replace
 from itertools import chain
 from typing import Any
@@ -16,7 +17,7 @@ from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, factorise,
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
 from fedeffect.estimation.nuisance.search.grow import grow
-from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Columns, pack, unpack
+from fedeffect.estimation.nuisance.terms import Columns, Room, pack, unpack
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
@@ -35,10 +36,9 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
     header = Header.of(request)
     plan, size, models = header.plan, sum(header.sizes), len(header.sizes)
     if header.task == "search":
-        return {
-            "terms": ("int16", (plan.proposed, MOST_ATOMS, 4)),
-            "worth": ("uint8", (plan.proposed,)),
-            "directions": ("int16", (plan.directions, Columns(plan.problem.covariates).mixable, 2)),
+        packed = plan.room.shapes(Columns(plan.problem.covariates))
+        return {name: ("int16", shape) for name, shape in packed.items()} | {
+            "worth": ("uint8", (plan.room.terms,))
         }
     found = {"weight": ("float64", (models,)), "score": ("float64", (plan.folds, size))}
     if header.task == "curvature":
@@ -54,7 +54,7 @@ def check(request: Message, site: str, summary: Message) -> None:
     header, arrays = Header.of(request), summary.arrays
     if header.task == "search":
         try:
-            unpack(arrays["terms"], arrays["directions"], Columns(header.plan.problem.covariates).treatment)
+            unpack(arrays, Columns(header.plan.problem.covariates))
         except ValueError as error:
             raise BadSummary(str(error)) from error
         return
@@ -101,20 +101,17 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
     plan, columns = design.plan, design.columns
     guides = tuple(m for m, model in enumerate(design.models) if model.guides)
     sample = Sample(cohort, guides, rows := min(cohort.rows, search_rows(plan.problem)))
-    count, directions = map(min, search_room(columns, rows, limits), (plan.proposed, plan.directions))
-    parts = (
-        Part("terms", blank["terms"][:count].size, rows),
-        Part("directions", blank["directions"][:directions].size, rows),
-    )
-    if sample.known.min() < 100 or not count:
+    room = Room(*map(min, search_room(columns, rows, limits), plan.room))
+    parts = tuple(Part(name, math.prod(shape), rows) for name, shape in room.shapes(columns).items())
+    if sample.known.min() < 100 or not room.terms:
         return Draft(Message(arrays=blank))
     models, stream = [design.models[m] for m in guides], Stream(plan.problem.seed, "search", site)
-    found = grow(sample, models, columns, design.ladders, (count, directions), stream)
+    found = grow(sample, models, columns, design.ladders, room, stream)
     allowed = view([sample], columns, [(), *found], limits.min_cell)
     terms = [term for term, own in zip(found, allowed.own[1:], strict=True) if own]
     blank["worth"][: len(terms)] = [int(found[term]).bit_length() for term in terms]
     return Draft(
-        Message(arrays=blank | pack(terms, plan.proposed, plan.directions, columns)),
+        Message(arrays=blank | pack(terms, columns, plan.room)),
         {"terms": allowed.cells},
         parts,
     )

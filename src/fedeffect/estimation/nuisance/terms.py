@@ -3,9 +3,13 @@
 A term is a product of up to three atoms. An atom is a line, a ramp, a sigmoid or a wave in one column
 or along a direction. So one form holds rules (products of steps), splines and their tensor products,
 Fourier features, and functions of a severity index.
+
+A direction may also mix *units*: atoms of the columns, used as columns themselves. That second layer holds
+such things as a threshold on a points score.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple, TypeVar
 
@@ -21,10 +25,13 @@ from fedeffect.exact.features import (
     WEIGHT_UNIT,
     FeatureMap,
     Shape,
+    features,
+    predict_codes,
 )
 
 MOST_ATOMS = 3
-_MOST_MIXED = 64
+MOST_MIXED = 64
+_FIRST_UNIT = 1 << 16
 
 REACH = 4 * CODE_UNIT
 """The width of a line or a hinge: four standard deviations."""
@@ -48,6 +55,27 @@ class Atom(NamedTuple):
 Term = tuple[Atom, ...]
 
 
+@dataclass(frozen=True)
+class Map:
+    """Compiled terms. The units' features, times `scales`, join the codes as further covariates."""
+
+    outer: FeatureMap
+    units: FeatureMap | None
+    scales: NDArray[np.int16]
+
+    def __len__(self) -> int:
+        return len(self.outer)
+
+    def features(self, codes: NDArray[np.int16]) -> NDArray[np.int8]:
+        return features(self.outer, self._extended(codes))
+
+    def predict(self, codes: NDArray[np.int16], coefficients: NDArray[np.int16]) -> NDArray[np.int64]:
+        return predict_codes(self.outer, self._extended(codes), coefficients)
+
+    def _extended(self, codes: NDArray[np.int16]) -> NDArray[np.int16]:
+        return codes if self.units is None else np.vstack([codes, features(self.units, codes) * self.scales])
+
+
 class Columns:
     """A study's covariates as numbers and indicators. The numbers come first and the treatment last."""
 
@@ -58,21 +86,29 @@ class Columns:
             pairs += [(j, BLANK)] * (covariate.blanks and not covariate.levels)
             pairs += [(j, level) for level in range(covariate.levels <= 2, covariate.levels)]
         self.treatment = len(pairs)
-        self.mixable = min(max(len(pairs), 1), _MOST_MIXED)
+        self.mixable = min(max(len(pairs), 1), MOST_MIXED)
         """The most columns in one direction."""
         self.covariate, self.level = np.array([*pairs, (len(covariates), 1)], np.int32).T
         self.arm = Atom(column(self.treatment), Shape.LINE, INDICATOR // 2, INDICATOR // 2)
         """-1 for a control and +1 for a treated patient."""
 
     def linear(self, index: int) -> Atom:
+        if index >= _FIRST_UNIT:
+            return _atom_of(index)
         if index < self.numbers:
             return line(column(index))
         return Atom(column(index), Shape.RAMP, 0, INDICATOR)
 
+    def step(self, index: int) -> float:
+        """How many standard deviations of a column one step of its linear feature is."""
+        if index >= _FIRST_UNIT:
+            return _unit_scale(index) / CODE_UNIT
+        return (4 if index < self.numbers else 1) / FULL_SCALE
+
     def is_indicator(self, source: Source) -> bool:
         return len(source) == 1 and source[0][0] >= self.numbers
 
-    def compile(self, terms: Sequence[Term]) -> FeatureMap:
+    def compile(self, terms: Sequence[Term]) -> Map:
         atoms = _numbered((atom for term in terms for atom in term), 1)
         directions = _numbered(atom.source for atom in atoms if len(atom.source) > 1)
         mixed = _numbered(index for source in directions for index, _ in source)
@@ -83,9 +119,10 @@ class Columns:
         sources = {column(index): at for index, at in used.items()}
         sources |= {source: len(used) + row for source, row in directions.items()}
         factors = [[atoms[atom] for atom in term] + [0] * (MOST_ATOMS - len(term)) for term in terms]
-        return FeatureMap(
-            covariate=self.covariate[list(used)],
-            level=self.level[list(used)],
+        units = _numbered((index for index in used if index >= _FIRST_UNIT), int(self.covariate[-1]) + 1)
+        outer = FeatureMap(
+            covariate=np.array([units[i] if i in units else self.covariate[i] for i in used], np.int32),
+            level=np.array([NUMBER if i in units else self.level[i] for i in used], np.int32),
             mixed=np.arange(len(mixed), dtype=np.int32),
             weights=weights,
             source=np.array([sources[atom.source] for atom in atoms], np.int32),
@@ -95,6 +132,8 @@ class Columns:
             factors=np.array(factors, np.int32).reshape(-1, MOST_ATOMS),
             gain=np.array([FULL_SCALE * gain(term) for term in terms], np.float32),
         )
+        inner = self.compile([(_atom_of(index),) for index in units]).outer if units else None
+        return Map(outer, inner, np.array([_unit_scale(index) for index in units], np.int16)[:, None])
 
 
 def column(index: int) -> Source:
@@ -134,38 +173,84 @@ def gain(term: Term) -> int:
     return 1 << max(wide_atoms(term) - 1, 0)
 
 
-def pack(
-    terms: Sequence[Term], count: int, directions: int, columns: Columns
-) -> dict[str, NDArray[np.int16]]:
-    """Arrays with room for so many terms and directions, padded with zeros.
+def unit(atom: Atom) -> int:
+    """An atom's index as a column. It spells out the atom, so it is the same at every site."""
+    numbers = [*atom[1:], *(number for pair in atom.source for number in pair), 1]
+    return int.from_bytes(np.array(numbers, "<i2").tobytes(), "little")
 
-    A row of `terms` holds, for each atom, its source (column + 1, or -direction - 1), shape, start and
-    width. A row of `directions` holds pairs of a column and its weight.
+
+@lru_cache(maxsize=1024)
+def _atom_of(index: int) -> Atom:
+    shape, start, width, *pairs, _ = np.frombuffer(
+        index.to_bytes(index.bit_length() // 8 + 2, "little"), "<i2"
+    ).tolist()
+    return Atom(tuple(zip(pairs[::2], pairs[1::2], strict=True)), shape, start, width)
+
+
+def _unit_scale(index: int) -> int:
+    return 16 if wide_atoms((_atom_of(index),)) else 4
+
+
+class Room(NamedTuple):
+    """How many of each a packed map holds."""
+
+    terms: int
+    directions: int
+    units: int
+
+    def shapes(self, columns: Columns) -> dict[str, tuple[int, ...]]:
+        return {
+            "terms": (self.terms, MOST_ATOMS, 4),
+            "directions": (self.directions, MOST_MIXED if self.units else columns.mixable, 2),
+            "units": (self.units, 4),
+        }
+
+
+def pack(terms: Sequence[Term], columns: Columns, room: Room | None = None) -> dict[str, NDArray[np.int16]]:
+    """Arrays padded with zeros to fill the room, which by default is just enough.
+
+    An atom is its source (column + 1, or -direction - 1), shape, start and width. A direction is pairs of
+    a column, or -unit - 1, and its weight.
     """
-    found = _numbered(atom.source for term in terms for atom in term if len(atom.source) > 1)
-    table = np.zeros((count, MOST_ATOMS, 4), np.int16)
-    for row, term in enumerate(terms):
-        for place, (source, *rest) in enumerate(term):
-            table[row, place] = -found[source] - 1 if source in found else source[0][0] + 1, *rest
-    weights = np.zeros((directions, columns.mixable, 2), np.int16)
-    for source, row in found.items():
-        weights[row, : len(source)] = source
-    return {"terms": table, "directions": weights}
+    units = _numbered(index for source in directions_of(terms) for index, _ in source if index >= _FIRST_UNIT)
+    found = _numbered(directions_of([*terms, *((_atom_of(index),) for index in units)]))
+    shapes = (room or Room(len(terms), len(found), len(units))).shapes(columns)
+    arrays = {name: np.zeros(shape, np.int16) for name, shape in shapes.items()}
+
+    def packed(atom: Atom) -> tuple[int, ...]:
+        return -found[atom.source] - 1 if atom.source in found else atom.source[0][0] + 1, *atom[1:]
+
+    for row, term in zip(arrays["terms"], terms, strict=False):
+        for place, atom in enumerate(term):
+            row[place] = packed(atom)
+    for source, at in found.items():
+        arrays["directions"][at, : len(source)] = [(-units[i] - 1 if i in units else i, w) for i, w in source]
+    for index, at in units.items():
+        arrays["units"][at] = packed(_atom_of(index))
+    return arrays
 
 
-def unpack(table: NDArray[np.int16], weights: NDArray[np.int16], columns: int) -> list[Term]:
+def unpack(arrays: Mapping[str, NDArray[np.int16]], columns: Columns) -> list[Term]:
     """The inverse of `pack`; padding gives empty terms. Raises ValueError unless every atom is sound."""
-    sources = {index + 1: column(index) for index in range(columns)}
-    for row, pairs in enumerate(weights.tolist()):
-        source = tuple((index, weight) for index, weight in pairs if weight)
-        indices = {index for index, _ in source if 0 <= index < columns}
-        if len(indices) == len(source) > 1 and sum(abs(weight) for _, weight in source) <= WEIGHT_BUDGET:
-            sources[-row - 1] = source
-    terms = [[atom for atom in term if atom[0]] for term in table.tolist()]
-    shapes = set(Shape)
-    if not all(at in sources and shape in shapes and width for term in terms for at, shape, _, width in term):
-        raise ValueError("a term has an unknown source or shape, or no width")
-    return [product(*(Atom(sources[at], *rest) for at, *rest in term)) for term in terms]
+    inputs = {index: index for index in range(columns.treatment)}
+    sources, shapes = {index + 1: column(index) for index in inputs}, set(Shape)
+    directions = [[(i, w) for i, w in pairs if w] for pairs in arrays["directions"].tolist()]
+
+    def resolve() -> None:
+        for row, pairs in enumerate(directions):
+            known = {inputs[i] for i, _ in pairs if i in inputs}
+            if len(known) == len(pairs) > 1 and sum(abs(weight) for _, weight in pairs) <= WEIGHT_BUDGET:
+                sources[-row - 1] = tuple((inputs[i], weight) for i, weight in pairs)
+
+    def atom(at: int, shape: int, start: int, width: int) -> Atom:
+        if at not in sources or shape not in shapes or not width:
+            raise ValueError("a term has an unknown source or shape, or no width")
+        return Atom(sources[at], shape, start, width)
+
+    resolve()  # before any unit is known, so that units cannot hold units
+    inputs |= {-at - 1: unit(atom(*row)) for at, row in enumerate(arrays["units"].tolist()) if row[0]}
+    resolve()
+    return [product(*(atom(*row) for row in term if row[0])) for term in arrays["terms"].tolist()]
 
 
 def directions_of(terms: Iterable[Term]) -> list[Source]:

@@ -54,9 +54,7 @@ def _running_sums(state: State, profiles: Sequence[Profile]) -> dict[Profile, Fl
     covariate = state.columns.covariate[[index for _, index in profiles]]
     sums = np.zeros((len(profiles), BINS, 2, len(state.models)), np.int64)
     scale = _UNIT * state.dispersion[:, None]
-    blocks = state.each(
-        lambda codes, e: (codes, exact.features(fmap, codes), np.rint(e * scale).astype(np.int16))
-    )
+    blocks = state.each(lambda codes, e: (codes, fmap.features(codes), np.rint(e * scale).astype(np.int16)))
     for codes, block, (residuals, weights) in blocks:
         exact.histogram(codes, covariate, block, residuals, weights, sums)
     unit = scale * np.array([FULL_SCALE, FULL_SCALE**2])[:, None, None]

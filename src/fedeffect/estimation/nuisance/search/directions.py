@@ -42,7 +42,7 @@ class Space:
     @classmethod
     def of(cls, state: State, indices: list[int]) -> "Space":
         terms: list[Term] = [(state.columns.linear(index),) for index in indices]
-        unit = np.where(np.array(indices) < state.columns.numbers, 4.0, 1.0) / FULL_SCALE
+        unit = np.array([state.columns.step(index) for index in indices])
         block, sums = state.features(terms, 16384), np.zeros((len(terms), len(terms)), np.int64)
         exact.curvature(block, block, sums)
         mean = block.sum(axis=1) * unit / block.shape[1]
@@ -86,6 +86,19 @@ def discover(state: State, space: Space, count: int, stream: Stream) -> list[Sou
     return found
 
 
+def summed(state: State, space: Space) -> list[Source]:
+    """The units' part in the models: the likeliest thing for a threshold or a ceiling to act on."""
+    block = state.features([*space.terms, *state.terms], 16384)
+    inputs, predictors = block[: len(space.terms)], Linear(state.coefficients)(block[len(space.terms) :])
+    whole = np.rint(predictors * (32767 / (np.abs(predictors).max() + 1e-9))).astype(np.int16)
+    moments = exact.accumulate(inputs, whole) * space.unit - whole.sum(axis=1)[:, None] * space.mean
+    fits = linalg.solve(space.covariance + 1e-3 * np.eye(len(inputs)), moments.T).T
+    fits *= [index > state.columns.treatment for index in space.indices]
+    fits /= space.spread(fits)[:, None]
+    weights = total(fits * np.sign(matmul(fits, matmul(space.covariance, fits[:1].T))), axis=0)[None]
+    return list(filter(None, [space.source((weights / space.spread(weights))[0])]))
+
+
 def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
     """Fit one layer of hinges to the residuals. Gives each unit's weights and its share of the fit."""
     network, fmap = _Network(space, len(state.models), stream), state.columns.compile([*space.terms, ()])
@@ -94,9 +107,7 @@ def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
     blocks = chain.from_iterable(state.sample for _ in range(steps))
     for step, block in enumerate(islice(blocks, steps)):
         residual, weight = state.residuals(block) * scale
-        network.learn(
-            exact.features(fmap, block.codes), residual, weight, _RATE * min(1.0, 2 - 2 * step / steps)
-        )
+        network.learn(fmap.features(block.codes), residual, weight, _RATE * min(1.0, 2 - 2 * step / steps))
     weights = network.inner[:_UNITS, :-1]
     return weights, total(network.outer * network.outer) * dot(matmul(weights, space.covariance), weights)
 

@@ -66,13 +66,17 @@ def candidates(
         parent, atom = parents[flat // gain.shape[1]], _atom_at(families, flat % gain.shape[1])
         if all(other.source != atom.source for other in parent):
             found |= dict.fromkeys([product(*parent, atom), product(*parent, opposite(atom)), parent])
-    singles = [(atom,) for atoms in families[: len(centres)] for atom in atoms]
-    waves = [
+    return [term for term in dict.fromkeys([*found, *functions_of(centres)]) if term]
+
+
+def functions_of(centres: Mapping[Source, int]) -> list[Term]:
+    """Every simple atom, and a ladder of cosines, of each source."""
+    singles: list[Term] = [(atom,) for source, centre in centres.items() for atom in family(source, centre)]
+    return singles + [
         (wave._replace(start=wave.start + centre),)
         for source, centre in centres.items()
         for wave in (rung(source, k) for k in range(1, 10))
     ]
-    return [term for term in dict.fromkeys([*found, *singles, *waves]) if term]
 
 
 def variants(terms: Sequence[Term]) -> list[Term]:
@@ -166,7 +170,7 @@ def _residual_sums(
     )
 
     def work(codes: NDArray[np.int16], errors: Floats) -> NDArray[np.int64]:
-        block, scaled = exact.features(fmap, codes), (errors[0] * scale).clip(-1, 1)
+        block, scaled = fmap.features(codes), (errors[0] * scale).clip(-1, 1)
         for tally, residual in zip(tallies[threading.get_ident()], scaled, strict=True):
             exact.curvature(weigh(block[: len(parents)], residual), block[len(parents) :], tally)
         return np.append(np.rint(scaled * scaled * 2**24).astype(np.int64).sum(axis=1), codes.shape[1])

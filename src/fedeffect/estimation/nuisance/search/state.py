@@ -13,7 +13,6 @@ from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term
-from fedeffect.exact import features as exact
 from fedeffect.exact.maths import Floats
 
 
@@ -62,7 +61,7 @@ class State:
     def features(self, terms: Sequence[Term], rows: int) -> NDArray[np.int8]:
         """Of the first so many rows."""
         fmap = self.columns.compile(terms)
-        return np.hstack([exact.features(fmap, block.codes) for block in self.sample.first(rows)])
+        return np.hstack([fmap.features(block.codes) for block in self.sample.first(rows)])
 
     @cached_property
     def _errors(self) -> list[NDArray[np.float32]]:
