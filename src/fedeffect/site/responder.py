@@ -69,7 +69,7 @@ class Responder:
 
     def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
-        table, min_cell = self._snapshots.current(), policy.release.min_cell
+        table, min_cell = self._snapshots.recent(), policy.release.min_cell
         key = (table.version, min_cell)
         if key not in self._offers:
             offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
@@ -136,7 +136,7 @@ class Responder:
 
     def drop_old_tables(self) -> None:
         """Delete each version of the table that no study is pinned to, and all that was derived from it."""
-        versions = {*self._pins.versions(), self._snapshots.current().version}
+        versions = {*self._pins.versions(), self._snapshots.recent().version}
         if versions != self._kept_versions:
             self._workspaces.keep_versions(versions)
             self._snapshots.prune(versions)

@@ -86,6 +86,20 @@ def test_a_changed_row_makes_a_new_version(server, tmp_path):
     assert snapshots.current().read("age", 0, 99).max() == 100
 
 
+def test_housekeeping_does_not_run_the_query_but_a_new_study_does(server, tmp_path):
+    execute(server, "CREATE TABLE visits AS SELECT generate_series(1, 99) AS age, interval '3 days' AS stay")
+    snapshots = Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM visits"))
+    assert list(snapshots.recent().problems) == ["stay"]
+    execute(server, "DELETE FROM visits WHERE age > 50")
+    assert (snapshots.recent().rows, snapshots.current().rows, snapshots.recent().rows) == (99, 50, 50)
+
+
+def test_a_query_cannot_write(server, tmp_path):
+    execute(server, "CREATE SEQUENCE numbers")
+    with pytest.raises(TableError, match="read-only"):
+        Snapshots(tmp_path, Source(postgres=server, query="SELECT nextval('numbers') AS age")).current()
+
+
 def test_a_failed_query_gives_the_servers_reason(server, tmp_path):
     with pytest.raises(TableError, match='"nowhere" does not exist'):
         Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM nowhere")).current()

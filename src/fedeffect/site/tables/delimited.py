@@ -1,5 +1,6 @@
 """Reads a CSV file as cells of text, past any title and empty rows."""
 
+import codecs
 import csv
 import io
 import itertools
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 
 from fedeffect.site.tables.source import Source, TableError
@@ -32,10 +34,10 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
 
     names = [str(position) for position in range(len(header))]
     yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
-    last_cell = ""
+    last_cell, rows = "", skipped
     try:
         for batch in pyarrow.csv.open_csv(
-            path,
+            _bytes(path),
             pyarrow.csv.ReadOptions(
                 use_threads=False,
                 block_size=1 << 22,
@@ -48,6 +50,9 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
             ),
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
         ):
+            if (row := _swallower(batch, separator)) is not None:
+                raise _open_quote(path, f"in row {rows + row + 1}")
+            rows += len(batch)
             yield batch.rename_columns(header)
             last_cell = batch.column(0)[-1].as_py() if len(batch) else last_cell
     except (pa.ArrowInvalid, UnicodeError) as error:
@@ -57,10 +62,38 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
                 f"has {len(header)}. Look for a footer, a cut line or an unquoted {separator!r}, "
                 "or set `separator` or `skip_lines`."
             ) from None
+        if "straddl" in str(error):
+            raise _open_quote(path, f"after row {rows}") from None
         if "Empty CSV" not in str(error):
             raise _not_text(path, source) if "UTF" in str(error).upper() else error from None
     if fold(last_cell) in ("total", "totals", "grand total", "sum"):
         raise TableError(f"The last row of {path} is a total, not a patient. Remove it.")
+
+
+def _bytes(path: Path) -> Any:
+    """Arrow itself would know only a lower-case suffix."""
+    return pa.input_stream(path, compression="gzip" if path.suffix.lower() == ".gz" else None)
+
+
+def _swallower(batch: Any, separator: str) -> int | None:
+    """The position of a row in which one cell holds whole further rows.
+
+    Arrow lets a stray quote run on to the next quote or the end of the file, with no error. Such a cell
+    has a row's separators for each of its line breaks, which a note on several lines has not.
+    """
+    for cells in batch.columns:
+        content = bytes(cells.buffers()[2] or b"")
+        if b"\n" in content or b"\r" in content:
+            breaks = pc.count_substring_regex(cells, r"[\r\n][^\r\n]").to_numpy()
+            separators = pc.count_substring(cells, separator).to_numpy()
+            swallowing = (breaks > 0) & (separators >= breaks * (batch.num_columns - 1))
+            if swallowing.any():
+                return int(swallowing.argmax())
+    return None
+
+
+def _open_quote(path: Path, where: str) -> TableError:
+    return TableError(f'A quote (") {where} of {path} takes in the rows after it. Close it or remove it.')
 
 
 def _not_text(path: Path, source: Source) -> TableError:
@@ -71,9 +104,9 @@ def _not_text(path: Path, source: Source) -> TableError:
 
 
 def _first_lines(path: Path, source: Source) -> list[str]:
-    encoding = "utf-8-sig" if source.encoding == "utf-8" else source.encoding
     try:
-        with io.TextIOWrapper(pa.input_stream(path), encoding, newline="") as text:
+        encoding = "utf-8-sig" if codecs.lookup(source.encoding).name == "utf-8" else source.encoding
+        with io.TextIOWrapper(_bytes(path), encoding, newline="") as text:
             return list(itertools.islice(text, _SAMPLE_LINES + (source.skip_lines or 0)))
     except (UnicodeError, LookupError):
         raise _not_text(path, source) from None

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -15,15 +16,19 @@ from fedeffect.site.tables.source import Source, TableError
 from fedeffect.study.keys import fold_texts
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import fold
+from fedeffect.study.table import fold, to_precision
 
 _SAVED_INDEXES = ("", "__index_level_0__", "unnamed: 0")
+_CODE = r"-?\d+(\.\d+)?"
 
 
 class MappedSource:
     def __init__(self, source: Source) -> None:
         self._source = source
-        self._blanks = pa.array(["", *map(fold, source.missing)])
+        blanks = ["", *map(fold, source.missing)]
+        self._blanks = pa.array(blanks)
+        self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(_CODE, blank)])
+        self._blank_numbers = [float(blank) for blank in blanks if re.fullmatch(_CODE, blank)]
         self._text = {IDENTIFIER, *map(fold, source.text)}
         self._codes = {fold(name): codes for name, codes in source.codes.items()}
         self._scale = {fold(name): factor for name, factor in source.scale.items()}
@@ -78,42 +83,56 @@ class MappedSource:
         self.problems = {name: doubt for name, tally in tallies.items() if (doubt := tally.doubt())}
 
     def _clean(self, name: str, cells: Any) -> Any:
-        if pa.types.is_nested(cells.type) or isinstance(cells.type, pa.BaseExtensionType):
-            if name == IDENTIFIER and not pa.types.is_nested(cells.type):
-                return _bytes_as_text(cells.storage)
-            self.problems[name] = "holds neither numbers nor text"
+        if name == IDENTIFIER:
+            return self._identifiers(cells)
+        if problem := _unusable(cells.type):
+            self.problems[name] = problem
             return pa.nulls(len(cells))
         if name in self._codes:
             cells = self._recoded(name, self._folded(cells))
         elif name in self._written_numbers:
-            cells = to_numbers(self._folded(cells), self._source.decimal)
-        elif name == IDENTIFIER and is_text(self._source):
-            return pc.replace_substring_regex(self._folded(cells), r"^(\d+)\.0+$", r"\1")
+            cells = self._blanked(to_numbers(self._folded(cells), self._source.decimal))
         elif name in self._text:
             return self._folded(cells)
         elif pa.types.is_dictionary(cells.type) and _is_number(cells.type.value_type):
-            cells = cells.dictionary_decode()
+            cells = self._blanked(cells.dictionary_decode())
         elif pa.types.is_dictionary(cells.type):
             levels = self._folded(cells.dictionary)
             cells = pa.DictionaryArray.from_arrays(cells.indices, levels, safe=False)
-        elif not _is_number(cells.type):
-            cells = self._folded(cells)
+        else:
+            cells = self._blanked(cells) if _is_number(cells.type) else self._folded(cells)
         if name in self._scale:
             if not _is_number(cells.type):
                 raise TableError(f"Column {name!r} holds text, so it cannot have a `scale`.")
             cells = pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
         return cells
 
-    def _folded(self, cells: Any) -> Any:
+    def _identifiers(self, cells: Any) -> Any:
+        """Patient 999 is a patient, even where 999 means blank."""
+        if isinstance(cells.type, pa.BaseExtensionType):
+            cells = cells.storage
         if pa.types.is_integer(cells.type):
             return cells.cast(pa.string())
-        is_bytes = cells.type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(cells.type)
-        texts = _bytes_as_text(cells) if is_bytes else fold_texts(cells)
+        texts = _in_hexadecimal(cells) if _is_bytes(cells.type) else fold_texts(cells)
+        texts = pc.if_else(pc.is_in(texts, self._blank_words), None, texts)
+        return _without_zero_decimals(texts) if is_text(self._source) else texts
+
+    def _folded(self, cells: Any) -> Any:
+        texts = _moments(cells) if pa.types.is_timestamp(cells.type) else fold_texts(cells)
         return pc.if_else(pc.is_in(texts, self._blanks), None, texts)
+
+    def _blanked(self, numbers: Any) -> Any:
+        """A code under `missing` is a blank in a column of numbers too, however it is stored."""
+        if not self._blank_numbers:
+            return numbers
+        rounded = to_precision(numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
+        is_code = np.isin(rounded, to_precision(np.array(self._blank_numbers)))
+        return pc.if_else(is_code, None, numbers) if is_code.any() else numbers
 
     def _recoded(self, name: str, cells: Any) -> Any:
         codes = self._codes[name]
-        position = pc.index_in(cells, pa.array([fold(theirs) for theirs in codes], pa.string()))
+        theirs = pa.array([fold(code) for code in codes], pa.string())
+        position = pc.coalesce(pc.index_in(cells, theirs), pc.index_in(_without_zero_decimals(cells), theirs))
         if position.null_count > cells.null_count:
             self.problems[name] = f"has values that [codes.{name}] does not list"
         ours = [code if code != "" else None for code in codes.values()]
@@ -138,5 +157,32 @@ def _is_number(kind: Any) -> bool:
     return any(test(kind) for test in tests)
 
 
-def _bytes_as_text(cells: Any) -> Any:
+def _is_bytes(kind: Any) -> bool:
+    return bool(kind in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(kind))
+
+
+def _unusable(kind: Any) -> str | None:
+    if pa.types.is_dictionary(kind):
+        return _unusable(kind.value_type)
+    if pa.types.is_duration(kind) or pa.types.is_interval(kind):
+        return "holds lengths of time. Save it as a number, such as of days"
+    if _is_bytes(kind):
+        return "holds bytes. Save it as text"
+    if pa.types.is_nested(kind) or isinstance(kind, pa.BaseExtensionType):
+        return "holds neither numbers nor text"
+    return None
+
+
+def _moments(cells: Any) -> Any:
+    """Local times, as a CSV file has them. Many tools store a date as its midnight, which must equal it."""
+    written = pc.local_timestamp(cells).cast(pa.string())
+    return pc.replace_substring_regex(written, r"( 00:00:00(\.0+)?|\.0+)$", "")
+
+
+def _without_zero_decimals(texts: Any) -> Any:
+    """pandas writes 1 as 1.0 in a column that has a blank."""
+    return pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
+
+
+def _in_hexadecimal(cells: Any) -> Any:
     return pa.array([cell and cell.hex() for cell in cells.cast(pa.binary()).to_pylist()], pa.string())

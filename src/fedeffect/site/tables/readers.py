@@ -16,6 +16,8 @@ from fedeffect.study.table import fold
 
 _BATCH_CELLS = 3_000_000
 _MAX_BATCH_ROWS = 65_536
+_TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
+_TRANSPORT_RECORD_BYTES = 80
 _STATISTICAL_READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
 
 
@@ -78,7 +80,9 @@ def _parquet(path: Path) -> Iterator[Any]:
     texts = (pa.string(), pa.large_string())
     labels = [field.name for field in schema if field.type in texts and fold(field.name) != IDENTIFIER]
     # By default the reader holds about the whole file in memory.
-    with pq.ParquetFile(path, pre_buffer=False, buffer_size=1 << 16, read_dictionary=labels) as file:
+    with pq.ParquetFile(
+        path, pre_buffer=False, buffer_size=1 << 16, read_dictionary=labels, page_checksum_verification=True
+    ) as file:
         yield _empty(schema)
         yield from file.iter_batches(_batch_rows(len(schema)), use_threads=False)
 
@@ -86,6 +90,11 @@ def _parquet(path: Path) -> Iterator[Any]:
 def _parquet_folder(folder: Path) -> Iterator[Any]:
     import pyarrow.dataset as ds
 
+    if any(next(folder.glob(mark), None) for mark in _TABLE_FORMAT_MARKS):
+        raise TableError(
+            f"{folder} is a Delta, Hudi or Iceberg table, whose files also hold deleted and replaced rows. "
+            "Export its current rows as plain Parquet."
+        )
     fragments = list(ds.dataset(folder, format="parquet", partitioning="hive").get_fragments())
     if not fragments:
         raise TableError(f"{folder} holds no Parquet file.")
@@ -100,6 +109,9 @@ def _parquet_folder(folder: Path) -> Iterator[Any]:
 def _statistical(path: Path, source: Source) -> Iterator[Any]:
     pyreadstat = _optional("pyreadstat", "sas")
     read = getattr(pyreadstat, _STATISTICAL_READERS[path.suffix.lower()])
+    # A transport file does not state its number of rows, so its reader takes any end for the true one.
+    if path.suffix.lower() == ".xpt" and path.stat().st_size % _TRANSPORT_RECORD_BYTES:
+        raise TableError(f"{path} is cut short, or is no SAS transport file. Copy it again.")
     options = {"output_format": "dict", "encoding": None if source.encoding == "utf-8" else source.encoding}
     try:
         _, metadata = read(path, metadataonly=True, **options)
@@ -127,7 +139,7 @@ def _query(address: str, query: str) -> Iterator[Any]:
             reader = cursor.fetch_record_batch()
             yield _with_numerics(_empty(reader.schema))
             yield from map(_with_numerics, reader)
-    except driver.Error as error:
+    except (driver.Error, pa.ArrowException, OSError) as error:  # once rows flow, the errors are Arrow's
         raise TableError(f"The PostgreSQL query failed: {error}") from None
 
 

@@ -4,6 +4,7 @@ import datetime
 import shutil
 import tempfile
 import threading
+import time
 from collections.abc import Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -22,6 +23,7 @@ from fedeffect.study.table import Kind, Values, fold
 
 _MANIFEST = "manifest.json"
 _ATTEMPTS = 3
+QUERY_EVERY_S = 3600.0
 
 
 class Snapshot:
@@ -55,6 +57,7 @@ class Snapshots:
         self._folder, self._source, self._threads = folder, source, threads
         self._checked: dict[str, Snapshot] = {}
         self._latest: tuple[str, str] | None = None
+        self._checked_at = 0.0
         self._building = threading.Lock()
         folder.mkdir(parents=True, exist_ok=True, mode=0o700)
 
@@ -67,8 +70,13 @@ class Snapshots:
             if not snapshot:
                 state, snapshot = self._build(state)
                 (self._folder / f"{state}.state").write_text(snapshot.version)
-            self._latest = state, snapshot.version
+            self._latest, self._checked_at = (state, snapshot.version), time.monotonic()
             return snapshot
+
+    def recent(self) -> Snapshot:
+        """For housekeeping, every few seconds. Looking at a file costs nothing, but a query runs in full."""
+        is_fresh = self._source.postgres and time.monotonic() < self._checked_at + QUERY_EVERY_S
+        return (is_fresh and self._latest and self.open(self._latest[1])) or self.current()
 
     def open(self, version: str) -> Snapshot | None:
         """None if that version is gone or damaged."""

@@ -1,0 +1,99 @@
+"""Files that a format's own library reads without complaint, though not as their owner meant."""
+
+import datetime as dt
+import gzip
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyreadstat
+import pytest
+
+from fedeffect.site.tables.source import TableError
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.table import read_columns
+from tests.site.tables.test_snapshots import snapshot_of, write_parquet
+
+
+def saved(path, content):
+    path.write_bytes(content)
+    return path
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        b'70,f,"icu\n' + b"60,m,ward\n" * 3,
+        b'70,f,"icu\r\n\r\n60,m,ward',
+        b'70,"f,icu\n60,m,ward\n50,"f,icu\n',
+        b'70,f,"icu\n' + b"60,m,ward\n" * 1_000_000,
+    ],
+    ids=["to the end", "over an empty line", "to another quote", "over megabytes"],
+)
+def test_a_stray_quote_never_swallows_rows(tmp_path, rest):
+    path = saved(tmp_path / "a.csv", b"age,sex,unit\n" + b"80,m,ward\n" * 300 + rest)
+    with pytest.raises(TableError, match=r"quote .* (in row 302|after row 301) "):
+        snapshot_of(path)
+
+
+def test_a_quoted_note_may_have_commas_and_lines(tmp_path):
+    path = saved(tmp_path / "a.csv", b'age,sex,unit,note\n80,m,icu,"fell, at home\nwalks"\n70,f,icu,\n')
+    assert snapshot_of(path).rows == 2
+
+
+def test_the_spelling_of_a_suffix_or_an_encoding_does_not_matter(tmp_path):
+    content = "\ufeffage,sex\n80,m\n".encode()
+    table = snapshot_of(saved(tmp_path / "A.CSV.GZ", gzip.compress(content)), encoding="UTF8")
+    assert list(table.kinds) == ["age", "sex"]
+
+
+def test_a_code_for_missing_is_a_blank_in_every_format_but_never_an_identifier(tmp_path):
+    text = saved(tmp_path / "a.csv", b"patient_id,age,sodium\n999,999,-9.9\n2,80,999.0\n3,70,140\n")
+    coded = {"patient_id": [999, 2, 3], "age": [999, 80, 70], "sodium": np.float32([-9.9, 999, 140])}
+    blank = {"patient_id": [999, 2, 3], "age": [None, 80, 70], "sodium": [None, None, 140]}
+    expected = snapshot_of(write_parquet(tmp_path / "blank.parquet", blank)).version
+    for path in (text, write_parquet(tmp_path / "a.parquet", coded)):
+        assert snapshot_of(path, missing=("999", "-9.9")).version == expected
+
+
+def test_codes_match_numbers_that_pandas_wrote_with_decimals(tmp_path):
+    pd.DataFrame({"age": [80, 70, 60], "sex": [1, 2, None]}).to_csv(tmp_path / "a.csv")
+    table = snapshot_of(tmp_path / "a.csv", codes={"sex": {"1": "male", "2": "female"}})
+    assert table.read("sex", 0, 3).levels == ("female", "male")
+
+
+@pytest.mark.parametrize("zone", [None, "Europe/Paris"])
+def test_a_date_stored_as_its_midnight_is_that_date(tmp_path, zone):
+    moments = ["2024-12-30", "2024-12-31", "2025-01-01 08:30:00"]
+    stamps = pd.to_datetime(moments, format="ISO8601").tz_localize(zone)
+    table = snapshot_of(write_parquet(tmp_path / "a.parquet", {"admitted": stamps}))
+    assert table.read("admitted", 0, 3).levels == tuple(moments)
+    truth = parse_condition("admitted <= '2024-12-31'").evaluate(read_columns(table, ["admitted"], 0, 3))
+    assert truth.holds.sum() == 2
+
+
+def test_bytes_and_lengths_of_time_are_set_aside_not_read_as_categories(tmp_path):
+    columns = {"patient_id": [b"\xff"], "age": [80], "sex": [b"m"], "stay": [dt.timedelta(days=3)]}
+    assert list(snapshot_of(write_parquet(tmp_path / "a.parquet", columns)).problems) == ["sex", "stay"]
+
+
+def test_a_parquet_file_that_fails_its_checksum_is_refused(tmp_path):
+    options = {"compression": "none", "write_page_checksum": True, "write_statistics": False}
+    path = write_parquet(tmp_path / "a.parquet", {"age": pa.array([80.5])}, **options)
+    saved(path, path.read_bytes().replace(np.float64(80.5).tobytes(), np.float64(8).tobytes()))
+    with pytest.raises(TableError, match="checksum"):
+        snapshot_of(path)
+
+
+def test_a_delta_table_is_not_read_as_a_folder_of_files(tmp_path):
+    (tmp_path / "a" / "_delta_log").mkdir(parents=True)
+    write_parquet(tmp_path / "a" / "replaced.parquet", {"age": [80]})
+    with pytest.raises(TableError, match="Delta"):
+        snapshot_of(tmp_path / "a")
+
+
+def test_a_transport_file_cut_within_a_record_is_refused(tmp_path):
+    pyreadstat.write_xport(pd.DataFrame({"age": np.arange(100.0)}), path := tmp_path / "a.xpt")
+    assert snapshot_of(path).rows == 100
+    with pytest.raises(TableError, match="cut short"):
+        snapshot_of(saved(path, path.read_bytes()[:-100]))
