@@ -5,7 +5,7 @@ Run from the repository's root: python journal/paths/subgroup_rules.py
 
 import numpy as np
 
-from fedeffect.estimation.disclosure import Span
+from fedeffect.estimation.disclosure import FlagSpan
 from fedeffect.estimation.protocol import Limits
 
 CELL = Limits().min_cell
@@ -30,7 +30,7 @@ def every_atom(kept, flag):
 
 def leverage(kept, flag):
     patterns, patients = np.unique([*kept, flag], axis=1, return_counts=True)
-    span = Span(patients, Limits())
+    span = FlagSpan(patients, Limits())
     for row in patterns:
         if (axes := span.extended(row)) is None:
             return False

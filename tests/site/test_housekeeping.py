@@ -17,15 +17,16 @@ from fedeffect.site.tables.source import Source
 from fedeffect.site.workspaces import Workspaces
 
 
-def test_working_files_go_oldest_first_and_shared_ones_last(tmp_path):
+def test_working_files_go_oldest_first(tmp_path):
     workspaces = Workspaces(tmp_path / "work")
-    old, new = (workspaces.lend(study, "v1", Resources(), lambda: True) for study in ("../../old", "new"))
-    for age, folder in enumerate((old.shared_folder, old.folder, new.folder)):
+    studies = ("middle", "../../old", "new")
+    folders = [workspaces.lend(study, "v1", Resources(), lambda: True).folder for study in studies]
+    for time, folder in zip((1, 0, 2), folders, strict=True):
         assert folder.resolve().is_relative_to(tmp_path / "work" / "v1")
         (folder / "codes").write_bytes(bytes(1000))
-        os.utime(folder, (age, age))
+        os.utime(folder, (time, time))
     workspaces.shrink(2500)
-    assert [folder.exists() for folder in (old.shared_folder, old.folder, new.folder)] == [True, False, True]
+    assert [folder.exists() for folder in folders] == [True, False, True]
 
 
 def test_the_outbox_drops_its_oldest_and_never_gives_damaged_bytes(tmp_path):

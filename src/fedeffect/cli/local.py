@@ -16,11 +16,12 @@ from fedeffect.cli.results import finish
 from fedeffect.cli.terminal import note
 from fedeffect.client import Result, Unreachable
 from fedeffect.client.progress import Steps
-from fedeffect.console.wording import plural, some_of
+from fedeffect.console.wording import plural
 from fedeffect.local.network import LocalNetwork, NodeDied, local_network
 from fedeffect.local.processes import STOP_SIGNALS
 from fedeffect.study.model import Study
 from fedeffect.study.parse import read_study
+from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import Status
 
 _sites = click.option(

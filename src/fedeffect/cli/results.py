@@ -14,6 +14,7 @@ from fedeffect.cli.exits import FAILED
 from fedeffect.cli.terminal import Cell, console, note, show, table, text
 from fedeffect.console import wording
 from fedeffect.console.wording import count, interval, plural
+from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import SiteCount, Status
 from fedeffect.wire.shown import Shown
 
@@ -74,7 +75,7 @@ def _unpublished(status: Status) -> Iterator[RenderableType]:
         answers = f": {progress.answered:,} of {progress.asked:,} sites have answered" * bool(progress.asked)
         yield f"{wording.step_name(progress.step)}{answers}."
     if status.state == "pending" and status.waiting_for:
-        yield f"Waiting for {wording.some_of(status.waiting_for, 20)}."
+        yield f"Waiting for {some_of(status.waiting_for, 20)}."
 
 
 def _counts(counts: Sequence[SiteCount]) -> Table:
@@ -129,7 +130,7 @@ def _subgroups(estimate: "Estimate", truths: Truths | None) -> Table:
     rows = (
         [name, count(subgroup.rows), interval(subgroup, places)]
         + ([wording.number(truths.subgroups.get(name), places)] if truths else [])
-        + ([wording.some_of(subgroup.omitted, 3)] if omits else [])
+        + ([some_of(subgroup.omitted, 3)] if omits else [])
         for name, subgroup in estimate.subgroups.items()
     )
     return table(["Subgroup", ">Rows", ">Effect"] + [">Truth"] * bool(truths) + ["Leaves out"] * omits, rows)
@@ -158,6 +159,4 @@ def _sites(estimate: "Estimate", truths: Truths | None) -> Iterator[RenderableTy
         yield f"... and {more:,} more. `--json` and `fedeffect report` list every site."
     discordant = [((site.status, site.reason), [site.site]) for site in listed if site.status == "discordant"]
     for (status, reason), names in (*discordant, *wording.missing_sites(estimate).items()):
-        yield state_cell(status) + text(
-            f": {wording.some_of(names, MOST_SITES)}. {reason}", "not bold default"
-        )
+        yield state_cell(status) + text(f": {some_of(names, MOST_SITES)}. {reason}", "not bold default")

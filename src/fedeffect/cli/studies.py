@@ -14,6 +14,7 @@ from fedeffect.cli.terminal import note, show, table
 from fedeffect.client import Client
 from fedeffect.console import wording
 from fedeffect.console.wording import count
+from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import State
 
 
@@ -138,7 +139,7 @@ def columns(home: Path, as_json: bool) -> None:
         offered = client.columns()
     if as_json:
         return options.print_json(offered)
-    rows = ([c.name, ", ".join(c.kinds), count(c.sites), wording.some_of(c.missing_at, 4)] for c in offered)
+    rows = ([c.name, ", ".join(c.kinds), count(c.sites), some_of(c.missing_at, 4)] for c in offered)
     return show(table(["Column", "Holds", ">Sites", "Not offered by"], rows))
 
 

@@ -7,7 +7,8 @@ from typing import Self
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TaskID, TextColumn, TimeElapsedColumn
 
-from fedeffect.console.wording import plain, some_of, step_name
+from fedeffect.console.wording import plain, step_name
+from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import Status
 
 

@@ -2,9 +2,10 @@
 
 from collections.abc import Iterator
 
-from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural, some_of
+from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural
 from fedeffect.estimation.estimate.types import Estimate
 from fedeffect.study.model import Study
+from fedeffect.study.spelling import some_of
 from fedeffect.wire.shown import Publication
 
 

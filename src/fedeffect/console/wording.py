@@ -1,9 +1,11 @@
 """How numbers, names and times read. The terminal, the console and notebooks all use these."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Protocol
+
+from fedeffect.study.spelling import some_of
 
 if TYPE_CHECKING:
     from fedeffect.estimation.estimate.types import Estimate
@@ -96,11 +98,6 @@ def in_words(effect: Estimated | None, outcome_type: str) -> str:
 
 def plural(amount: int, noun: str) -> str:
     return f"{amount:,} {noun}{'' if amount == 1 else 's'}"
-
-
-def some_of(names: Sequence[str], most: int) -> str:
-    more = f" and {len(names) - most:,} more" if len(names) > most else ""
-    return ", ".join(names[:most]) + more
 
 
 def step_name(step: str) -> str:

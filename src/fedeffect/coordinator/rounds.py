@@ -5,7 +5,7 @@ decided in `patience`.
 """
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fedeffect.coordinator.records import Answer, Round, Seat, Seats
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.study.model import Coverage
+from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import Refusal
 
 EVERY_SITE = Coverage(wait_s=math.inf)
@@ -126,7 +127,7 @@ def _shortfall(rule: Coverage, rows: Mapping[str, int], without: Collection[str]
     if sites == 0:
         return "no site can contribute"
     if required := [site for site in rule.required if site in without]:
-        return f"it requires {_some(required, ', ')}"
+        return f"it requires {some_of(required, MAX_NAMED)}"
     if sites / len(rows) < rule.min_site_share:
         return f"{sites} of {len(rows)} sites can contribute, and min_site_share is {rule.min_site_share:g}"
     if patients < rule.min_patient_share:
@@ -141,10 +142,5 @@ def _causes(refused: Mapping[str, str]) -> str:
     sites_by_reason: dict[str, list[str]] = {}
     for site, reason in sorted(refused.items()):
         sites_by_reason.setdefault(reason, []).append(site)
-    return _some((f"{_some(sites, ', ')}: {reason}" for reason, sites in sites_by_reason.items()), " ")
-
-
-def _some(items: Iterable[str], separator: str) -> str:
-    listed = list(items)
-    more = f" and {len(listed) - MAX_NAMED} more" if len(listed) > MAX_NAMED else ""
-    return separator.join(listed[:MAX_NAMED]) + more
+    causes = (f"{some_of(sites, MAX_NAMED)}: {reason}" for reason, sites in sites_by_reason.items())
+    return some_of(causes, MAX_NAMED, " ")

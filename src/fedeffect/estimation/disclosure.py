@@ -33,7 +33,7 @@ def fits(parts: Iterable[Part], limits: Limits) -> bool:
     return all(part.entries * limits.rows_per_entry <= part.behind for part in parts)
 
 
-class Span:
+class FlagSpan:
     """The flags whose sums are released over one arm, and all that adding and subtracting them can form.
 
     Patients with the same flags make an atom. If some combination of the flags is zero on all but a set

@@ -1,12 +1,15 @@
 """The fixed shape of a summary, which its request alone decides."""
 
+import math
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation.protocol import BadSummary
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 Shapes = Mapping[str, tuple[str, tuple[int, ...]]]
@@ -18,6 +21,22 @@ MOST_ROWS = 2**40
 def zeros(shapes: Shapes) -> dict[str, NDArray[Any]]:
     """The arrays of a summary in which every part is padding."""
     return {name: np.zeros(shape, dtype) for name, (dtype, shape) in shapes.items()}
+
+
+_upper = lru_cache(np.triu_indices)
+
+
+def triangle(squares: Floats) -> Floats:
+    """A symmetric matrix travels as its upper triangle. Leading axes are free."""
+    rows, columns = _upper(squares.shape[-1])
+    return squares[..., rows, columns]
+
+
+def square(triangles: Floats) -> Floats:
+    size = math.isqrt(2 * triangles.shape[-1])
+    squares, (rows, columns) = np.empty((*triangles.shape[:-1], size, size)), _upper(size)
+    squares[..., rows, columns] = squares[..., columns, rows] = triangles
+    return squares
 
 
 def check_shapes(shapes: Shapes, summary: Message) -> None:

@@ -15,7 +15,7 @@ from fedeffect.estimation.protocol import Step
 from fedeffect.estimation.proximal import bridge_round
 from fedeffect.estimation.proximal.terms import plan_kinds
 from fedeffect.estimation.request import Header, header_of
-from fedeffect.estimation.score.basis import plan_basis
+from fedeffect.estimation.score.basis_plan import plan_basis
 from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
 

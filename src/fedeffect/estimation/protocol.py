@@ -40,8 +40,6 @@ class Workspace:
 
     folder: Path
     """Kept between the rounds of one study on one snapshot, but may be found empty at any round."""
-    shared_folder: Path | None = None
-    """Likewise, but shared by all studies on the snapshot."""
     threads: int = 1
     checkpoint: Callable[[], None] = lambda: None
     """Called between blocks of rows. It raises if the work is no longer wanted."""

@@ -7,7 +7,8 @@ from typing import Literal
 import msgspec
 
 from fedeffect.estimation.cohort.encoding import Encoding
-from fedeffect.estimation.score.basis import Basis, BasisPlan
+from fedeffect.estimation.score.basis import Basis
+from fedeffect.estimation.score.basis_plan import BasisPlan
 from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
 

@@ -16,12 +16,12 @@ import pyarrow
 
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
-from fedeffect.console.wording import some_of
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import Death, Node, Processes
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.source import find_sources
+from fedeffect.study.spelling import some_of
 from fedeffect.wire.home import write_file
 
 SITES_PER_CORE = 8

@@ -6,8 +6,9 @@ from typing import Annotated
 
 import msgspec
 
-from fedeffect.site.policy import Policy, read_policy, read_settings, write_policy
+from fedeffect.site.policy import Policy, read_policy, write_policy
 from fedeffect.site.tables.source import Source
+from fedeffect.study.strict import read_settings
 from fedeffect.wire.home import Home, HomeError, write_file, write_toml
 
 

@@ -4,18 +4,16 @@ Only the hospital can change it. No request can relax it, and a column that it d
 """
 
 from pathlib import Path
-from typing import Annotated, TypeVar, get_args
+from typing import Annotated, get_args
 
 import msgspec
 from msgspec import Meta
 
-from fedeffect.study import strict
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.roles import Role
+from fedeffect.study.strict import read_settings
 from fedeffect.study.table import fold
 from fedeffect.wire.home import write_toml
-
-T = TypeVar("T")
 
 EVERY_COLUMN = "*"
 MAX_DIFFERENCE = 100
@@ -143,11 +141,3 @@ def read_policy(path: Path) -> Policy:
 
 def write_policy(path: Path, policy: Policy) -> None:
     write_toml(path, policy)
-
-
-def read_settings(path: Path, model: type[T], error: type[Exception]) -> T:
-    document = strict.read_toml(path, error)
-    try:
-        return strict.convert(document, model, ValueError)
-    except ValueError as cause:
-        raise error(f"{path}: {cause}") from None

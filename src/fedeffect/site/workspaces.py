@@ -15,7 +15,6 @@ from fedeffect.exact.message import sha256
 from fedeffect.site.policy import Resources
 
 MB = 1 << 20
-_SHARED = "shared"
 _MEMORY = Path("/proc/self/statm")
 
 
@@ -44,11 +43,10 @@ class Workspaces:
             if memory_share(resources) > 1:
                 raise MemoryError
 
-        own, shared = self._folder / version / _name(study), self._folder / version / _SHARED
-        for folder in (own, shared):
-            folder.mkdir(parents=True, exist_ok=True)
-        own.touch()
-        return Workspace(own, shared, threads(resources), checkpoint)
+        folder = self._folder / version / _name(study)
+        folder.mkdir(parents=True, exist_ok=True)
+        folder.touch()
+        return Workspace(folder, threads(resources), checkpoint)
 
     def drop(self, study: str) -> None:
         for folder in self._folder.glob(f"*/{_name(study)}"):
@@ -60,14 +58,14 @@ class Workspaces:
                 shutil.rmtree(folder)
 
     def shrink(self, limit_bytes: int, in_use: Collection[str] = ()) -> None:
-        """Delete the least recently used folders, shared ones last. Also leave the disk half its room."""
+        """Delete the least recently used folders. Also leave the disk half its room."""
         spared = {_name(study) for study in in_use}
         sizes = {
             folder: _bytes_under(folder) for folder in self._folder.glob("*/*") if folder.name not in spared
         }
         used = sum(sizes.values())
         limit_bytes = min(limit_bytes, (used + shutil.disk_usage(self._folder).free) // 2)
-        for folder in sorted(sizes, key=lambda folder: (folder.name == _SHARED, folder.stat().st_mtime)):
+        for folder in sorted(sizes, key=lambda folder: folder.stat().st_mtime):
             if used <= limit_bytes:
                 return
             shutil.rmtree(folder)

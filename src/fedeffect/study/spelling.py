@@ -1,4 +1,4 @@
-"""Error messages for names that are not known."""
+"""Names in messages: one that is not known, and the first few of a long list."""
 
 import difflib
 from collections.abc import Iterable
@@ -13,3 +13,10 @@ def unknown(what: str, name: str, known: Iterable[str]) -> str:
     if 0 < len(options) <= 20:
         return f"{sentence} The choices are {', '.join(map(repr, options))}."
     return sentence
+
+
+def some_of(names: Iterable[str], most: int, separator: str = ", ") -> str:
+    """Such as "a, b and 3 more". Estimates hold these words, so a change to them changes digests."""
+    listed = list(names)
+    more = f" and {len(listed) - most} more" if len(listed) > most else ""
+    return separator.join(listed[:most]) + more

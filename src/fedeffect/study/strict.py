@@ -32,6 +32,15 @@ def convert(document: object, model: type[T], error: type[Exception]) -> T:
         raise error(f"{cause}.".replace("`$.", "`").replace("Object missing", "Missing")) from None
 
 
+def read_settings(path: Path, model: type[T], error: type[Exception]) -> T:
+    """For a folder with several files, where an error must say which is wrong."""
+    document = read_toml(path, error)
+    try:
+        return convert(document, model, ValueError)
+    except ValueError as cause:
+        raise error(f"{path}: {cause}") from None
+
+
 def _misspelling(value: object, expected: inspect.Type, path: str) -> str | None:
     inner: list[tuple[object, inspect.Type, str]] = []
     if isinstance(expected, inspect.UnionType):

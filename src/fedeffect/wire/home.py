@@ -144,11 +144,7 @@ class Home:
 
 
 def read_toml(path: Path, kind: type[T]) -> T:
-    document = strict.read_toml(path, HomeError)
-    try:
-        return strict.convert(document, kind, HomeError)
-    except HomeError as error:
-        raise HomeError(f"{path}: {error}") from error
+    return strict.read_settings(path, kind, HomeError)
 
 
 def write_toml(path: Path, value: msgspec.Struct) -> None:

@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from fedeffect.estimation.estimate.intervals import reach
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.summary import read_summary
+from fedeffect.estimation.score.reading import read_summary
 from tests.estimation.pipeline.wards import run
 
 DRAWS, ROWS = 150, 500

@@ -9,11 +9,11 @@ from hypothesis import strategies as st
 
 from fedeffect import estimation
 from fedeffect.estimation.cohort.profile import read_profile
-from fedeffect.estimation.disclosure import Span
+from fedeffect.estimation.disclosure import FlagSpan
 from fedeffect.estimation.protocol import BadSummary, Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import survey
-from fedeffect.estimation.score.summary import read_summary
+from fedeffect.estimation.score.reading import read_summary
 from fedeffect.exact.message import Message
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, run, study, ward, wards
@@ -83,7 +83,7 @@ def test_no_combination_of_accepted_flags_isolates_a_few_patients(sizes):
     patients = np.array(sizes)[atoms]
     if patients.sum() < 11:
         return
-    span, accepted = Span(patients, Limits()), [np.ones(len(atoms))]
+    span, accepted = FlagSpan(patients, Limits()), [np.ones(len(atoms))]
     for bit in (1, 2, 4, 3):
         flag = atoms & bit == bit
         if (axes := span.extended(flag)) is not None:

@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.moments import pooled
-from fedeffect.estimation.score.summary import read_summary
+from fedeffect.estimation.score.reading import read_summary
 from tests.estimation.pipeline.wards import BINARY, check, covers, joined, run, true_effect, wards
 
 

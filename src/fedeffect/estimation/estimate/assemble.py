@@ -15,7 +15,7 @@ from fedeffect.estimation.estimate.types import Estimate, Interval
 from fedeffect.estimation.estimate.warnings import warnings
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.summary import read_summary
+from fedeffect.estimation.score.reading import read_summary
 from fedeffect.exact.message import Message, sha256
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Table

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.estimate.types import Attrition
-from fedeffect.estimation.score.summary import lost_rows
+from fedeffect.estimation.score.reading import lost_rows
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.exact.message import Message
 

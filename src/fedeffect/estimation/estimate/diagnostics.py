@@ -20,6 +20,7 @@ from fedeffect.estimation.score.checks import BALANCE_ROWS, BINS, balance_terms
 from fedeffect.estimation.score.moments import pooled
 from fedeffect.estimation.score.view import SiteSums, Support
 from fedeffect.exact.maths import Floats, normal_quantile, total
+from fedeffect.study.spelling import some_of
 
 __all__ = ["attrition", "balance", "network_diagnostics", "overlap", "site_diagnostics"]
 
@@ -39,7 +40,7 @@ Sites = Sequence[SiteSums]
 
 
 def site_diagnostics(request: ScoreRequest, site: SiteSums) -> tuple[Diagnostic, ...]:
-    odd = _listed([repr(column) for column in site.checks.odd_columns])
+    odd = some_of([repr(column) for column in site.checks.odd_columns], _MOST_NAMED)
     return (*_shared(request, [site]), _coding(len(site.checks.odd_columns), f"column {odd}"))
 
 
@@ -47,7 +48,7 @@ def network_diagnostics(request: ScoreRequest, sites: Mapping[str, SiteSums]) ->
     odd = [
         f"column {column!r} at {name!r}" for name, site in sites.items() for column in site.checks.odd_columns
     ]
-    return (*_shared(request, list(sites.values())), _coding(len(odd), _listed(odd)))
+    return (*_shared(request, list(sites.values())), _coding(len(odd), some_of(odd, _MOST_NAMED)))
 
 
 def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
@@ -72,12 +73,6 @@ def _verdict(name: str, value: float, passes: bool, finding: str, consequence: s
 def _unevaluated(name: str) -> Diagnostic:
     return Diagnostic(
         name, None, "not_evaluated", "There are too few patients to release the sums for this check."
-    )
-
-
-def _listed(items: Sequence[str]) -> str:
-    return ", ".join(items[:_MOST_NAMED]) + f" and {len(items) - _MOST_NAMED} more" * (
-        len(items) > _MOST_NAMED
     )
 
 
@@ -273,7 +268,7 @@ def _controls(request: ScoreRequest, sites: Sites) -> Diagnostic:
         len(moved),
         not moved,
         f"The treatment seems to affect {len(moved)} of {len(effects)} negative controls.",
-        f"It cannot affect {_listed(moved)}, so some confounding probably remains.",
+        f"It cannot affect {some_of(moved, _MOST_NAMED)}, so some confounding probably remains.",
     )
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.types import Diagnostic, Site, Subgroup
 from fedeffect.estimation.transfer.evidence import median
+from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 12
 _MISSING = {"absent": "absent", "declined": "declined", "not_estimable": "not estimable"}
@@ -93,5 +94,4 @@ def _withheld(network: Network, subgroups: Mapping[str, Subgroup]) -> Iterator[s
 
 
 def _names(names: Sequence[str]) -> str:
-    rest = len(names) - _MOST_NAMED
-    return ", ".join(f"'{name}'" for name in names[:_MOST_NAMED]) + (f" and {rest} more" if rest > 0 else "")
+    return some_of((f"'{name}'" for name in names), _MOST_NAMED)

@@ -16,7 +16,6 @@ from fedeffect.estimation.proximal.moments import Moments, leading_blocks, site_
 from fedeffect.estimation.proximal.pooling import pool
 from fedeffect.estimation.proximal.terms import Expansion, Layout, columns_used
 from fedeffect.estimation.request import header_of
-from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 _ROWS = 1 << 16
@@ -77,9 +76,9 @@ def answer(request: Message, cohort: EncodedCohort, limits: Limits) -> Draft:
     predictor = nuisance.correct(request, _Leading(cohort, min(cohort.rows, _ROWS)))
     site = site_moments(Expansion(terms, predictor, cohort), cohort, _ROWS)
     for name, means, rows in (
-        ("gram", _triangle(site.whole.gram), site.whole.gram_rows),
+        ("gram", layout.triangle(site.whole.gram), site.whole.gram_rows),
         ("gap", site.whole.gap[:, terms.regressors], site.whole.gap_rows),
-        ("even", _triangle(site.even), np.array(site.even_rows)),
+        ("even", layout.triangle(site.even), np.array(site.even_rows)),
     ):
         arrays[name][:] = np.clip(coarse(means, _BITS), -_LARGEST, _LARGEST)
         arrays[f"{name}_rows"][:] = np.clip(coarse(rows, 3), 1, _ROWS)
@@ -114,18 +113,7 @@ def pooled(request: Message, summaries: Mapping[str, Message]) -> Message:
     sites = {name: np.array([arrays[name] for arrays in sent]) for name in shapes(request)}
     gap = np.zeros((len(sent), 2, terms.size))
     gap[..., terms.regressors] = sites["gap"]
-    moments = Moments(_square(sites["gram"], terms.size), sites["gram_rows"], gap, sites["gap_rows"])
+    moments = Moments(layout.square(sites["gram"]), sites["gram_rows"], gap, sites["gap_rows"])
     linear = sides_of(terms, 1, np.ones(terms.linear, bool))
-    network = pool(moments, _square(sites["even"], terms.linear), sites["even_rows"][:, 0], linear)
+    network = pool(moments, layout.square(sites["even"]), sites["even_rows"][:, 0], linear)
     return Message(request.meta, {**request.arrays, **network.arrays()})
-
-
-def _triangle(squares: Floats) -> Floats:
-    rows, columns = np.triu_indices(squares.shape[-1])
-    return squares[..., rows, columns]
-
-
-def _square(triangles: Floats, size: int) -> Floats:
-    squares, (rows, columns) = np.zeros((*triangles.shape[:-1], size, size)), np.triu_indices(size)
-    squares[..., rows, columns] = squares[..., columns, rows] = triangles
-    return squares

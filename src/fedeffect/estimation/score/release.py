@@ -117,13 +117,12 @@ def draft(
             if not name.startswith("control"):
                 effect[EXPECTED] *= noise
                 effect[SQUARED_WEIGHTS] *= surprise
-    triangle = np.triu_indices(request.basis.size)
     gain = max(cohort.rows / SHAPE_ROWS, 1.0) / (ROOT_GAIN * ROOT_GAIN)
     variance = sums["variance"] * (gain * (noise[0] + noise[1]) / 2)
     others = {
         "sensitivity": np.clip(sums["sensitivity"] / ONE, -1e100, 1e100),
         "vectors": np.vstack([sums["gram"][0] / (UNIT * UNIT), sums["vectors"] / (UNIT * ONE)]),
-        "matrices": np.array([sums["gram"][triangle], variance[triangle]]) / (UNIT * UNIT),
+        "matrices": layout.triangle(np.array([sums["gram"], variance])) / (UNIT * UNIT),
         "proxies": sums.get("proxies"),
         "explained": explained,
         "support": checks.support(sums, request.encoding, census, limits),
@@ -131,8 +130,7 @@ def draft(
         "balance": checks.balance(sums, checks.balance_terms(request.encoding), limits),
     }
     if request.basis.by_arm:
-        rows, columns = np.triu_indices(request.basis.size + 1)
-        others["regressions"] = sums["regressions"][:, rows, columns] / (UNIT * ONE)
+        others["regressions"] = layout.triangle(sums["regressions"]) / (UNIT * ONE)
     for name in released.intersection(others):
         arrays[name][:] = others[name]
     arrays["levelled"][list(survey.levelled)] = "vectors" in released

@@ -1,11 +1,7 @@
-"""The Score summary's layout, and how a coordinator checks and reads one.
+"""The Score summary's layout, and what makes one well formed.
 
 Sums are in the outcome's standardised units. A withheld part is zeros, with a 0 in `released`.
 """
-
-import math
-from dataclasses import replace
-from functools import lru_cache
 
 import numpy as np
 
@@ -13,8 +9,8 @@ from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.nuisance import BIAS_TERMS
-from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
-from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, WITHHELD, balance_terms
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
 from fedeffect.estimation.score.estimands import (
     ARM_ROWS,
     BIAS,
@@ -24,9 +20,6 @@ from fedeffect.estimation.score.estimands import (
     SQUARED_WEIGHTS,
     TOTALS,
 )
-from fedeffect.estimation.score.moments import Effect, Moments
-from fedeffect.estimation.score.view import BasisSums, Checks, SiteSums, Support
-from fedeffect.exact.linalg import matmul, matvec
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
@@ -73,17 +66,6 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     }
 
 
-_upper = lru_cache(np.triu_indices)
-
-
-def _square(triangle: Floats) -> Floats:
-    size = math.isqrt(2 * len(triangle))
-    rows, columns = _upper(size)
-    square = np.empty((size, size))
-    square[rows, columns] = square[columns, rows] = triangle
-    return square
-
-
 def check(request: ScoreRequest, summary: Message) -> None:
     """Refuses sums that no rows could have given, since those could stop an estimate from being computed."""
     arrays = summary.arrays
@@ -119,7 +101,7 @@ def check(request: ScoreRequest, summary: Message) -> None:
     if released["regressions"]:
         _check_regressions(request, summary, rows)
     if released["matrices"]:
-        gram, variance = map(_square, arrays["matrices"])
+        gram, variance = map(layout.square, arrays["matrices"])
         layout.require(
             released["vectors"] and (gram[0] == arrays["vectors"][0]).all(), "its basis sums disagree"
         )
@@ -131,7 +113,7 @@ def check(request: ScoreRequest, summary: Message) -> None:
 
 def _check_regressions(request: ScoreRequest, summary: Message, rows: int) -> None:
     layout.require(request.basis.by_arm, "it releases a part that was not asked for")
-    for arm in map(_square, summary.arrays["regressions"]):
+    for arm in map(layout.square, summary.arrays["regressions"]):
         sound = 1 <= arm[0, 0] <= rows and (np.abs(arm[:-1, :-1]) <= 64 * rows).all()
         layout.require(sound and _is_gram(arm, 1e-6 * rows), "its arms' sums are not sums of squares")
 
@@ -152,7 +134,7 @@ def _check_effect(name: str, sums: Floats, arm_rows: Floats, *, risk: bool) -> N
 
 def _check_moments(totals: Floats, products: Floats, rows: float) -> None:
     """Cauchy-Schwarz, for at most `rows` patients."""
-    bordered = np.block([[rows, totals], [totals[:, None], _square(products)]])
+    bordered = np.block([[rows, totals], [totals[:, None], layout.square(products)]])
     layout.require(
         0 <= totals[0] <= rows and _is_gram(bordered, 1e-6 * rows), "its scores' squares are too small"
     )
@@ -166,100 +148,3 @@ def _is_gram(matrix: Floats, rounding: float) -> bool:
     scale = np.sqrt(np.maximum(diagonal, 1e-30))
     scaled = (matrix + rounding * np.eye(len(matrix))) / scale / scale[:, None]
     return bool(np.abs(scaled).max() < 2 and np.linalg.eigvalsh(scaled)[0] > -1e-9)
-
-
-def _moments(totals: Floats, products: Floats, units: Floats) -> Moments:
-    return Moments(matvec(units, totals), matmul(matmul(units, _square(products)), units.T))
-
-
-def _effect(sums: Floats, centre: float, scale: float) -> Effect:
-    """On the outcome's own scale, where a score is centre x weight + scale x its standardised form."""
-    units, square = np.array([[1.0, 0, 0], [centre, scale, 0], [centre, 0, scale]]), scale * scale
-    one_event = np.maximum(sums[SQUARED_WEIGHTS] / np.maximum(sums[ARM_ROWS], 1.0), 1e-9)
-    return Effect(
-        int(sums[ARM_ROWS][0] + sums[ARM_ROWS][1]),
-        _moments(sums[TOTALS], sums[PRODUCTS], units),
-        sums[EXPECTED] * square,
-        float(sums[FOURTH]) * square * square,
-        sums[BIAS] * scale,
-        one_event * square,
-    )
-
-
-def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
-    arrays, question, outcome = summary.arrays, request.question, request.encoding.outcome
-    released = dict(zip(parts(request), arrays["released"].tolist(), strict=True))
-    effects: dict[str, Effect | None] = {}
-    for name, sums in zip(request.effects, arrays["effects"], strict=True):
-        units = (0.0, 1.0) if name.startswith("control") else (outcome.centre, outcome.scale)
-        if name in ("restricted mean", "time lost") and question.follow_up:
-            units = (0.0, question.follow_up.horizon - (question.follow_up.landmark or 0.0))
-        effects[name] = _effect(sums, *units) if released[name] else None
-    everyone, (control, treated) = effects["everyone"], arrays["rows"].tolist()
-    assert everyone is not None
-    curve = tuple(filter(None, (effects.get(f"curve {index}") for index in range(CURVE_POINTS))))
-    sensitivity_units = np.diag([1.0, outcome.scale, outcome.scale * outcome.scale, 1.0])
-    sums = SiteSums(
-        rows=control + treated,
-        arm_rows=(control, treated),
-        events=None if question.outcome_type == "continuous" else tuple(arrays["events"].tolist()),
-        everyone=everyone,
-        subgroups={
-            name: effects[f"subgroup {index}"] for index, name in enumerate(sorted(question.subgroups))
-        },
-        treated=effects["treated"],
-        overlap=effects["overlap"],
-        sensitivity=None,
-        controls={name: effects[f"control {index}"] for index, name in enumerate(question.negative_controls)},
-        restricted_mean=effects.get("restricted mean"),
-        time_lost=effects.get("time lost"),
-        curve=curve if len(curve) == CURVE_POINTS else None,
-        basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
-        checks=_checks(request, summary, released),
-    )
-    if not released["sensitivity"]:
-        return sums
-    return replace(
-        sums, sensitivity=_moments(arrays["sensitivity"][:4], arrays["sensitivity"][4:], sensitivity_units)
-    )
-
-
-def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSums:
-    vectors, (gram, variance) = summary.arrays["vectors"], summary.arrays["matrices"]
-    matrices, units, arms = released["matrices"], np.r_[np.ones(vectors.shape[1]), scale], None
-    if released["regressions"]:
-        arms = np.array([_square(arm) for arm in summary.arrays["regressions"]]) * units * units[:, None]
-    return BasisSums(
-        arms=arms,
-        mix=vectors[0],
-        scores=vectors[1] * scale,
-        bias=vectors[2:] * scale,
-        gram=_square(gram) if matrices else None,
-        variance=_square(variance) * (scale * scale) if matrices else None,
-        levelled=tuple(np.flatnonzero(summary.arrays["levelled"]).tolist()),
-    )
-
-
-def lost_rows(summary: Message) -> tuple[int | None, ...]:
-    """At each attrition step, from a Profile or a Score summary."""
-    return tuple(None if count == MASKED else count for count in summary.arrays["attrition"].tolist())
-
-
-def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) -> Checks:
-    arrays, question = summary.arrays, request.question
-    names = [*question.described, question.outcome]
-    n = arrays["support"].tolist()
-    causes = tuple(names[index] if rows else None for rows, index in zip(n[6:8], n[8:], strict=True))
-    support = Support(n[0], n[1], n[2], n[3], (n[4], n[5]), (n[6], n[7]), causes)
-    balance = np.where(arrays["balance"] == WITHHELD, np.nan, arrays["balance"] / THOUSAND)
-    return Checks(
-        lost=lost_rows(summary),
-        unknown=tuple(arrays["unknown"].tolist()),
-        reached=tuple(arrays["reached"].tolist()),
-        odd_columns=tuple(names[index] for index in np.flatnonzero(arrays["odd"])),
-        explained=tuple((arrays["explained"] / THOUSAND).tolist()) if released["explained"] else None,
-        support=support if released["support"] else None,
-        histogram=arrays["histogram"] if released["histogram"] else None,
-        proxies=arrays["proxies"] if released["proxies"] and question.proxies else None,
-        balance=balance if released["balance"] else None,
-    )

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.cohort.encoding import Number
-from fedeffect.estimation.disclosure import Span, is_small, rounded
+from fedeffect.estimation.disclosure import FlagSpan, is_small, rounded
 from fedeffect.estimation.nuisance.inputs import BLANK
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
@@ -145,7 +145,7 @@ def _choose_flags(
     """Takes the flags in order, subgroups first. Flag f is row f of the tallies, whose row 0 is everyone."""
     basis, names = request.basis, sorted(request.question.subgroups)
     arms = [np.flatnonzero(atoms.patterns[0] == arm) for arm in (False, True)]
-    spans = [Span(atoms.patients[arm], limits) for arm in arms]
+    spans = [FlagSpan(atoms.patients[arm], limits) for arm in arms]
     summed, levelled = [0], {}
     crossed: list[int] = []
     for flag, column in enumerate(basis.flag_columns, 1):

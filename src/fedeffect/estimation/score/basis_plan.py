@@ -1,0 +1,101 @@
+"""Which functions make up the effect basis. The coordinator chooses once, from the sites' sizes."""
+
+import itertools
+import math
+from collections.abc import Sequence
+from statistics import median_high
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from fedeffect.estimation.cohort.encoding import Category, Encoding
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.exact.random import Stream
+from fedeffect.study.model import Question
+
+_MOST_TERMS, MOST_LEVELS, _MOST_PRODUCTS, _FULL_SIZE = 100, 11, 18, 56
+_FEW_ROWS = 1500
+TURN_BITS = 20
+
+
+class Term(Struct, frozen=True, array_like=True):
+    """`source` counts subgroups in name order for a subgroup, and covariates otherwise."""
+
+    kind: Literal["subgroup", "number", "blank", "level"]
+    source: int
+    level: int = 0
+
+
+class Wave(Struct, frozen=True, array_like=True):
+    """cos(phase + sum of frequency x code + shift x flag), in 2^-20 turns. `flag` is a term's column or 0."""
+
+    covariates: tuple[int, ...]
+    frequencies: tuple[int, ...]
+    phase: int
+    flag: int = 0
+    shift: int = 0
+
+
+class BasisPlan(Struct, frozen=True):
+    terms: tuple[Term, ...]
+    products: tuple[tuple[int, int], ...]  # of two terms' columns
+    waves: tuple[Wave, ...]
+    by_arm: bool
+    """Whether sites also send each arm's regression of the outcome on psi. That is free of confounding only
+    if psi has every covariate, and is worth its size only where scores are too few to shape a function."""
+
+
+def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> BasisPlan:
+    """Waves are added while the middle site could still release its sums, and the network can learn them."""
+    terms = [Term("subgroup", index) for index in range(len(question.subgroups))]
+    smooth, later = [], []
+    for index in map(question.covariates.index, question.modifiers):
+        column = encoding.columns[index]
+        if isinstance(column, Category):
+            levels = [*range(1, len(column.levels))][:MOST_LEVELS] + [len(column.labels) - 1] * column.blanks
+            terms += [Term("level", index, level) for level in levels[:1]]
+            later += [Term("level", index, level) for level in levels[1:]]
+        elif column.typical:
+            terms.append(Term("number", index))
+            later += [Term("blank", index)] * column.blanks
+            smooth += [index] * column.continuous
+    terms += sorted(later, key=lambda term: term.level)[: _MOST_TERMS - len(terms)]
+    values = median_high(sizes or [0]) * max(len(question.modifiers) + len(question.subgroups), 1)
+    size = min(_FULL_SIZE, math.isqrt(values // 4), math.isqrt(sum(sizes)) // 8)
+    flags = [1 + at for at, term in enumerate(terms) if term.kind == "level"]
+    numbers = [1 + at for at, term in enumerate(terms) if term.kind == "number"]
+    room = max(size - 1 - len(terms), 0)
+    products = _products(numbers, flags)[: min(room // 2, _MOST_PRODUCTS)]
+    count = min(room - len(products), 8 * len(smooth))
+    waves = tuple(_wave(number, smooth, flags, question.seed) for number in range(count))
+    by_arm = (
+        not question.proxies
+        and 0 < len(question.modifiers) == len(question.covariates)
+        and 0 < sum(sizes) < _FEW_ROWS
+    )
+    return BasisPlan(
+        tuple(terms), tuple(products), waves, by_arm and len(terms) < _FULL_SIZE and not question.follow_up
+    )
+
+
+def _products(numbers: Sequence[int], flags: Sequence[int]) -> list[tuple[int, int]]:
+    """A number with a flag or another number. Those of the modifiers that were listed first come first."""
+    pairs = [*itertools.product(numbers, flags), *itertools.combinations(numbers, 2)]
+    return sorted(pairs, key=sum)
+
+
+def _wave(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -> Wave:
+    """Each modifier first gets a cosine and a sine. Then faster waves alternate with joint ones."""
+    stream, turn = Stream(seed, "effect basis", number), 1 << TURN_BITS
+    lap, place = divmod(number, len(smooth))
+    if lap in (0, 1, 3, 4, 7):
+        chosen, radians = [smooth[place]], np.array([{0: 0.8, 1: 1.2, 3: 1.8, 4: 2.4, 7: 3.0}[lap]])
+        phase, flag = {1: turn // 4, 4: turn // 4}.get(lap, 0), 0
+    else:
+        others = [smooth[at] for at in stream.permutation(len(smooth)) if at != place]
+        chosen = [smooth[place], *others[: 1 + (lap == 6)]]
+        radians, phase = 0.7 * stream.normal(len(chosen)), int(stream.integers(turn))
+        flag = flags[int(stream.integers(len(flags)))] if flags and (lap == 5 or not others) else 0
+    frequencies = np.rint(radians / (2 * math.pi) * turn / CODE_UNIT).astype(int).tolist()
+    return Wave(tuple(chosen), tuple(frequencies), phase, flag, turn // 4 * bool(flag))
