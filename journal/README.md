@@ -1,0 +1,61 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice, and the guesses that
+proved wrong. Figures are those measured at the time; [the manual](../docs/) has today's. "The prototypes" were
+small programs that tested one idea each before the product was written, and are not in this repository.
+[`paths/`](paths/) keeps the code of alternatives that were built and lost.
+
+For a first reading, take [summary federation](summary-federation.md), [learning the features](nuisance-map.md),
+[who borrows from whom](transfer-model.md) and [the ledger](ledger-epochs.md).
+
+## The approach
+
+| Entry | Question |
+|---|---|
+| [existing-tools](existing-tools.md) | Could an existing project be patched to serve 60M rows? |
+| [summary-federation](summary-federation.md) | Why do sites send fixed-size summaries? |
+| [exact-arithmetic](exact-arithmetic.md) | How does an estimate come out the same, bit for bit, on any machine? |
+
+## The statistics
+
+| Entry | Question |
+|---|---|
+| [encoding](encoding.md) | How do sites code a value alike with no pooled sample? |
+| [nuisance-map](nuisance-map.md) | Which features leave little enough bias at 60M rows? |
+| [nuisance-fit](nuisance-fit.md) | How are the models fitted in few rounds, when a site may be corrupt? |
+| [bias-allowance](bias-allowance.md) | How does an interval allow for the bias that is left? |
+| [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |
+| [transfer-model](transfer-model.md) | Who borrows from whom? |
+| [profile-intervals](profile-intervals.md) | How wide is one patient's interval when the basis may miss the truth? |
+| [stating-the-result](stating-the-result.md) | What is the headline when bias and a true difference look alike? |
+| [censoring](censoring.md) | How do censored outcomes fit into the same rounds? |
+| [proximal-bridges](proximal-bridges.md) | How are bridges for a hidden confounder fitted from sums? |
+
+## Sites
+
+| Entry | Question |
+|---|---|
+| [canonical-rows](canonical-rows.md) | Why does a site sort its table once? |
+| [site-node](site-node.md) | What leaves a site, from which version of its table, and in what order? |
+| [score-summary](score-summary.md) | What can a very small site release safely? |
+| [differencing](differencing.md) | What stops two studies from revealing the patients between them? |
+
+## Coordinators
+
+| Entry | Question |
+|---|---|
+| [ledger-epochs](ledger-epochs.md) | How does an acknowledged write survive a replica's old or empty disk? |
+| [ledger-arbiters](ledger-arbiters.md) | Should etcd or our own Paxos decide races? |
+| [coordinator-routing](coordinator-routing.md) | How does an answer reach the coordinator that drives its study? |
+| [stragglers](stragglers.md) | Whom does a round wait for? |
+| [coordinator-scale](coordinator-scale.md) | What does a coordinator cost at 1,000 sites? |
+| [certificates](certificates.md) | Why two roots, and revocation in the ledger? |
+
+## Using and checking it
+
+| Entry | Question |
+|---|---|
+| [local-network](local-network.md) | How does a whole network start quickly on one machine? |
+| [console](console.md) | How does a browser get in, and why do the pages have no script? |
+| [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
+| [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
