@@ -2,7 +2,7 @@
 
 ## The problem
 
-The design asks that every replica serve sites and drive a share of the studies, that no record be per site and
+We wanted three things: that every replica serve sites and drive a share of the studies, that no record be per site and
 round, and that different bytes under one key be refused. Those pull against each other. A site's answer lands on
 whichever coordinator it can reach, the study may be driven by another, and with no record of the answer, nothing
 in the ledger can say which bytes came first.

@@ -3,7 +3,7 @@
 ## The problem
 
 Our [epochs](ledger-epochs.md) already do the hard part of consensus: recovery, fencing and majority writes. What is left
-is to pick one value for a key within one epoch. The prototype's authors recommended doing that ourselves; the design kept
+is to pick one value for a key within one epoch. The prototype's results favoured doing that ourselves; we kept
 etcd, so that races are decided by code that many people have tested. Both are built, and `arbiter` in `coordinator.toml` selects one.
 
 | | etcd | Paxos |

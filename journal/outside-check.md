@@ -1,6 +1,6 @@
 # Checking the promises from a client's record
 
-The simulator runs the production logic, but with its authors' idea of disks, links and etcd. So the promises are also
+The simulator runs the production logic, but with our own idea of disks, links and etcd. So the promises are also
 checked with none of that: real processes, and only what clients were told. The checks were written from the promises
 and the manual, without reading the coordinator's rules.
 

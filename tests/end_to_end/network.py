@@ -6,17 +6,12 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
 from pathlib import Path
 
-import pytest
-
-from fedeffect.ledger import find_etcd
+from tests.machine import is_running
 
 COMMAND = [sys.executable, "-m", "fedeffect"]
 PATIENCE_S = 240
-
-needs_etcd = pytest.mark.skipif(not find_etcd(), reason="etcd is not on the PATH")
 
 
 def fedeffect(*arguments, expect=0, env=None):
@@ -40,21 +35,6 @@ def eventually(condition):
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)
     return value
-
-
-def descendants(pid):
-    children = []
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
-        with suppress(OSError):
-            children += map(int, path.read_text().split())
-    return [each for child in children for each in (child, *descendants(child))]
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
-    except OSError:
-        return False
 
 
 class Network:

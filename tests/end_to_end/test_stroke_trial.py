@@ -6,14 +6,12 @@ Data: Sandercock, Niewada and Czlonkowska (2011), doi:10.7488/ds/104, for the IS
 import csv
 import gzip
 from collections import defaultdict
-from pathlib import Path
 
-import pytest
 import tomli_w
 
-from tests.end_to_end.network import Network, fedeffect, needs_etcd
+from tests.end_to_end.network import Network, fedeffect
+from tests.machine import STROKE_TRIAL, needs_etcd, needs_public_data
 
-TRIAL = Path(__file__).parents[3] / "shared/data/ist/ist.csv.gz"
 DIFFERENCE, STANDARD_ERROR = -0.00895, 0.00258
 STUDY = {
     "treatment": "RXHEP <> 'N'",
@@ -29,10 +27,10 @@ STUDY = {
 
 
 @needs_etcd
-@pytest.mark.skipif(not TRIAL.exists(), reason="the trial's data is not beside the repository")
+@needs_public_data
 def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path):
     countries = defaultdict(list)
-    with gzip.open(TRIAL, "rt", encoding="utf-8", newline="") as file:
+    with gzip.open(STROKE_TRIAL, "rt", encoding="utf-8", newline="") as file:
         for patient in csv.DictReader(file):
             countries[patient["COUNTRY"]].append(patient)
     (sites := tmp_path / "sites").mkdir()

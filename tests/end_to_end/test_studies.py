@@ -7,7 +7,8 @@ import pytest
 
 from tests.end_to_end import hospitals
 from tests.end_to_end.hospitals import write_study
-from tests.end_to_end.network import Network, eventually, fedeffect, fedeffect_json, needs_etcd
+from tests.end_to_end.network import Network, eventually, fedeffect, fedeffect_json
+from tests.machine import needs_etcd
 
 FIELDS = """study state version digest round features replicas effect face_value consensus arms attrition
 diagnostics warnings whole_network subgroups sites transfer""".split()  # noqa: SIM905

@@ -9,16 +9,8 @@ from pathlib import Path
 import pytest
 
 from fedeffect.wire.home import Home
-from tests.end_to_end.network import (
-    COMMAND,
-    PATIENCE_S,
-    Network,
-    descendants,
-    eventually,
-    fedeffect,
-    is_running,
-    needs_etcd,
-)
+from tests.end_to_end.network import COMMAND, PATIENCE_S, Network, eventually, fedeffect
+from tests.machine import descendants, is_running, needs_etcd
 
 
 def listening_addresses(pids):

@@ -13,8 +13,9 @@ from fedeffect.wire import api
 from fedeffect.wire.authority import Authority
 from fedeffect.wire.pki import Identity
 from tests.end_to_end.hospitals import STUDY
-from tests.end_to_end.network import PATIENCE_S, eventually, is_running
+from tests.end_to_end.network import PATIENCE_S, eventually
 from tests.faults.running import WITHOUT_NORTH, running
+from tests.machine import is_running
 
 SIDES = ("before", "after")
 

@@ -11,8 +11,9 @@ from contextlib import suppress
 import pytest
 
 from tests.end_to_end.hospitals import STUDY
-from tests.end_to_end.network import PATIENCE_S, descendants, eventually, is_running
+from tests.end_to_end.network import PATIENCE_S, eventually
 from tests.faults.running import running
+from tests.machine import descendants, is_running
 
 
 @pytest.fixture

@@ -8,7 +8,6 @@ import signal
 import ssl
 from collections import defaultdict
 from contextlib import suppress
-from pathlib import Path
 
 import aiohttp
 import pytest
@@ -16,8 +15,8 @@ import pytest
 from fedeffect.ledger import Unavailable, back_up, find_etcd, restore
 from fedeffect.ledger.network import tls_context
 from tests.ledger.cluster import all_serving, eventually, issue_credentials, running
+from tests.machine import is_running, needs_etcd
 
-needs_etcd = pytest.mark.skipif(not find_etcd(), reason="etcd is not installed")
 each_arbiter = pytest.mark.parametrize("arbiter", [pytest.param("etcd", marks=needs_etcd), "paxos"])
 
 
@@ -234,13 +233,6 @@ async def test_five_replicas_survive_an_old_and_an_empty_disk_together(tmp_path,
         nodes[2].kill()
         assert await nodes[4].retry("get", "on three") == digest.encode()
         assert await nodes[0].retry("read_file", digest)
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().split()[2] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 @needs_etcd

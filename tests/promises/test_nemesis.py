@@ -1,12 +1,10 @@
 """The recorder and checker on real processes, with sites impaired throughout."""
 
-import pytest
-
 from benchmarks.promises import estimates, nemesis, run, verdict
 from benchmarks.promises.record import Record, read_lines
-from fedeffect.ledger import find_etcd
+from tests.machine import needs_etcd
 
-pytestmark = pytest.mark.skipif(not find_etcd(), reason="etcd is not on the PATH")
+pytestmark = needs_etcd
 
 FAULTS = ("pause", "kill", "old-disk", "empty-disk")
 

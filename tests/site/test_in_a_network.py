@@ -13,8 +13,8 @@ from fedeffect.site.history import History
 from fedeffect.site.policy import Release
 from tests.end_to_end.hospitals import table, write_sites, write_study
 from tests.end_to_end.network import Network, eventually
+from tests.machine import STROKE_TRIAL, needs_public_data
 
-TRIAL = Path(__file__).parents[3] / "shared/data/ist/ist.csv.gz"
 WAITS_FOR_ALL = {"min_patient_share": 0.5, "required": ["north"], "wait_s": 600}
 
 
@@ -63,10 +63,10 @@ def test_a_table_replaced_while_the_data_folder_was_lost_is_never_mixed_in(netwo
     assert "no longer has the version" in county["reason"]
 
 
-@pytest.mark.skipif(not TRIAL.exists(), reason="the trial's data is not beside the repository")
+@needs_public_data
 def test_the_stroke_trials_analyses_of_all_patients_lose_no_country_when_run_in_turn():
     countries = 0
-    for studies in ist_sites(TRIAL):
+    for studies in ist_sites(STROKE_TRIAL):
         history, countries = History(Database(Path(":memory:"))), countries + large_enough(studies[0])
         for (name, question), sets in zip(IST_STUDIES.items(), studies, strict=True):
             if question.cohort is None and large_enough(sets):

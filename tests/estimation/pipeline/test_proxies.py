@@ -20,9 +20,9 @@ from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline.hidden import Hidden, run, two_stage
+from tests.machine import PUBLIC_DATA, needs_public_data
 
 ROOT = Path(__file__).parents[3]
-DATA = ROOT.parent / "shared/data"
 MESSY = Hidden(sizes=(1500, 900), proxies=(1, 2), blanks=0.1)
 
 
@@ -241,9 +241,9 @@ def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
     assert peaks[1] < 1.1 * peaks[0] < 200e6
 
 
-@pytest.mark.skipif(not DATA.exists(), reason="the SUPPORT study's data is not beside the repository")
+@needs_public_data
 def test_catheterisation_in_six_sites_is_within_one_standard_error_of_the_published_figure():
-    estimate = real.estimate_of(real.REFERENCES["rhc-proxies"], DATA)
+    estimate = real.estimate_of(real.REFERENCES["rhc-proxies"], PUBLIC_DATA)
     assert len(estimate.transfer.sites) == 6
     assert estimate.effect.estimate == pytest.approx(-1.80, abs=0.43)
 
