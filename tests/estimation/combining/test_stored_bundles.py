@@ -1,0 +1,35 @@
+"""Estimates that were once published must recompute bit for bit, in every release and on every CPU."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from numpy._core._multiarray_umath import __cpu_dispatch__
+
+from fedeffect.estimation.bundle import audit
+from fedeffect.estimation.estimate import METHOD
+from tests.fixtures.make_bundles import FOLDER, KINDS
+
+STORED = sorted(FOLDER.glob("*.zip"))
+
+
+def test_every_kind_of_study_is_stored_for_the_present_method():
+    assert {f"method{METHOD}-{kind}.zip" for kind in KINDS} <= {path.name for path in STORED}
+
+
+@pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)
+def test_a_stored_bundle_passes_its_audit(path):
+    assert path.stem.endswith(audit(path).study)
+
+
+def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():
+    plain = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
+    script = (
+        "import sys, pathlib; from fedeffect.estimation.bundle import audit\n"
+        "print(len([audit(pathlib.Path(name)) for name in sys.argv[1:]]))"
+    )
+    done = subprocess.run(
+        [sys.executable, "-c", script, *STORED], env=os.environ | plain, capture_output=True, text=True
+    )
+    assert done.stdout.split() == [str(len(STORED))], done.stderr
