@@ -1,6 +1,6 @@
-"""One cold study of Meridian's largest hospital, from its Parquet file to the answer, on two cores.
+"""One cold study of a scenario's largest hospital, from its Parquet file to the answer, on two cores.
 
-    python -m benchmarks.large_site FOLDER [--scale 0.1] [--tool doubleml]
+    python -m benchmarks.large_site FOLDER [--rows 800000] [--scenario censored] [--tool doubleml]
 
 The table is made in FOLDER unless it is there. Memory is the peak of the site's process, or of DoubleML's.
 """
@@ -18,6 +18,7 @@ import click
 import psutil
 
 from fedeffect import synth
+from fedeffect.exact import native
 
 SITE = "hospital_01"
 
@@ -27,12 +28,14 @@ def with_fedeffect(folder: Path, features: int) -> tuple[float, float, float, in
     study.write_text(f"features = {features}\n" * bool(features) + (folder / "study.toml").read_text())
     command = [sys.executable, "-m", "fedeffect", "run", study, "--sites", folder, "--json"]
     peak = 0
-    with (folder / "result.json").open("w") as out:
-        run = psutil.Popen(command, stdout=out, stderr=subprocess.DEVNULL)
+    with (folder / "result.json").open("w") as out, (folder / "progress.log").open("w") as log:
+        run = psutil.Popen(command, stdout=out, stderr=log)
         while run.poll() is None:
             with suppress(psutil.Error, OSError, IndexError):
                 peak = max([peak, *(_peak_bytes(node) for node in run.children())])
-            time.sleep(0.1)
+            time.sleep(0.02)
+    if run.returncode:
+        raise click.ClickException((folder / "progress.log").read_text())
     effect = json.loads((folder / "result.json").read_text())["effect"]
     return effect["estimate"], effect["low"], effect["high"], peak
 
@@ -62,12 +65,13 @@ def with_doubleml(folder: Path, study: synth.Study, folds: int) -> tuple[float, 
 @click.command(help=__doc__)
 @click.argument("folder", type=Path)
 @click.option("--tool", type=click.Choice(["fedeffect", "doubleml", "none"]), default="fedeffect")
-@click.option("--scale", default=1.0)
+@click.option("--scenario", default="meridian", help="DoubleML is set up for Meridian only.")
+@click.option("--rows", default=8_000_000)
 @click.option("--seed", default=0)
 @click.option("--features", default=4000, help="0 lets the planner choose.")
 @click.option("--folds", default=5, help="DoubleML's; its default is 5.")
-def main(folder: Path, tool: str, scale: float, seed: int, features: int, folds: int) -> None:
-    world = synth.make_world("meridian", scale, seed)
+def main(folder: Path, tool: str, scenario: str, rows: int, seed: int, features: int, folds: int) -> None:
+    world = synth.make_world(scenario, rows / synth.make_world(scenario).site(SITE).rows, seed)
     if not (folder / f"{SITE}.truth.json").exists():
         synth.write(world, folder, sites=[SITE])
     if tool == "none":
@@ -79,7 +83,8 @@ def main(folder: Path, tool: str, scale: float, seed: int, features: int, folds:
     )
     seconds = time.monotonic() - began
     truth = json.loads((folder / f"{SITE}.truth.json").read_text())["effect"]
-    print(f"{tool}: {estimate:.5f} ({low:.5f} to {high:.5f}), truth {truth:.5f}")
+    name = f"fedeffect on {native.path}" if tool == "fedeffect" else tool
+    print(f"{name}: {estimate:.5f} ({low:.5f} to {high:.5f}), truth {truth:.5f}")
     print(f"{world.site(SITE).rows:,} rows: {seconds:.1f} s, {peak / 2**20:.0f} MiB")
 
 
