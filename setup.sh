@@ -22,7 +22,7 @@ install_etcd() {
   elif command -v dnf >/dev/null; then
     as_root dnf install -y etcd
   else
-    echo "Install etcd 3.4 or later with your package manager, and run this again." >&2
+    echo "Install etcd 3.4.16 or later with your package manager, and run this again." >&2
     return 1
   fi
 }

@@ -27,6 +27,11 @@ accepts only a `Parcel`, which only `Gate.release` makes, after the log is synce
 After losing its data folder the site rebuilds its snapshot. If the token matches, it carries on with the same
 bytes; if not, it declines. Working files live under the version's name, so none can outlive its rows.
 
+The release log and the differencing history first lived in the data folder too. That is the folder which an operator
+empties to free a disk, and which should stay out of backups because it holds rows; emptying it erased the log, forgot
+rejections, and let a near copy of any earlier study through. Declining everything after such a loss would have stopped
+a site that is meant to recover by itself. So those two files are now in `record/`, and all of `data/` can be rebuilt.
+
 ## One task at a time
 
 Two studies at once would halve each one's speed on two cores, double the memory, and let two near-equal cohorts

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -75,22 +76,39 @@ def test_an_unreadable_table_is_named_with_its_cause(sites, study):
     assert "has 2 cells" in done.stderr
 
 
-def test_run_ends_when_a_site_dies(sites, study, tmp_path):
-    (policy := tmp_path / "policy.toml").write_text('[columns]\nany = ["*"]\n[approval]\nhold = true\n')
-    (scratch := tmp_path / "scratch").mkdir()
+@contextmanager
+def held_run(sites, study, scratch):
+    """A `run` that its sites keep waiting. Afterwards none of its processes or tables may be left."""
+    scratch.mkdir()
+    (policy := scratch / "policy.toml").write_text('[columns]\nany = ["*"]\n[approval]\nhold = true\n')
     arguments = [*COMMAND, "run", study, "--sites", sites, "--policy", policy]
     environment = os.environ | {"TMPDIR": str(scratch)}
-    with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True, env=environment) as run:
+    with subprocess.Popen(
+        arguments, stderr=subprocess.PIPE, text=True, env=environment, process_group=0
+    ) as run:
         try:
             assert any("Counting the cohort" in line for line in run.stderr)
             everyone = descendants(run.pid)
-            os.kill(everyone[-1], signal.SIGKILL)
-            assert "SIGKILL" in run.communicate(timeout=PATIENCE_S)[1]
+            assert list(scratch.glob("fedeffect-*/nodes/sites/*/data/snapshots/*"))
+            yield run
         finally:
             run.terminate()
-    assert run.returncode == 1
     eventually(lambda: not any(map(is_running, everyone)))
     assert not list(scratch.glob("fedeffect-*"))
+
+
+def test_run_ends_when_a_site_dies(sites, study, tmp_path):
+    with held_run(sites, study, tmp_path / "scratch") as run:
+        os.kill(descendants(run.pid)[-1], signal.SIGKILL)
+        assert "SIGKILL" in run.communicate(timeout=PATIENCE_S)[1]
+    assert run.returncode == 1
+
+
+@pytest.mark.parametrize("kill", [os.kill, os.killpg])
+def test_a_killed_run_leaves_no_copy_of_a_table(sites, study, tmp_path, kill):
+    with held_run(sites, study, tmp_path / "scratch") as run:
+        kill(run.pid, signal.SIGKILL)
+        assert run.wait(PATIENCE_S) == -signal.SIGKILL
 
 
 def test_without_etcd_the_demo_says_so_and_asking_for_replicas_is_an_error(tmp_path):

@@ -144,11 +144,13 @@ async def test_a_study_keeps_its_table_when_that_is_replaced(site):
 
 
 @pytest.mark.parametrize("replaced", [False, True])
-async def test_a_site_that_lost_its_data_folder_never_mixes_two_tables(site, replaced):
+@pytest.mark.parametrize("lost", [["data"], ["data", "record"]])
+async def test_a_site_that_lost_its_data_folder_never_mixes_two_tables(site, replaced, lost):
     site.start()
     first = await site.script.ask("s", PROFILE)
     site.kill()
-    shutil.rmtree(site.home.data)
+    for folder in lost:
+        shutil.rmtree(site.home.path / folder)
     if replaced:
         site.replace_table(patients(900, seed=1))
     site.start()
@@ -156,11 +158,23 @@ async def test_a_site_that_lost_its_data_folder_never_mixes_two_tables(site, rep
     assert "no longer has the version" in second.refusal.reason if replaced else second.body == first.body
 
 
+async def test_emptying_the_data_folder_forgets_no_release(site):
+    site.start()
+    first = await site.script.ask("s", PROFILE)
+    site.kill()
+    shutil.rmtree(site.home.data)
+    site.start()
+    near = await site.script.ask("t", first_step(question(cohort="n >= 1")))
+    assert near.refusal.status == "declined"
+    assert sha256(first.body) in {entry.sha256 for entry in operator.release_log(site.home.path)}
+
+
 async def test_a_site_that_missed_every_round_answers_the_score_request_alike(site):
     site.start()
     rounds = await site.script.run("s", question())
     site.kill()
     shutil.rmtree(site.home.data)
+    shutil.rmtree(site.home.record_folder)
     site.start()
     assert (await site.script.ask("t", rounds[-1][0], round=7, late=True)).body == rounds[-1][1].body
 

@@ -1,7 +1,6 @@
 """`run` and `up`: a whole network on this machine."""
 
 import signal
-import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -19,6 +18,7 @@ from fedeffect.client.progress import Steps
 from fedeffect.console.wording import plural
 from fedeffect.local.network import LocalNetwork, NodeDied, local_network
 from fedeffect.local.processes import STOP_SIGNALS
+from fedeffect.local.scratch import scratch_home
 from fedeffect.study.model import Study
 from fedeffect.study.parse import read_study
 from fedeffect.study.spelling import some_of
@@ -95,8 +95,8 @@ def run_once(
     report: Path | None = None,
 ) -> Result:
     with (
-        tempfile.TemporaryDirectory(prefix="fedeffect-") as home,
-        local_network(sites, Path(home), steps, replicas=replicas, policy=policy) as network,
+        scratch_home() as home,
+        local_network(sites, home, steps, replicas=replicas, policy=policy) as network,
     ):
 
         def watch(status: Status) -> None:

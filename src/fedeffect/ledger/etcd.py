@@ -36,6 +36,7 @@ HEDGE_S, ATTEMPTS = 0.2, 8
 TURN_S, START_S = 0.15, 0.5
 MAX_REST_S = 30.0
 _PR_SET_PDEATHSIG = 1
+_ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
 
 
 class Decide(Request[Record], frozen=True):
@@ -64,12 +65,20 @@ def find_etcd() -> str | None:
     return shutil.which("etcd")
 
 
+def flag_to_skip_address_check(program: str) -> str:
+    """etcd 3.6 took `experimental-` off this flag's name, and 3.7 refuses to start with the old one."""
+    usage = subprocess.run([program, "--help"], env=_ENVIRONMENT, capture_output=True, check=False)
+    flag = "peer-skip-client-san-verification"
+    return flag if f"--{flag}".encode() in usage.stdout + usage.stderr else f"experimental-{flag}"
+
+
 class EtcdArbiter:
     def __init__(self, config: LedgerConfig, mesh: Mesh) -> None:
         if (program := find_etcd()) is None:
-            raise LedgerError("replicated coordinators need etcd 3.4 or later on the PATH; install it")
+            raise LedgerError("replicated coordinators need etcd 3.4.16 or later on the PATH; install it")
         assert config.credentials is not None
         self._program, self._config, self._credentials, self._mesh = program, config, config.credentials, mesh
+        self._skip_address_check = flag_to_skip_address_check(program)
         self._folder = config.folder.absolute() / "arbiter"
         self._tls = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
         self._tls.check_hostname = False  # reached on loopback, under the replica's own certificate
@@ -157,7 +166,7 @@ class EtcdArbiter:
             with self._folder.with_suffix(".log").open("wb") as log:  # a full pipe would block etcd
                 return subprocess.Popen(
                     [self._program, *arguments],
-                    env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {},
+                    env=_ENVIRONMENT,
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
@@ -186,7 +195,7 @@ class EtcdArbiter:
             "advertise-client-urls": client_url,
             **files,
             **{f"peer-{flag}": value for flag, value in files.items()},
-            "experimental-peer-skip-client-san-verification": "true",
+            self._skip_address_check: "true",
             "heartbeat-interval": HEARTBEAT_MS,
             "election-timeout": ELECTION_MS,
             "pre-vote": "true",

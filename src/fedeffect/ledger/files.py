@@ -12,6 +12,7 @@ from pathlib import Path
 from threading import Lock
 from typing import BinaryIO, TypeVar
 
+from fedeffect.disk import sync_path
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
@@ -21,15 +22,6 @@ T = TypeVar("T")
 RESERVE_BYTES = 8 << 20
 WRITE_BYTES = 1 << 20
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-
-
-def sync_path(path: Path) -> None:
-    """A new name is durable only once its folder has been synced too."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def path_of(folder: Path, digest: str) -> Path:

@@ -10,7 +10,8 @@ from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from fedeffect.ledger.files import digest_of, make_shelves, path_of, sync_path
+from fedeffect.disk import sync_path
+from fedeffect.ledger.files import digest_of, make_shelves, path_of
 from fedeffect.ledger.interface import LedgerError
 from fedeffect.ledger.rows import FORMAT, SCHEMA, Damaged
 from fedeffect.ledger.seams import SHELVES

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import msgspec
 
+from fedeffect.disk import sync_path
 from fedeffect.site.policy import Policy, read_policy, write_policy
 from fedeffect.site.tables.source import Source
 from fedeffect.study.strict import read_settings
@@ -34,12 +35,17 @@ class SiteHome(Home):
         return self.path / "withdrawn"
 
     @property
+    def record_folder(self) -> Path:
+        """Outside `data`, so that emptying that folder cannot let a near copy of an old study through."""
+        return self.path / "record"
+
+    @property
     def log_file(self) -> Path:
-        return self.data / "release-log.jsonl"
+        return self.record_folder / "release-log.jsonl"
 
     @property
     def database_file(self) -> Path:
-        return self.data / "site.sqlite"
+        return self.record_folder / "site.sqlite"
 
     @property
     def snapshots_folder(self) -> Path:
@@ -48,6 +54,12 @@ class SiteHome(Home):
     @property
     def work_folder(self) -> Path:
         return self.data / "work"
+
+    def make_folders(self) -> None:
+        self.data.mkdir(mode=0o700, exist_ok=True)
+        if not self.record_folder.exists():
+            self.record_folder.mkdir(mode=0o700, exist_ok=True)
+            sync_path(self.path)
 
     def settings(self) -> Settings:
         return read_settings(self.settings_file, Settings, HomeError)

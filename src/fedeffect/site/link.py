@@ -25,9 +25,9 @@ def open_gate(home: SiteHome) -> Iterator[tuple[Gate, Database]]:
     identity = home.credential().identity
     if identity.role != "site":
         raise HomeError(f"{home.path} is the home of the {identity.role} {identity.name!r}, not of a site")
-    home.data.mkdir(mode=0o700, exist_ok=True)
+    home.make_folders()
     with ExitStack() as stack:
-        lock = stack.enter_context((home.data / "lock").open("w"))
+        lock = stack.enter_context((home.record_folder / "lock").open("w"))
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:

@@ -105,6 +105,6 @@ def _site(path: Path) -> SiteHome:
 @contextmanager
 def _database(path: Path) -> Iterator[Database]:
     home = _site(path)
-    home.data.mkdir(mode=0o700, exist_ok=True)
+    home.make_folders()
     with closing(Database(home.database_file)) as database:
         yield database

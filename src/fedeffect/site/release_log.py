@@ -12,6 +12,7 @@ from typing import Literal
 
 import msgspec
 
+from fedeffect.disk import sync_path
 from fedeffect.exact.message import sha256
 from fedeffect.wire.api import Task
 
@@ -49,9 +50,7 @@ class ReleaseLog:
         last, self._size = _last_whole_line(self._file)
         self._number = _parse(last, f"The last line of {path}").number if last else 0
         self._previous = sha256(last) if last else ""
-        folder = os.open(path.parent, os.O_RDONLY)
-        os.fsync(folder)
-        os.close(folder)
+        sync_path(path.parent)
 
     def append(self, kind: Kind, body: bytes, note: str, task: Task | None = None) -> None:
         """Return only once the entry would survive a power cut. If this raises, do not send the body."""

@@ -1,4 +1,4 @@
-"""A member's folder. Every role has the same layout, and only `data` changes as a node runs.
+"""A member's folder. Every role has the same layout, and only the last two change as a node runs.
 
 network.toml             the network's name and its coordinators' addresses
 keys/key.pem             the private key, made here and never sent
@@ -8,6 +8,7 @@ keys/members.pem         the root that signs everybody else
 coordinator.toml         a coordinator's optional settings
 site.toml, policy.toml   a site's table, and what it may release
 data/                    mutable state; losing it loses no key and no setting
+record/                  a site's account of what it has released
 """
 
 import os
@@ -20,6 +21,7 @@ from typing import TypeVar
 import msgspec
 import tomli_w
 
+from fedeffect.disk import sync_path
 from fedeffect.study import strict
 from fedeffect.wire import pki
 
@@ -115,6 +117,7 @@ class Home:
         write_file(self.keys / "members.pem", grant.members_root.encode())
         write_file(self.keys / "certificate.pem", grant.certificate.encode())
         matching[0].replace(self.keys / "key.pem")
+        sync_path(self.keys)
         return pki.credential(grant.certificate)
 
     def client_context(self) -> ssl.SSLContext:
@@ -158,3 +161,4 @@ def write_file(path: Path, content: bytes) -> None:
         scratch.flush()
         os.fsync(scratch.fileno())
     Path(scratch.name).replace(path)
+    sync_path(path.parent)
