@@ -18,8 +18,8 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.newton import Fit
 from fedeffect.estimation.nuisance.selection import project
-from fedeffect.exact.linalg import dot, matmul
-from fedeffect.exact.maths import Floats, exp, log, total
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Floats, exp, log
 
 BIAS_TERMS = 2
 
@@ -27,7 +27,8 @@ BIAS_TERMS = 2
 _WORTH_BELOW = (7, 9, 256)
 _SHARES, _POWERS = np.array([2.0, 0.7, 1.0]), np.array([0.12, 0.12, 1.2])
 _BLIND_ROWS, _SPARSE_ROWS = 4000, 18_000
-_CROWDED, _CROWD_STEP, _MOST_CROWDING = 550.0, 130.0, 3.5
+_SPARSE_CROWD, _DENSE_CROWD, _CROWD_ROWS, _CROWD_POWER = 160.0, 240.0, 20_000, 0.36
+_NOISE, _NOISE_PER_TERM = 300, 20  # over the study's rows, what chance adds to the logit's variance
 PARTS = len(_WORTH_BELOW)
 
 
@@ -53,18 +54,38 @@ def shares(reach: int) -> Floats:
 def parts_of(design: Design, fit: Fit, guides: Sequence[int], rows: int) -> Floats:
     """(guides, PARTS, terms): coefficients for `Predictions.parts`, from a fit to so many rows.
 
-    The faint terms' bias, as a chi-square at the search's rows, says how crowded the threshold was. A few
-    terms there are the tail of a list that is running out. A crowd is the edge of a shape that these terms
-    can only nibble at, and several times more of it lies beyond.
+    The first guide is the treatment, and the second the outcome.
     """
     parts = np.array([_parts(design, design.used[m], fit.coefficients[m], fit.curvature[m]) for m in guides])
     if len(guides) > 1:
-        curvature, (first, second) = fit.curvature[guides[0]], parts[:2, :-1][:, :, design.used[guides[0]]]
-        weights = [fit.curvature[m][0, 0] / fit.dispersion[m] for m in guides[:2]]
-        per_weight = float(total(dot(first, matmul(second, curvature)))) / max(curvature[0, 0], 1e-9)
-        crowd = abs(per_weight) * math.sqrt(weights[0] * weights[1]) * design.reach / max(rows, 1)
-        parts[:, :-1] *= math.sqrt(np.clip(1 + (crowd - _CROWDED) / _CROWD_STEP, 1, _MOST_CROWDING))
+        parts[:, :-1] *= math.sqrt(_crowding(design, fit, guides, parts[:2, 0], rows))
+        parts[0] *= _confounded(design, fit, guides[0])
     return parts
+
+
+def _crowding(design: Design, fit: Fit, guides: Sequence[int], faintest: Floats, rows: int) -> float:
+    """How much more than usual lies beyond the faint terms.
+
+    Their bias, as a chi-square at the search's rows, says how crowded the threshold was. A few terms there
+    are the end of a list. A crowd is the edge of a shape that these terms can only nibble at. Small searches
+    are always crowded, and their shares already allow for it.
+    """
+    curvature, (first, second) = fit.curvature[guides[0]], faintest[:, design.used[guides[0]]]
+    weights = [fit.curvature[m][0, 0] / fit.dispersion[m] for m in guides[:2]]
+    product = abs(float(dot(first, matvec(curvature, second)))) / max(curvature[0, 0], 1e-9)
+    crowd = product * math.sqrt(weights[0] * weights[1]) * design.reach / max(rows, 1)
+    most = float(exp(_CROWD_POWER * log(max(design.reach / _CROWD_ROWS, 1.0))))
+    return 1 + (most - 1) * min(max((crowd - _SPARSE_CROWD) / (_DENSE_CROWD - _SPARSE_CROWD), 0.0), 1.0)
+
+
+def _confounded(design: Design, fit: Fit, treatment: int) -> float:
+    """0 if the propensity varies no more than noise would make it, as in a trial; 1 from twice that."""
+    coefficients, curvature = fit.coefficients[treatment, design.used[treatment]], fit.curvature[treatment]
+    moments = matvec(curvature, coefficients) / max(curvature[0, 0], 1e-9)
+    variance = float(dot(moments, coefficients) - moments[0] * moments[0])
+    return min(
+        max(variance * design.plan.rows / (_NOISE + _NOISE_PER_TERM * len(design.learned)) - 1, 0.0), 1.0
+    )
 
 
 def _parts(design: Design, used: Index, coefficients: Floats, curvature: Floats) -> Floats:
