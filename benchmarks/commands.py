@@ -19,7 +19,8 @@ from pathlib import Path
 import click
 
 from fedeffect import synth
-from tests.end_to_end.network import COMMAND, Network, descendants
+from tests.end_to_end.network import COMMAND, Network
+from tests.machine import descendants
 
 REPEATS = 3
 

@@ -14,7 +14,8 @@ from pathlib import Path
 
 from benchmarks.commands import memory_mib
 from fedeffect.client import Client
-from tests.end_to_end.network import Network, descendants, eventually
+from tests.end_to_end.network import Network, eventually
+from tests.machine import descendants
 
 
 def report(name, began):
