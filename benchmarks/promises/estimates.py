@@ -131,6 +131,24 @@ def one_summary_a_site(record: Record) -> Iterator[str]:
             yield f"{version} does not name a summary of its own for each site that contributed"
         if any(site.summary for site in version.sites(*MISSING).values()):
             yield f"{version} names a summary for a site that did not contribute"
+        transfer = version.content.transfer
+        if transfer and sorted(transfer.sites) != sorted(site.site for site in sites):
+            yield f"{version} borrows among {transfer.sites}, which are not the sites that contributed"
+
+
+def rounds_are_not_mixed(record: Record) -> Iterator[str]:
+    """A round belongs to one question and seed, and a summary to one site and round."""
+    questions_of: dict[str, dict[object, Version]] = defaultdict(dict)
+    places_of: dict[str | None, dict[object, Version]] = defaultdict(dict)
+    for version in versions(record).values():
+        posed = version.posed
+        questions_of[version.content.round][posed.question, posed.seed, posed.probe] = version
+        for name, site in version.sites(*CONTRIBUTED).items():
+            places_of[site.summary][name, version.content.round] = version
+    for kind, owners in (("round", questions_of), ("summary", places_of)):
+        for name, uses in owners.items():
+            if len(uses) > 1:
+                yield f"The {kind} {name} serves {[*uses]}, in {' and '.join(map(str, uses.values()))}"
 
 
 def summaries_are_one_size(record: Record) -> Iterator[str]:
@@ -149,11 +167,18 @@ def absences_are_marked(record: Record, truth: list[Counts]) -> Iterator[str]:
             yield f"{version} gives no reason for {unexplained}"
         if missing and not content.warnings:
             yield f"{version} has no warning, though {sorted(missing)} did not contribute"
+        if not _spans(content.whole_network or {}, content.effect or {}):
+            yield f"{version} has the range {content.whole_network}, which does not span {content.effect}"
         headline = {end: (content.effect or {}).get(end) for end in ("low", "high")}
         if (version.sites("absent") and content.whole_network == headline) or (
             not missing and content.whole_network != headline
         ):
             yield f"{version} has the range {content.whole_network}, without {sorted(missing)}"
+
+
+def _spans(outer: dict[str, float | None], inner: dict[str, float | None]) -> bool:
+    ends = [outer.get("low"), inner.get("low"), inner.get("high"), outer.get("high")]
+    return ends == sorted(end for end in ends if end is not None)
 
 
 def coverage_is_honoured(record: Record, truth: list[Counts]) -> Iterator[str]:
@@ -192,6 +217,9 @@ def rows_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:
                 yield f"{version} has {site.rows} rows at {name}, which holds {counts.cohort.get(name)}"
         if version.content.rows != (rows := sum(counts.cohort.get(name, 0) for name in present)):
             yield f"{version} has {version.content.rows} rows, and its sites hold {rows}"
+        if not version.posed.probe and version.content.subgroups.keys() != counts.subgroups.keys():
+            yield f"{version} has the subgroups {[*version.content.subgroups]}, not {[*counts.subgroups]}"
+            continue
         for group, entry in version.content.subgroups.items():
             rows = sum(counts.subgroups[group].get(name, 0) for name in present if name not in entry.omitted)
             if entry.rows != rows:

@@ -6,6 +6,7 @@ much as every call that ended before it began, and nothing that nobody had asked
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -13,6 +14,7 @@ from benchmarks.promises.calls import progress
 from benchmarks.promises.record import NO_ANSWER, Call, Record, Seen
 
 ALLOWED = {"submit": {409, 429}, "cancel": {409}}
+SHORTEST_QUEUE = 400
 
 
 def never_stale(record: Record) -> Iterator[str]:
@@ -100,6 +102,45 @@ def exports_are_logged(record: Record) -> Iterator[str]:
             log = logs.get(call.study)
             if log is None or (call.member, call.version) not in log.answer.exports:
                 yield f"{call.study}: {record.when(call)} is not in the export log"
+
+
+def no_export_is_invented(record: Record) -> Iterator[str]:
+    asked = {(call.study, call.member, call.version) for call in record.calls if call.verb == "export"}
+    ours = record.sightings()
+    for call in record.calls:
+        for member, version in call.answer.exports:
+            if call.study in ours and (call.study, member, version) not in asked:
+                yield f"{call.study}: the log says that {member} exported version {version}, unasked"
+
+
+def listings_agree(record: Record) -> Iterator[str]:
+    """In the sweep nothing changes, so every coordinator lists each study once, in one order."""
+    swept = record.phases.get("sweeping", math.inf)
+    listings = defaultdict(list)
+    for call in record.calls:
+        if call.verb == "list" and call.start >= swept:
+            listings[call.via] += (seen.study for seen in call.answer.seen)
+    for via, studies in listings.items():
+        if len(set(studies)) < len(studies):
+            yield f"{via} lists a study twice"
+    if len({*map(tuple, listings.values())}) > 1:
+        yield f"The listings of {[*listings]} differ"
+
+
+def only_a_full_queue_refuses(record: Record) -> Iterator[str]:
+    """A study may be pending from when it is first sent until some answer says otherwise."""
+    over: dict[str, float] = defaultdict(lambda: math.inf)
+    for call in record.calls:
+        for seen in call.answer.seen:
+            if seen.state != "pending":
+                over[seen.title] = min(over[seen.title], call.end)
+    submissions = [call for call in record.calls if call.verb == "submit"]
+    for call in submissions:
+        if call.status == 429:
+            sent = (each for each in submissions if each.start < call.end and each.status not in (409, 429))
+            pending = len({each.title for each in sent if over[each.title or ""] > call.start})
+            if pending < SHORTEST_QUEUE:
+                yield f"{record.when(call)} got 429, with at most {pending} studies pending"
 
 
 def only_documented_errors(record: Record) -> Iterator[str]:

@@ -51,6 +51,10 @@ class SubgroupEntry(Part, frozen=True):
     omitted: tuple[str, ...] = ()
 
 
+class Transfer(Part, frozen=True):
+    sites: tuple[str, ...]
+
+
 class Content(Part, frozen=True, tag=True):
     """What is checked of an estimate, written once. `id` is a hash of all of it, as it was served."""
 
@@ -63,6 +67,7 @@ class Content(Part, frozen=True, tag=True):
     warnings: tuple[str, ...] = ()
     sites: tuple[SiteEntry, ...] = ()
     subgroups: dict[str, SubgroupEntry] = msgspec.field(default_factory=dict)
+    transfer: Transfer | None = None
 
 
 class Seen(Part, frozen=True):
@@ -74,6 +79,7 @@ class Seen(Part, frozen=True):
     versions: int = 0
     closed: bool = False
     reason: str | None = None
+    waiting_for: tuple[str, ...] = ()
     version: int | None = None
     digest: str | None = None
     content: str | None = None

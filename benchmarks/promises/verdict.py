@@ -4,7 +4,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from benchmarks.promises import estimates, history, outages
+from benchmarks.promises import estimates, history, outages, service
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record
 
@@ -15,19 +15,30 @@ OF_THE_RECORD = (
     history.one_ending,
     history.every_study_ends,
     history.exports_are_logged,
+    history.no_export_is_invented,
+    history.listings_agree,
+    history.only_a_full_queue_refuses,
+    service.clients_fail_over,
+    service.faults_drop_no_site,
     history.only_documented_errors,
     estimates.never_partial,
     estimates.versions_never_change,
     estimates.late_sites_only_add,
     estimates.open_to_late_sites,
     estimates.one_summary_a_site,
+    estimates.rounds_are_not_mixed,
     estimates.summaries_are_one_size,
     estimates.stragglers_get_their_time,
     estimates.faults_change_no_digest,
     estimates.every_version_audits,
     estimates.the_sweep_is_whole,
 )
-AGAINST_THE_TRUTH = (estimates.absences_are_marked, estimates.coverage_is_honoured, estimates.rows_count_once)
+AGAINST_THE_TRUTH = (
+    estimates.absences_are_marked,
+    estimates.coverage_is_honoured,
+    estimates.rows_count_once,
+    service.waits_only_for_its_sites,
+)
 
 
 def violations(record: Record, truth: list[Counts]) -> dict[str, list[str]]:

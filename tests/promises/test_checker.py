@@ -18,6 +18,7 @@ from benchmarks.promises.record import (
     SiteEntry,
     Stalled,
     SubgroupEntry,
+    Transfer,
 )
 
 ROWS = {"big": 700, "mid": 200, "small": 100}
@@ -38,6 +39,7 @@ WHOLE = Content(
     sites=(BIG, MID, SMALL),
     subgroups={"old": SubgroupEntry(rows=90, omitted=("small",))},
 )
+DECLINED = replace(ABSENT, status="declined", reason="Its policy does not allow it.")
 EARLY = replace(
     WHOLE,
     id="early",
@@ -46,6 +48,11 @@ EARLY = replace(
     warnings=("One site is missing.",),
     sites=(BIG, MID, ABSENT),
     subgroups={"old": SubgroupEntry(rows=90)},
+)
+
+
+STRICT = replace(
+    WHOLE, id="strict", round="s", sites=tuple(replace(s, summary=f"{s.summary} in s") for s in WHOLE.sites)
 )
 
 
@@ -62,7 +69,7 @@ def call(verb, start, study=None, sees=None, **fields):
 
 def sweep():
     """Every line of the final phase, named by its verb, study, version and coordinator."""
-    contents = {"late": ["early", "whole"], "strict": ["whole"], "twin": ["whole"], "dropped": []}
+    contents = {"late": ["early", "whole"], "strict": ["strict"], "twin": ["strict"], "dropped": []}
     last = {
         study: seen(study, "published" if ids else "cancelled", len(ids), True)
         for study, ids in contents.items()
@@ -80,7 +87,10 @@ def sweep():
                 yield f"export {where}", call("export", 100, study, answer=Answer(file=where), **of)
                 yield f"audit {where}", Audited(file=where, study=study, version=number, digest=f"sha {name}")
             yield f"show {study} {via}", call("show", 100, study, shown, via=via)
-            yield f"log {study}", call("exports", 102, study, answer=Answer(exports=(("ann", 1), ("ann", 2))))
+            yield (
+                f"log {study}",
+                call("exports", 102, study, answer=Answer(exports=(("ann", 1), ("ann", 2))[: len(ids)])),
+            )
 
 
 def sound():
@@ -91,12 +101,15 @@ def sound():
         **{name: Posed(title=name, key=name, question=0, seed=3) for name in ("strict", "twin", "dropped")},
         "early": EARLY,
         "whole": WHOLE,
+        "strict content": STRICT,
         "submit": call("submit", 0, sees=seen("late"), title="late"),
         "rival": call("submit", 0, title="rival", status=409),
         "retry": call("submit", 2, sees=seen("late"), title="late"),
         "first": call("show", 10, "late", seen("late", "published", 1, False, 1, "early")),
         "overlapping": call("show", 10.5, "late", seen("late"), end=15),
         "unavailable": call("show", 12, "late", via="b", status=503),
+        "gave up": call("show", 9.5, "late", status=0, end=19.5, answer=Answer(error="Unreachable")),
+        "strict sent": call("submit", 25, title="strict", status=0),
         "second": call("show", 20, "late", seen("late", "published", 2, True, 2, "whole")),
         "timed-out cancel": call("cancel", 30, "dropped", status=0),
         "cancelled": call("show", 40, "dropped", seen("dropped", "cancelled", closed=True)),
@@ -128,7 +141,33 @@ def rule(**keys):
     return change("posed", coverage=RULE | keys)
 
 
+def serve_throughout(lines):
+    early = lines["first"].answer.seen[0]
+    return lines | {second: call("show", second, "late", early, via="a") for second in range(9, 19)}
+
+
+def reverse_listing(lines):
+    return change("list b", answer=Answer(seen=lines["list b"].answer.seen[::-1]))(lines)
+
+
 DOCTORED = [
+    ("clients_fail_over", serve_throughout),
+    (
+        "faults_drop_no_site",
+        change("early", sites=(BIG, MID, replace(DECLINED, reason="An unexpected fault"))),
+    ),
+    ("faults_drop_no_site", change("strict content", sites=(*STRICT.sites[:2], DECLINED))),
+    ("waits_only_for_its_sites", change_seen("retry", waiting_for=("stranger",))),
+    ("waits_only_for_its_sites", change_seen("second", waiting_for=("small",))),
+    ("no_export_is_invented", change("log late", answer=Answer(exports=(("ann", 1), ("ann", 2), ("bo", 1))))),
+    ("listings_agree", reverse_listing),
+    ("listings_agree", lambda lines: lines | {f"again {via}": lines[f"list {via}"] for via in "ab"}),
+    ("only_a_full_queue_refuses", change("rival", status=429)),
+    ("rounds_are_not_mixed", change("strict content", round="r")),
+    ("rounds_are_not_mixed", change("strict content", sites=(BIG, *STRICT.sites[1:]))),
+    ("one_summary_a_site", change("early", transfer=Transfer(sites=tuple(ROWS)))),
+    ("rows_count_once", change("early", subgroups={})),
+    ("absences_are_marked", change("early", whole_network={"low": 0.0, "high": 0.2})),
     ("never_lost", add(call("show", 50, "late", status=404))),
     ("never_lost", change("list b", answer=Answer())),
     ("never_stale", change("overlapping", start=11.5)),
