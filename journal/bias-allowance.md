@@ -2,7 +2,7 @@
 
 ## The problem
 
-Learned models leave 0.2 to 2.6 standard errors (SE) of bias at 60M rows, and as much at 60,000. A plain interval then
+Learned models usually leave 0.2 to 2.6 standard errors (SE) of bias at 60M rows, and as much at 60,000. A plain interval then
 covers as little as a third of the time. The allowance must cover that at no more than 3 times the plain width, and cost
 at most 1.2 times where confounding is mild.
 
@@ -44,13 +44,21 @@ curvature that the site already has.
   1,500 rows barely covered. It now falls slowly with the rows searched.
 - **Shrinkage of linear terms** left 1.1 to 1.6 SE with 1,000 rare flags. A spike-and-slab prior brought that to 0.8
   (ten draws, 0.4 to 1.4), and a share of what the flags removed allows 1.4.
+- **Shapes that the search cannot reach** left 20 SE at 60M rows with an allowance of 9 to 11, in two worlds that had been
+  held out. Bias was 1 to 2.6 times what the faintest terms removed in the tuning worlds, and 4 to 12 times in those
+  and in three more random networks. The guesses' part and the count of faint terms did not tell the two kinds apart. The
+  size of the faintest part nearly does, and so does whether the search needed its second layer or most of its directions.
+  Together they now raise the first part up to fivefold. **This is a calibration to the failures, not a cure:** it costs
+  `dense` its width target in some draws (3.4 times), and a shape that leaves no faint trace would still be missed.
+- **In a trial, guesses chosen on noise** widened IST's interval by up to 1.24 times. The allowance is now off where the
+  propensity varies no more than noise would make it: 1.00 to 1.02 over ten seeds.
 - Adding the allowance to 1.96 SE wastes width when it is small. The interval uses the folded normal's quantile.
 
 ## Results on the tuning worlds
 
 The shares were chosen on other seeds of these worlds, so the figures flatter them. The accuracy benchmark has held-out worlds.
 
-Seeds not used before, 60M rows, one draw each. Coverage is computed from the measured bias and a normal error.
+Seeds not used before, 60M rows, one draw each, before the second layer and the raise for crowding. Coverage is computed from the measured bias and a normal error.
 
 | World | Bias, SE | Allowance, SE | Width | Coverage |
 |---|---|---|---|---|

@@ -76,6 +76,24 @@ Guesses are not free: in IST they widen the interval from 1.02 to 1.09 times the
 took coverage in `steps` from 93% to 58%, since the guesses are also what the allowance sees by. And over ten seeds
 RHC ended further from its reference with the rule (0.97 SE) than without (0.70).
 
+## The held-out worlds broke it
+
+At 60M rows every tuning world had under 3 SE of bias, and two held-out worlds had 20: `layers`, a random network with two
+hidden layers, and `warning-score`, thresholds on a sum of about 66 small steps. Both were then released for diagnosis, so
+they are no longer held out. Each is a function of a sum of functions, which no product of three atoms can follow.
+
+| Remedy | `layers` | `warning-score` | A score of 12 items |
+|---|---|---|---|
+| None | 21.7 | 21.5 | 45.9 |
+| 150 guesses a site, not 60 | | 20.8 | |
+| Twice the directions | 18.4 | | |
+| A second layer: directions over learned atoms (kept) | 19.5 | 16.9 | 0.7 |
+| One site with a second layer, on 400,000 and then 1.6M rows | 37, 27 | 21, 20 | |
+
+The second layer solves scores of ordinary length. It needs nearly every item first, and one site finds under half of 66.
+I expected more rows to close the gap, and they did not. A deep network trained end to end, with its last layer shared,
+is the next thing to try. Until then the allowance has to cover these shapes.
+
 ## Tried and dropped
 
 | Idea | Result |

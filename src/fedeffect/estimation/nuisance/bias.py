@@ -17,7 +17,9 @@ from fedeffect.estimation.nuisance.basis import SPARSE
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.newton import Fit
+from fedeffect.estimation.nuisance.plan import search_rows
 from fedeffect.estimation.nuisance.selection import project
+from fedeffect.estimation.nuisance.terms import directions_of
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, exp, log
 
@@ -27,7 +29,8 @@ BIAS_TERMS = 2
 _WORTH_BELOW = (7, 9, 256)
 _SHARES, _POWERS = np.array([2.0, 0.7, 1.0]), np.array([0.12, 0.12, 1.2])
 _BLIND_ROWS, _SPARSE_ROWS = 4000, 18_000
-_SPARSE_CROWD, _DENSE_CROWD, _CROWD_ROWS, _CROWD_POWER = 160.0, 240.0, 20_000, 0.36
+_STRAINED_ONSET, _USUAL_ONSET, _CROWD_RAMP, _MANY_DIRECTIONS = 50.0, 250.0, 100.0, 7.5
+_CROWD_ROWS, _CROWD_POWER = 20_000, 0.42
 _NOISE, _NOISE_PER_TERM = 300, 20  # over the study's rows, what chance adds to the logit's variance
 PARTS = len(_WORTH_BELOW)
 
@@ -75,7 +78,21 @@ def _crowding(design: Design, fit: Fit, guides: Sequence[int], faintest: Floats,
     product = abs(float(dot(first, matvec(curvature, second)))) / max(curvature[0, 0], 1e-9)
     crowd = product * math.sqrt(weights[0] * weights[1]) * design.reach / max(rows, 1)
     most = float(exp(_CROWD_POWER * log(max(design.reach / _CROWD_ROWS, 1.0))))
-    return 1 + (most - 1) * min(max((crowd - _SPARSE_CROWD) / (_DENSE_CROWD - _SPARSE_CROWD), 0.0), 1.0)
+    onset = _STRAINED_ONSET if _strained(design) else _USUAL_ONSET
+    return 1 + (most - 1) * min(max((crowd - onset) / _CROWD_RAMP, 0.0), 1.0)
+
+
+def _strained(design: Design) -> bool:
+    """Whether the search needed most of its directions or its second layer, where it is least thorough."""
+    sites = design.reach / search_rows(design.plan.problem)
+    directions = directions_of(
+        term for term, worth in zip(design.learned, design.worth, strict=True) if worth
+    )
+    strong = (
+        term for term, worth in zip(design.learned, design.worth, strict=True) if worth >= _WORTH_BELOW[1]
+    )
+    deep = any(source[-1][0] > design.columns.treatment for source in directions_of(strong))
+    return deep or len(directions) >= _MANY_DIRECTIONS * max(sites * sites, 1.0)
 
 
 def _confounded(design: Design, fit: Fit, treatment: int) -> float:
