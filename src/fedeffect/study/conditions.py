@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.study.model import StudyError
-from fedeffect.study.table import Kind, Labels, Values, to_precision
+from fedeffect.study.table import Kind, Labels, Values, is_blank, to_precision
 
 Mask = NDArray[np.bool_]
 Constant = float | str
@@ -69,7 +69,7 @@ class Test(Condition):
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         values = columns[self.column]
-        known = values.codes >= 0 if isinstance(values, Labels) else ~np.isnan(values)
+        known = ~is_blank(values)
         if self.operator == "blank":
             return Truth(~known, np.ones_like(known))
         if not known.any():

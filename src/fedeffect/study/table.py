@@ -37,6 +37,10 @@ Values = NDArray[np.float64] | Labels
 """Numbers are finite, or NaN for a blank."""
 
 
+def is_blank(values: Values) -> NDArray[np.bool_]:
+    return values.codes < 0 if isinstance(values, Labels) else np.isnan(values)
+
+
 def fold(text: str) -> str:
     """The form in which names and text values are compared: letter case and outer spaces don't count."""
     return unicodedata.normalize("NFC", text.strip().lower())

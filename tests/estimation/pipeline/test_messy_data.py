@@ -105,6 +105,7 @@ def test_a_lab_may_be_blank_in_some_rows_at_a_whole_site_and_in_a_profile():
     del sites["site_1"]["lab"]
     assert run(sites, modifiers=["age", "lab"]).estimate.digest() == blank.estimate.digest()
     assert {site.status for site in blank.estimate.sites} == {"included"}
+    assert any("no values" in warning and "'lab'" in warning for warning in blank.estimate.warnings)
     (effect,) = blank.predict(MemoryTable.of({"age": [65.0], "lab": [np.nan]}))
     assert effect.low < effect.estimate < effect.high
     assert "lab is blank" in [each.covariate for each in blank.estimate.balance]

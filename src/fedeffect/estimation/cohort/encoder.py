@@ -8,7 +8,7 @@ from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Numb
 from fedeffect.estimation.cohort.sample import Sample, in_order, rough_spread
 from fedeffect.estimation.protocol import Limits, NotEstimable
 from fedeffect.exact.maths import Floats
-from fedeffect.study.table import Labels, Values
+from fedeffect.study.table import Labels, Values, is_blank
 
 _ODD_SHARE = 0.05
 _UNSEEN = "no site that answered in time had any. Submit the study again"
@@ -23,13 +23,15 @@ class Encoder:
 
     encoding: Encoding
     moves: dict[int, tuple[float, float]]  # column to (gain, shift)
-    odd: tuple[int, ...]  # columns coded unlike the network's; one past the last is the outcome
+    odd: tuple[int, ...]  # columns absent, or coded unlike the network's; one past the last is the outcome
 
     @classmethod
     def of(cls, encoding: Encoding, sample: Sample, limits: Limits) -> "Encoder":
         moves, odd = {}, []
         for index, column in enumerate(encoding.described):
             values = sample.read(column.name)
+            # Often a misnamed column, and so a confounder that goes unadjusted.
+            odd += [index] * bool(is_blank(values).all())
             if isinstance(column, Category):
                 odd += [index] * _has_odd_levels(column, values, limits)
             elif isinstance(values, Labels):

@@ -18,7 +18,7 @@ from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part, Works
 from fedeffect.exact.maths import Floats, normal_cdf
 from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
-from fedeffect.study.table import Labels, Table, Values
+from fedeffect.study.table import Labels, Table, Values, is_blank
 
 NORMAL_SCORES = np.arange(-14, 15) / 4
 PROBABILITIES = normal_cdf(NORMAL_SCORES)
@@ -101,7 +101,7 @@ def answer(question: Question, table: Table, limits: Limits, workspace: Workspac
 
 def _describe(values: Values, limits: Limits) -> tuple[ColumnProfile, list[int]]:
     """Also the number of patients in each level or bin that the description gives."""
-    blank = values.codes < 0 if isinstance(values, Labels) else np.isnan(values)
+    blank = is_blank(values)
     blanks, filled = int(rounded(np.count_nonzero(blank), limits)), np.count_nonzero(~blank)
     least, padding = max(limits.min_cell, math.ceil(limits.rows_per_entry)), np.zeros(len(PROBABILITIES))
     if filled < 2 * least and not isinstance(values, Labels):

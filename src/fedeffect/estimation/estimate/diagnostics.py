@@ -277,5 +277,8 @@ def _coding(count: int, where: str) -> Diagnostic:
         return Diagnostic(
             "coding", 0.0, "pass", "No column seems to be in other units or codes than the network's."
         )
-    sentence = f"Other units or codes than the network's seem to be used in {where}. Check the mapping."
+    sentence = (
+        f"There are no values, or other units or codes than the network's, in {where}. Check the mapping: "
+        "a covariate with no values is not adjusted for."
+    )
     return Diagnostic("coding", float(count), "fail", sentence)
