@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.patience import GRACE_S
 from fedeffect.wire import api
 from fedeffect.wire.pki import Identity
 from tests.simulation.loop import now
@@ -119,7 +120,7 @@ def test_nobody_waits_for_a_site_that_holds_the_study_for_approval(simulated):
         await net.start(FIVE)
         net.sites["s2"].holds = True
         study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 0})
-        await net.analyst.until(study, within_s=4)  # three rounds' grace would be 6
+        await net.analyst.until(study, within_s=GRACE_S[0])  # not even one round's grace
         assert absent(await net.analyst.result(study)) == ["s2"]
 
 

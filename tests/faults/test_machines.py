@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -124,11 +125,23 @@ def test_a_node_that_starts_on_a_full_disk_says_so_and_waits(tmp_path, name, roo
 
 
 def test_a_study_survives_the_death_of_the_workers(tmp_path):
+    """The study is a new one, as a repeat is served from memory and needs no worker."""
     with running(tmp_path, 1) as network:
-        expected = digests(network, [network.client.submit(STUDY)])
         (coordinator,) = network.coordinators
-        studies = under_way(network)
-        for pid in descendants(network.nodes[coordinator]["pid"]):
+        network.finish(network.client.submit(STUDY))
+        helpers = descendants(network.nodes[coordinator]["pid"])
+        workers = [pid for pid in helpers if b"spawn_main" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+        assert workers
+        for pid in workers:
+            os.kill(pid, signal.SIGSTOP)
+        study = network.client.submit(another := STUDY | {"seed": 1})
+        eventually(lambda: network.client.show(study).status.waiting_for == ())
+        assert network.client.show(study).state == "pending"
+        for pid in helpers:
             with suppress(ProcessLookupError):  # a pool that has lost one worker ends the others itself
                 os.kill(pid, signal.SIGKILL)
-        assert digests(network, studies) == expected
+        disturbed = digests(network, [study])
+        assert "a worker process died" in (network.home_of(coordinator) / "node.log").read_text()
+        network.kill(coordinator)
+        network.restart(coordinator)
+        assert digests(network, [network.client.submit(another)]) == disturbed
