@@ -86,7 +86,7 @@ def test_a_result_with_every_optional_part_missing_still_has_its_headline():
         transfer=t.Transfer(("only",), ((1.0,),)),
     )
     html = pages.report_page(Shown(shown(bare)), STUDY)
-    assert "20.0 fewer events per 1,000 patients" in html
+    assert "20.0 fewer events per 1,000 patients with treatment, by time 1 of follow-up." in html
     assert not re.search(r"\b(None|nan|inf)\b", html)
 
 

@@ -97,6 +97,11 @@ def held_run(sites, study, scratch):
     assert not list(scratch.glob("fedeffect-*"))
 
 
+def test_a_column_that_the_policy_hides_is_not_just_called_unknown(sites, study, tmp_path):
+    (policy := tmp_path / "policy.toml").write_text("[release]\nmin_cell = 50\n")
+    assert "policy allows" in fedeffect("run", study, "--sites", sites, "--policy", policy, expect=2).stderr
+
+
 def test_run_ends_when_a_site_dies(sites, study, tmp_path):
     with held_run(sites, study, tmp_path / "scratch") as run:
         os.kill(descendants(run.pid)[-1], signal.SIGKILL)

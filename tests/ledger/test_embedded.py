@@ -131,6 +131,7 @@ async def test_a_backup_of_a_running_ledger_restores_and_a_damaged_one_is_refuse
     digest = await ledger.put_file(b"summary")
     await ledger.create("key", b"value", [digest])
     assert back_up(config.folder, tmp_path / "backup") == 1
+    assert {folder.stat().st_mode & 0o777 for folder in (config.folder, tmp_path / "backup")} == {0o700}
     with pytest.raises(LedgerError, match="running"):
         restore(tmp_path / "backup", config.folder)
     restore(tmp_path / "backup", tmp_path / "new")

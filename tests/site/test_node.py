@@ -285,6 +285,14 @@ async def test_a_stopped_site_can_withdraw(site):
     assert [entry.kind for entry in operator.release_log(site.home.path)] == ["withdrawal"]
 
 
+async def test_a_site_that_withdraws_while_stopped_keeps_no_rows_either(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    site.kill()
+    await asyncio.to_thread(operator.withdraw, site.home.path)
+    assert not list(site.home.data.iterdir())
+
+
 async def test_a_study_over_the_memory_limit_is_declined_and_the_next_is_not(site):
     site.home.policy_file.write_text(ALLOW_ALL + "[resources]\nmemory_mb = 256")
     site.start(NEVER_FINISHES_SEED_1.replace("workspace.check", "hoard = b'x' * 2**28; workspace.check"))

@@ -121,7 +121,7 @@ def _headline(estimate: "Estimate", truths: Truths | None) -> Group:
         grid.add_row(text("True effect", "bold"), text(wording.number(truths.effect, places), "bold green"))
     for name, value in wording.key_figures(estimate):
         grid.add_row(text(name, "dim"), text(value))
-    return Group(grid, "", text(wording.in_words(estimate.effect, estimate.outcome_type)))
+    return Group(grid, "", text(wording.in_words(estimate)))
 
 
 def _subgroups(estimate: "Estimate", truths: Truths | None) -> Table:

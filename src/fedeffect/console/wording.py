@@ -82,18 +82,21 @@ def interval(value: Estimated | None, places: int | None = None) -> str:
     return f"{number(value.estimate, places)} ({span(value, places)})"
 
 
-def in_words(effect: Estimated | None, outcome_type: str) -> str:
+def in_words(estimate: "Estimate") -> str:
     """The headline for someone who does not read intervals."""
-    if effect is None or effect.estimate is None or effect.low is None or effect.high is None:
+    effect = estimate.effect
+    if effect is None:
         return "The effect could not be estimated."
     places, lower = decimals(effect), effect.estimate < 0
-    if outcome_type == "continuous":
+    if estimate.outcome_type == "continuous":
         size = f"The outcome is {number(abs(effect.estimate), places)} {'lower' if lower else 'higher'}"
     else:
         per_thousand = number(abs(effect.estimate) * 1000, max(0, places - 3))
         size = f"{per_thousand} {'fewer' if lower else 'more'} events per 1,000 patients"
+    curve = estimate.survival.curve if estimate.survival else ()
+    horizon = f", by time {curve[-1].time:g} of follow-up" if curve else ""
     doubt = " The interval includes no effect." if effect.low <= 0 <= effect.high else ""
-    return f"{size} with treatment.{doubt}"
+    return f"{size} with treatment{horizon}.{doubt}"
 
 
 def plural(amount: int, noun: str) -> str:

@@ -123,7 +123,7 @@ async def _listen(
 ) -> None:
     scratch = home.data / "scratch"
     shutil.rmtree(scratch, ignore_errors=True)
-    scratch.mkdir()
+    scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
     handlers = Handlers(coordinator, results, metrics, scratch)
     door = Door(coordinator.parts, metrics)

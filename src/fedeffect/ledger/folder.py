@@ -24,7 +24,7 @@ RECORDS, FILES = "records.db", "files"
 @contextmanager
 def locked(folder: Path) -> Iterator[None]:
     """Two runs on one disk would count as two witnesses."""
-    folder.mkdir(parents=True, exist_ok=True)
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         try:
@@ -105,7 +105,7 @@ def back_up(folder: Path, destination: Path) -> int:
         raise LedgerError(f"{destination} is not empty; move its contents away first")
     destination.absolute().parent.mkdir(parents=True, exist_ok=True)
     with TemporaryDirectory(dir=destination.absolute().parent) as scratch:
-        (draft := Path(scratch) / "ledger").mkdir()
+        (draft := Path(scratch) / "ledger").mkdir(mode=0o700)
         try:
             with closing(sqlite3.connect(folder / RECORDS)) as source:
                 source.execute("vacuum into ?", [str(draft / RECORDS)])

@@ -1,6 +1,7 @@
 """What a hospital's operator can do to its site, whether or not the node is running."""
 
 import asyncio
+import shutil
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -75,6 +76,8 @@ def withdraw(home: Path) -> None:
 
     async def tell_network() -> None:
         with open_gate(site) as (gate, _):
+            for folder in filter(Path.is_dir, site.data.iterdir()):  # the copies of the table
+                shutil.rmtree(folder)
             async with Dialler(site) as dialler:
                 name = site.credential().identity.name
                 await Link(name, dialler, Events()).send(gate.release(Withdrawal(), site.policy()))

@@ -24,11 +24,13 @@ class Offer(Struct, frozen=True):
 Catalog = Mapping[str, Collection[Offer]]
 """For each column, what each site that has it offers."""
 
+_HIDDEN = "A site offers only the columns that its policy allows."
+
 
 def check_columns(question: Question, catalog: Catalog) -> None:
     for _, column in uses(question):
         if column not in catalog:
-            raise StudyError(unknown("column", column, catalog))
+            raise StudyError(f"{unknown('column', column, catalog)} {_HIDDEN}")
     for role, column in measures(question):
         if _kinds(catalog[column]) == {"text"}:
             raise StudyError(f"Column {column!r} holds text, but the {role.replace('_', '-')} needs numbers.")
