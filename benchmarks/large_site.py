@@ -8,7 +8,6 @@ The table is made in FOLDER unless it is there. Memory is the peak of the site's
 import json
 import os
 import resource
-import subprocess
 import sys
 import time
 from contextlib import suppress
