@@ -32,7 +32,7 @@ Reads do not use the arbiter; their longest wait was about 0.1 s at the median w
 with 32 writers, 200-800 records a second for etcd and 125-425 for Paxos, as the machine's load varied. A week needs about 2,000.
 
 The prototype, on etcd 3.5.16, had write gaps of 0.36 s (once 1.3 s) against 0.09 s at a restart, and 0.79 s against 0.09 s after
-a kill. **Neither has met a real partition in these figures.**
+a kill.
 
 ## What etcd took
 
@@ -55,7 +55,30 @@ a kill. **Neither has met a real partition in these figures.**
 - **Its own certificate authority.** etcd admits any certificate from a trusted root, so coordinators have a root that signs nobody else.
 - **`PR_SET_PDEATHSIG`,** so that `kill -9` of a coordinator takes its etcd too. That ties replication to Linux.
 
-## Verdict so far
+## On separate machines
 
-On one machine Paxos pauses writes for less at a rejoin (0.1-0.2 s against 0.3-0.4 s), with a third of the code, and the only stalls over 2 s
-whose cause we could not confirm were etcd's. etcd stays the default until both have run through real partitions on separate machines.
+Loopback has no real partitions, and runs made one after the other meet different loads. So we ran two whole networks, one with each
+arbiter, on the same five 2-core machines for 32 minutes, and each fault struck both. [docs/promises.md](../docs/promises.md#on-separate-machines)
+has the set-up and the table by kind. Both passed every check.
+
+These are the 32 faults in which one coordinator died, lost its disk, was paused or was cut off; 12 of them were partitions. Cells are the median
+and the maximum, in seconds. The difference is the mean over the pairs, with its standard error.
+
+| | etcd | Paxos | etcd less Paxos | etcd was slower in |
+|---|---|---|---|---|
+| Longest call during the fault | 1.47, 4.1 | 1.50, 3.3 | -0.04 ± 0.13 | 16 of 32 |
+| Longest call after it | 1.21, 3.9 | 1.39, 2.4 | 0.13 ± 0.14 | 17 of 32 |
+| Longest time with no write acknowledged | 0.91, 1.5 | 0.86, 1.5 | 0.04 ± 0.06 | 17 of 32 |
+| A write between faults | 0.20, 2.7 | 0.15, 3.5 | | |
+
+**Loopback misled us.** There Paxos won the rejoins. Here neither that nor the cost of an election can be seen.
+The likely reason is that a client takes about a second to notice a silent coordinator, and busy cores add as much again, which hides the
+arbiter's 0.3 s. The run cannot rule out a difference of that size. The two networks also shared their cores, so the work of starting etcd slowed Paxos too.
+
+The worst waits had nothing to do with the arbiter. A coordinator with a slow disk went on answering pings, so its clients stayed with it for up to 24 s.
+The simulator's `nuisance` scenario missed this because it asks only the healthy replicas.
+
+## Verdict
+
+A tie in safety and in outages. Paxos has a third of the code, needs no second program, and writes about 0.05 s sooner when nothing is wrong.
+That is not enough to give up code that many people have tested, so etcd stays the default, and Paxos stays as a tested choice.

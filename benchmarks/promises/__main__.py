@@ -47,7 +47,7 @@ def record(fleet: Path, folder: Path, seconds: float, submitters: int, patience:
 def check(fleet: Path, folder: Path) -> None:
     """Print the probe's waits and the verdict. Exits with 1 if a promise was broken."""
     record = Record.of(read_lines(folder))
-    print(*outages.gaps(record), *outages.by_fault(record, folder), *verdict.extent(record), sep="\n")
+    print(*outages.gaps(record), *outages.by_fault(record), *verdict.extent(record), sep="\n")
     found = verdict.violations(record, Counts.of_each_question(Fleet(fleet).world))
     for name, sentences in found.items():
         print(f"{f'FAILED {len(sentences)}' if sentences else 'ok':10} {name}")

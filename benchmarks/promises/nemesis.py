@@ -17,7 +17,7 @@ from benchmarks.fleet import Fleet
 from benchmarks.promises import faults, nodes, run
 from benchmarks.promises.faults import Strike
 from benchmarks.promises.nodes import Host, Node
-from benchmarks.promises.outages import EPISODES, Episode
+from benchmarks.promises.record import EPISODES, Episode
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.wire import api
 from fedeffect.wire.home import Replica

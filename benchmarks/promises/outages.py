@@ -5,13 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
-from pathlib import Path
-
-import msgspec
 
 from benchmarks.promises.record import Call, Record
 
-EPISODES = "faults.jsonl"
 SLOW_S, TARGET_S = 1.0, 2.0
 KINDS = {"reads": ("show",), "writes": ("submit", "cancel")}
 
@@ -66,24 +62,13 @@ def _gaps(record: Record, kind: str) -> Iterator[Gap]:
         )
 
 
-@dataclass(frozen=True)
-class Episode:
-    """One fault, in Unix time: it struck, it ended, and every coordinator served again."""
-
-    kind: str
-    victims: tuple[str, ...]
-    start: float
-    ended: float
-    whole: float
-
-
-def by_fault(record: Record, folder: Path) -> Iterator[str]:
+def by_fault(record: Record) -> Iterator[str]:
     """A table of the probe's longest call in each fault and each return, if the faults were logged."""
-    if not (folder / EPISODES).exists():
+    if not record.episodes:
         return
     zero, calls = record.began.unix, [call for call in record.calls if call.actor == "probe"]
     waits = defaultdict(list)
-    for each in msgspec.json.Decoder(Episode).decode_lines((folder / EPISODES).read_bytes()):
+    for each in record.episodes:
         start, ended, whole = each.start - zero, each.ended - zero, each.whole - zero
         during = [call for call in calls if call.end > start and start - SLOW_S < call.start < ended]
         after = [call for call in calls if ended <= call.start < whole + SLOW_S]

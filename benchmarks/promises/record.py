@@ -9,7 +9,7 @@ from typing import Any, Literal, Self
 
 import msgspec
 
-FILE = "record.jsonl.gz"
+FILE, EPISODES = "record.jsonl.gz", "faults.jsonl"
 NO_ANSWER = 0
 
 Verb = Literal["submit", "show", "estimate", "export", "exports", "cancel", "close", "list"]
@@ -133,6 +133,17 @@ class Phase(Part, frozen=True, tag=True):
     at: float
 
 
+@dataclass(frozen=True)
+class Episode:
+    """One fault, in Unix time: it struck, it ended, and every coordinator served again."""
+
+    kind: str
+    victims: tuple[str, ...]
+    start: float
+    ended: float
+    whole: float
+
+
 Line = Began | Posed | Content | Call | Audited | Stalled | Phase
 
 
@@ -144,10 +155,11 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     audits: dict[str, Audited] = field(default_factory=dict)
     stalls: list[Stalled] = field(default_factory=list)
+    episodes: list[Episode] = field(default_factory=list)
     phases: dict[str, float] = field(default_factory=dict)
 
     @classmethod
-    def of(cls, lines: Iterable[Line]) -> Self:
+    def of(cls, lines: Iterable[Line | Episode]) -> Self:
         began, *rest = lines
         assert isinstance(began, Began)
         record = cls(began)
@@ -165,6 +177,8 @@ class Record:
                     record.stalls.append(line)
                 case Phase():
                     record.phases[line.name] = line.at
+                case Episode():
+                    record.episodes.append(line)
         return record
 
     def sightings(self) -> dict[str, list[tuple[Call, Seen]]]:
@@ -185,7 +199,9 @@ class Record:
         return f"{call.actor}'s {call.verb} via {call.via or 'any'} at {start:.3f}-{end:.3f}"
 
 
-def read_lines(folder: Path) -> list[Line]:
-    decoder = msgspec.json.Decoder(Line)
+def read_lines(folder: Path) -> list[Line | Episode]:
+    """The record, and then the faults if they were logged."""
+    decoder, faults = msgspec.json.Decoder(Line), folder / EPISODES
+    episodes = msgspec.json.Decoder(Episode).decode_lines(faults.read_bytes()) if faults.exists() else []
     with gzip.open(folder / FILE) as file:
-        return [decoder.decode(line) for line in file]
+        return [*map(decoder.decode, file), *episodes]

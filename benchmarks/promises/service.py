@@ -10,6 +10,9 @@ from benchmarks.promises.record import NO_ANSWER, Record
 
 STEADY_S = 2.0
 """A coordinator that answers its own reader at least this often is serving."""
+CUTS_OFF = ("cut", "cut-from-peers", "cut-one-way", "one-way-in", "one-way-out", "no-majority", "unplug")
+INJECTION_S = 1.5
+"""How long a logged fault may take to begin, or to be lifted."""
 BLAMES_A_FAULT = ("unexpected fault", "more memory", "cannot read its table", "refused the site's summary")
 
 
@@ -26,6 +29,17 @@ def clients_fail_over(record: Record) -> Iterator[str]:
                 if during and all(b - a < STEADY_S for a, b in pairwise([call.start, *during, call.end])):
                     yield f"{record.when(call)} gave up, though {via} answered reads all the while"
                     break
+
+
+def the_cut_off_do_not_answer(record: Record) -> Iterator[str]:
+    """A coordinator without a majority may not answer from what it holds, even if that is still right."""
+    for episode in record.episodes:
+        if episode.kind in CUTS_OFF:
+            start, end = episode.start - record.began.unix, episode.ended - record.began.unix
+            for call in record.calls:
+                within = start + INJECTION_S < call.start and call.end < end - INJECTION_S
+                if within and call.via in episode.victims and call.status == 200:
+                    yield f"{record.when(call)} was answered during the {episode.kind} at {episode.start:.3f}"
 
 
 def faults_drop_no_site(record: Record) -> Iterator[str]:

@@ -19,6 +19,7 @@ OF_THE_RECORD = (
     history.listings_agree,
     history.only_a_full_queue_refuses,
     service.clients_fail_over,
+    service.the_cut_off_do_not_answer,
     service.faults_drop_no_site,
     history.only_documented_errors,
     estimates.never_partial,

@@ -11,6 +11,7 @@ from benchmarks.promises.record import (
     Began,
     Call,
     Content,
+    Episode,
     Phase,
     Posed,
     Record,
@@ -108,6 +109,7 @@ def sound():
         "first": call("show", 10, "late", seen("late", "published", 1, False, 1, "early")),
         "overlapping": call("show", 10.5, "late", seen("late"), end=15),
         "unavailable": call("show", 12, "late", via="b", status=503),
+        "cut": Episode("cut", ("b",), start=8, ended=18, whole=19),
         "gave up": call("show", 9.5, "late", status=0, end=19.5, answer=Answer(error="Unreachable")),
         "strict sent": call("submit", 25, title="strict", status=0),
         "second": call("show", 20, "late", seen("late", "published", 2, True, 2, "whole")),
@@ -151,6 +153,7 @@ def reverse_listing(lines):
 
 
 DOCTORED = [
+    ("the_cut_off_do_not_answer", change("first", via="b")),
     ("clients_fail_over", serve_throughout),
     (
         "faults_drop_no_site",
