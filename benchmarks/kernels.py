@@ -38,7 +38,7 @@ def added(add: Callable[..., None], arguments: tuple[Any, ...], *shape: int) -> 
 
 def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     columns = Columns([Covariate(levels=0 if j < 25 else 2, blanks=False) for j in range(50)])
-    fmap = columns.compile(seeded_terms(columns, FEATURES, 0))
+    fmap = columns.compile(seeded_terms(columns, FEATURES, 0)).outer
     codes = np.vstack([rng.normal(0, 400, (25, ROWS)), rng.integers(0, 2, (26, ROWS))]).astype(np.int16)
     block = exact.features(fmap, codes)
     head, most, parents = block[:600], block[:1600], block[600:664]
