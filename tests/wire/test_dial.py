@@ -85,6 +85,15 @@ async def test_a_slow_call_is_not_given_up_while_its_coordinator_answers_pings(d
     assert await dialler.fetch(api.BUNDLE, study="s") == b"slow"
 
 
+async def test_a_coordinator_that_answers_only_pings_does_not_hold_an_analyst(dial):
+    async def stuck_on_its_disk(request):
+        return await (sound if request.path == api.PING.path else paused)(request)
+
+    dialler = await dial(stuck_on_its_disk, sound)
+    assert await dialler.fetch(api.SITES) == b"whole"
+    assert dialler._preferred == 1
+
+
 async def test_a_pause_that_has_ended_does_not_make_the_next_one_slower_to_notice(dial):
     awake = asyncio.Event()
 

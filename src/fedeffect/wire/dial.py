@@ -25,6 +25,9 @@ Query = Mapping[str, str | int | float | None] | None
 Body = msgspec.Struct | bytes | None
 
 RETRY_AFTER_S = 0.1
+SECOND_OPINION_S = 1.0
+"""A coordinator with a slow disk still answers pings, so a person's overdue call also goes to one other.
+Sites' calls do not: a thousand of them, doubled, would turn a busy spell into an overload."""
 LARGE_BODY_BYTES = 64 << 10
 
 
@@ -44,7 +47,8 @@ class Dialler:
         self._context = home.client_context()
         self._patience_s = patience_s
         self._preferred = 0
-        self._first_beat_s = BEAT_S[1] if home.credential().identity.role == "site" else BEAT_S[0]
+        self._is_site = home.credential().identity.role == "site"
+        self._first_beat_s = BEAT_S[1] if self._is_site else BEAT_S[0]
 
     async def __aenter__(self) -> Self:
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=SILENT_S)
@@ -68,7 +72,9 @@ class Dialler:
 
     async def fetch(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> bytes:
         """Make a call, and return its answer undecoded."""
-        return await self._race(route.method, route.url(**parts), body, query, aiohttp.ClientResponse.read)
+        due_s = None if self._is_site else float((query or {}).get("wait_s") or 0) + SECOND_OPINION_S
+        read = aiohttp.ClientResponse.read
+        return await self._race(route.method, route.url(**parts), body, query, read, due_s)
 
     async def page(self, path: str) -> tuple[str, bytes]:
         """The content type and content of one of the console's pages."""
@@ -93,7 +99,9 @@ class Dialler:
 
         await self._race(route.method, route.url(**parts), None, query, save)
 
-    async def _race(self, method: str, path: str, body: Body, query: Query, read: Reader[T]) -> T:
+    async def _race(
+        self, method: str, path: str, body: Body, query: Query, read: Reader[T], due_s: float | None = None
+    ) -> T:
         is_message = isinstance(body, msgspec.Struct)
         options: dict[str, Any] = {
             "data": msgspec.json.encode(body) if is_message else body,
@@ -105,7 +113,7 @@ class Dialler:
             is_large=len(options["data"] or b"") > LARGE_BODY_BYTES,
         )
         try:
-            winner, answer = await race.run(self._lines, self._preferred, self._patience_s)
+            winner, answer = await race.run(self._lines, self._preferred, self._patience_s, due_s)
         finally:
             await race.stop()
         self._preferred = self._lines.index(winner)
@@ -122,13 +130,16 @@ class _Race(Generic[T]):
         self._running: dict[Line, tuple[asyncio.Task[T], int]] = {}
         self._causes: dict[str, str] = {}
 
-    async def run(self, lines: list[Line], index: int, patience_s: float) -> tuple[Line, "asyncio.Task[T]"]:
+    async def run(
+        self, lines: list[Line], index: int, patience_s: float, due_s: float | None
+    ) -> tuple[Line, "asyncio.Task[T]"]:
         """The first attempt to be answered, with a yes or a no."""
         clock = asyncio.get_running_loop().time
         began, rest_s = clock(), RETRY_AFTER_S
         while True:
             line = lines[index]
-            await self._try(line)
+            await self._try(line, due_s)
+            due_s = None
             for finished, (task, _) in list(self._running.items()):
                 if task.done():
                     if not isinstance(error := task.exception(), Failed):
@@ -149,8 +160,8 @@ class _Race(Generic[T]):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def _try(self, line: Line) -> None:
-        """Returns when any attempt ends, or this line falls silent."""
+    async def _try(self, line: Line, due_s: float | None) -> None:
+        """Returns when any attempt ends, this line falls silent, or its answer is overdue."""
         task, cuts = self._running.get(line, (None, line.cuts))
         if task is not None and line.cuts > cuts and not self._is_large and task.cancel():
             task = None  # after a long cut TCP may not resend for a minute, but a new connection works
@@ -159,7 +170,7 @@ class _Race(Generic[T]):
         watch = asyncio.create_task(line.until_silent(suspicious="no answer" in self._causes.values()))
         try:
             attempts = [task for task, _ in self._running.values()]
-            await asyncio.wait([*attempts, watch], return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait([*attempts, watch], timeout=due_s, return_when=asyncio.FIRST_COMPLETED)
         finally:
             watch.cancel()
         if watch.done():
