@@ -35,3 +35,22 @@ checked against that hash on first use, and rebuilt if damaged.
 - **One bad column must not stop a site.** Real extracts carry free text and timestamps that no study uses. An
   ambiguous column is set aside with its reason. Reading it as text would have been silent, and wrong: one `<0.1`
   would turn a lab value into hundreds of rare categories, and the confounder would go unadjusted.
+
+## What the libraries let through
+
+We had assumed that a format's own reader fails on a bad file. Some seventy small odd files, each read through the
+snapshot builder, showed where it does not. None of these gave an error.
+
+| Input | What happened | Now |
+|---|---|---|
+| An unclosed quote in a CSV file's last column | Arrow ran it to the end of the file: 501 rows of 5,501 | Refused. Such a cell has a row's separators for each line break |
+| `missing = ["999"]` | Honoured in CSV text, but not for `999.0` nor in Parquet | Applied to numbers too, and never to the identifier |
+| A date saved by pandas as a timestamp | Its text sorted after the date, so `<= '2024-12-31'` lost that day | Midnight is written as its date |
+| Bytes, and durations | Became categories such as `4d` | Set aside, with the remedy |
+| A changed Parquet page that has a checksum | Arrow checks only when asked | Asked |
+| A Delta folder | Replaced files were read beside current ones | Refused |
+| A cut SAS transport file | 134,117 rows of 140,000 | Refused, unless the cut falls on an 80-byte boundary |
+| PostgreSQL's NUMERIC under Arrow 17 | Categories; found by installing every dependency at its floor | The floor is 18 |
+
+Banning line breaks in cells would have been simpler for the first, but extracts with notes have them. Python's strict
+`csv` reader would have meant one more pass over every file.
