@@ -12,11 +12,11 @@ from fedeffect.estimation.cohort.profile import read_profile
 from fedeffect.estimation.disclosure import FlagSpan
 from fedeffect.estimation.protocol import BadSummary, Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import survey
+from fedeffect.estimation.score import isolation, survey
 from fedeffect.estimation.score.reading import read_summary
 from fedeffect.exact.message import Message
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import BINARY, run, study, ward, wards
+from tests.estimation.pipeline.wards import BINARY, rows_of, run, study, ward, wards
 
 
 def sums_of(finished, site="site_0"):
@@ -110,6 +110,67 @@ def test_the_gram_matrix_shows_no_small_overlap_rare_level_or_rare_value():
     assert {basis.names[column] for column in sums.basis.levelled} == {"b", "payer = c", "visits"}
     assert np.linalg.matrix_rank(sums.basis.gram) == 2
     assert sums.subgroups["b"].rows == 503
+
+
+def levelled(finished, site="site_0"):
+    names = ScoreRequest.read(finished.request).basis.names
+    return {names[column] for column in sums_of(finished, site).basis.levelled}
+
+
+def with_a_few_odd_patients(kind, rows, few):
+    """Two sites, a study's changes, and the number that could isolate `few` treated patients of the first."""
+    sites, random = wards(rows, 4000), np.random.default_rng(1)
+    for columns in sites.values():
+        size = len(columns["age"])
+        columns["x"] = random.normal(size=size) if kind == "cosines" else random.integers(1, 6, size) * 1.0
+        columns["marked"] = random.integers(0, 2, size) * 1.0
+    here, subgroups, modifiers = sites["site_0"], {}, ["x"]
+    odd = np.isin(np.arange(rows), np.flatnonzero(here["treated"] * (1 - here["diabetes"]))[:few])
+    usual = here["marked"] + 1
+    if kind in ("subgroup", "beside others"):
+        here["x"], subgroups = np.where(odd, 5, usual), {"two": "x >= 2"}
+        modifiers += ["age", "lab", "diabetes"] * (kind == "beside others")
+    elif kind == "no rare value":
+        here["x"], subgroups = np.where(odd, 3 - usual, usual), {"marked": "marked = 1"}
+    elif kind in ("square", "cosines"):
+        here["x"] = np.where(odd, 0 if kind == "cosines" else 5, usual)
+    elif kind == "nearly constant":
+        here["x"] = np.where(odd, 4.0, 5.0)
+    elif kind == "product":
+        here["x"], modifiers = here["x"] * (here["diabetes"] + odd), ["x", "diabetes"]
+    return sites, {"covariates": modifiers, "modifiers": modifiers, "subgroups": subgroups}
+
+
+@pytest.mark.parametrize(
+    "kind", ["subgroup", "beside others", "no rare value", "square", "cosines", "nearly constant", "product"]
+)
+@pytest.mark.parametrize(("rows", "few"), [(400, 1), (400, 10), (5000, 1), (5000, 10), (5000, 11)])
+def test_a_number_is_levelled_only_if_its_terms_would_isolate_a_few_patients(kind, rows, few):
+    sites, changes = with_a_few_odd_patients(kind, rows, few)
+    finished = run(sites, **changes)
+    assert (levelled(finished), levelled(finished, "site_1")) == ({"x"} if few < 11 else set(), set())
+    assert all(sums_of(finished).subgroups.values())
+
+
+def test_one_patients_outcome_is_not_a_number_less_a_subgroup():
+    sites, changes = with_a_few_odd_patients("subgroup", 400, 1)
+    sites["site_1"] = rows_of(sites["site_1"], slice(500))
+    arms = sums_of(run(sites, **changes)).basis.arms
+    assert np.linalg.matrix_rank(arms[1][:-1, :-1]) == 2  # everyone, and the subgroup
+
+
+def test_an_odd_patient_is_found_beyond_the_first_rows(monkeypatch):
+    monkeypatch.setattr(isolation, "_FIRST_ROWS", 1)
+    monkeypatch.setattr(isolation, "_BLOCK_ROWS", 300)
+    sites, changes = with_a_few_odd_patients("beside others", 2000, 2)
+    assert levelled(run(sites, **changes)) == {"x"}
+
+
+def test_continuous_modifiers_are_kept_at_small_sites():
+    finished = run(wards(3000, 400, 150, 80, 60, 45), modifiers=["age", "lab"])
+    released = [site for site in finished.summaries if sums_of(finished, site).basis]
+    assert len(released) == 6
+    assert not any(levelled(finished, site) for site in released)
 
 
 def test_each_arms_regression_is_released_only_where_no_cell_of_an_arm_is_small():

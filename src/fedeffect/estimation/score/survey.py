@@ -14,6 +14,7 @@ from fedeffect.estimation.nuisance.inputs import BLANK
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.basis import Basis
+from fedeffect.estimation.score.isolation import isolating_number
 from fedeffect.exact.random import Stream
 from fedeffect.study.conditions import Mask
 
@@ -77,6 +78,8 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
     for column, term in enumerate(basis.terms, 1):
         if term.kind == "number" and is_small(_minority(request, term.source, tallies), limits).any():
             levelled[column] = 0.0
+    while number := isolating_number(basis, cohort, subgroups, levelled, limits):
+        levelled[number] = 0.0
     controls = (tallies["control patients"] >= limits.min_cell).all(0)
     cells["negative controls"] = tallies["control patients"][:, controls].ravel().tolist()
     complete = limits.min_cell == 1 or not any(cohort.census.unknown)
