@@ -45,6 +45,28 @@ basis, whose Gram matrix holds each pair's count outright.
 
 These were reasoned through, not measured.
 
+## A number can isolate a patient too
+
+The leverage test saw only flags. A tester took `stents`, which was 1 or 2 but 5 for one patient, with the subgroup
+`stents >= 2`. The number less a constant and the flag was zero for everyone else, and gave that patient's outcome
+exactly. Cosines, a square, or a product with a flag (a dose that one non-user has) do the same with no subgroup.
+
+| Option | Trouble |
+|---|---|
+| Pool rare values into a neighbour | Misses a number with no rare value that differs from a flag in one patient |
+| The leverage bound on every term | Ten average leverages reach 1 once an arm has under 10q patients, so small sites would lose age |
+| **Search for an isolating combination, and level the number in it** | Not a proof |
+
+The first two were reasoned through, not measured. The search sets aside the patient with most leverage, up to 55
+times. A leverage of 1 yields a combination, whose patients are then counted. It found 479 of 480 planted sets of 1 to
+10 patients, among 30 to 3,000 rows and 3 to 40 heavy-tailed terms. The first 1,024 rows usually clear a site, so it
+took 0.012 s at 500,000 rows and 30 terms.
+
+Any r terms can be made zero at r - 1 points, so a very small arm always has such a combination. My first rule, that it
+be zero on 2r patients, cost one country of the stroke trial its age term through ties. Asking for r distinct points
+cost up to two. It now must be zero at 2r points, or at points with three patients each on average. No country then
+loses a term, with age alone or with blood pressure, delay, sex and a subgroup.
+
 ## Diagnostics are rounded, not tested
 
 Balance has a sum for each of up to 2,000 flags, so the leverage test would cost a Gram matrix. Counts and differences
@@ -101,4 +123,5 @@ The rows are those of `tests/estimation/pipeline/wards.py`, and DoubleML had the
 
 An arm's event total can be derived however small it is, since withholding it would select sites by their outcomes.
 So can the events between two points of a survival curve. A sum of squares shows roughly how large one extreme outcome
-was. Cosines of a modifier with few distinct values could count its rare values, so such a modifier gets none.
+was. A combination of basis terms can be nearly, but not exactly, zero for all but an outlier. Products of two terms
+in the Gram matrix, other than a number's square and pairs of flags, are not searched, and may count a rare value.

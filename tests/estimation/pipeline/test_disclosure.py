@@ -122,7 +122,7 @@ def with_a_few_odd_patients(kind, rows, few):
     sites, random = wards(rows, 4000), np.random.default_rng(1)
     for columns in sites.values():
         size = len(columns["age"])
-        columns["x"] = random.normal(size=size) if kind == "cosines" else random.integers(1, 6, size) * 1.0
+        columns["x"] = random.normal(size=size) if kind == "cosines" else random.integers(1, 4, size) * 1.0
         columns["marked"] = random.integers(0, 2, size) * 1.0
     here, subgroups, modifiers = sites["site_0"], {}, ["x"]
     odd = np.isin(np.arange(rows), np.flatnonzero(here["treated"] * (1 - here["diabetes"]))[:few])

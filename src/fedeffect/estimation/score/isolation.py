@@ -165,13 +165,13 @@ def _orthonormal(terms: Floats) -> tuple[Floats, list[Floats]]:
 def _sparse(axes: Floats, patient: NDArray[np.int64], limits: Limits) -> Iterator[Floats]:
     """Sets aside the patient with most leverage, again and again, keeping the axes orthonormal on the rest.
 
-    A row whose leverage reaches 1 is the last that some combination covers. Any r terms can be made zero on
-    r - 1 patients, so in a very small arm a combination counts only if it is zero on 2r.
+    A row whose leverage reaches 1 is the last that some combination covers.
     """
     if not len(axes):
         return
     rows, patient = len(patient), np.unique(patient, return_inverse=True)[1]
-    left, spare = np.ones(rows, bool), int(patient.max()) + 1 - 2 * len(axes)
+    points = axes[:, :rows]
+    left, spare = np.ones(rows, bool), int(patient.max()) + 1 - len(axes)
     for _ in range(min(_TRIES * limits.min_cell, spare)):
         leverage = np.bincount(patient, total(axes[:, :rows] * axes[:, :rows], 0) * left)
         for row in np.flatnonzero(left & (patient == leverage.argmax())):
@@ -183,5 +183,16 @@ def _sparse(axes: Floats, patient: NDArray[np.int64], limits: Limits) -> Iterato
                 axes = axes + own * (combination / (root * (1 + root)))
                 continue
             axes = axes - own * (combination / share)
-            if len(np.unique(patient[_nonzero(combination[:rows])])) < limits.min_cell:
+            covered = _nonzero(combination[:rows])
+            if len(np.unique(patient[covered])) < limits.min_cell and not _by_chance(points[:, ~covered]):
                 yield combination[rows:]
+
+
+def _by_chance(zeros: Floats) -> bool:
+    """Any r terms can be made zero at r - 1 points, and at more with a flag's help: most of a very small arm.
+
+    So a combination counts if it is zero at 2r points, or at fewer that many patients share.
+    """
+    terms, rows = zeros.shape
+    points = np.unique(zeros, axis=1).shape[1]
+    return points < 2 * terms and rows < 3 * points

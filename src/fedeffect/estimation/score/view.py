@@ -15,6 +15,7 @@ class BasisSums:
 
     A flag that would single out a few patients is replaced, in every sum, by its rough mean at the site;
     `levelled` lists those columns. The site then says nothing about them, but its mix is still transported.
+    A number that would do so is replaced by the network's mean.
     """
 
     mix: Floats  # sum psi; (q,)
