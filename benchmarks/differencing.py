@@ -89,8 +89,8 @@ def long_past(rows: int, studies: int, folder: Path) -> None:
     history = History(Database(folder / "site.sqlite"))
     for batch in range(0, studies, 500):
         weights = random.integers(-(2**30), 2**30, (500 * SETS_A_STUDY, BUCKETS))
-        past = [Sketch(each, random.uniform(0, rows / 2), 0) for each in weights]
-        history.record(Clearance(str(batch), frozenset(), tuple(map(Released, past)), tuple(past[:200])))
+        past = tuple(Released(Sketch(each, random.uniform(0, rows / 2), 0)) for each in weights)
+        history.record(Clearance(str(batch), frozenset(), past, past[:200]))
     began = time.perf_counter()
     sets = row_sets(study, MemoryTable(keys, flags))
     sketched = time.perf_counter()

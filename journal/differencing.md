@@ -85,11 +85,36 @@ question about one person. Treating the whole table as a released set would refu
 are three children. So the registered size is rounded down to the cell size, as is the count of rows outside a
 cohort. A cohort near the *complement* of an earlier one is still declined, since rounding can be probed at its edges.
 
+## Three leaks that a later test found
+
+**Padding with blanks.** Groups were sketched over all kept rows, but an outcome is summed only where it is
+recorded. `i < 200` and `i <= 200 OR lost = 1` are 51 patients apart, and their event totals one patient apart. Now
+each group's recorded part is compared too, on a shelf for each column that the outcome reads.
+
+| Option | Verdict |
+|---|---|
+| On the shelf of plain groups | Three blanks put a cohort three patients from itself, so a first study declines |
+| By each column's own blanks | `death_day IS NOT NULL` would make the events a group, and taking part depend on them |
+| **By the outcome's blanks, labelled with the group** | Chosen. The label lets `a` and `a OR b`, whose blanks differ a little, share a cohort |
+
+**A variant over another group.** `y` on two halves, less `y AND i <> 200` on the whole, gave one patient. Comparing
+outcomes over the whole table would catch that, but not once `AND block = 7` is added, and it would refuse an
+unchanged outcome after a refresh that adds three events. So the search for combinations now runs on events too.
+A combination of one wording alone does not count, or a rare outcome could never be asked in a second cohort.
+Subgroups' events are not sketched, so that route stays open.
+
+**Unknown treatments.** Their count is exact, so a cohort with one more such patient showed. Comparing the dropped
+sets would refuse 13 against 15 in unrelated cohorts. The cohorts before the drop are compared instead.
+
+On the trial's seven studies, the sites declined are the same as in the table above, and no subgroup is lost. The
+times and sizes above are from before these shelves, which hold each group again for each outcome column.
+
 ## Wrong guesses
 
 - That exact repeats could be skipped by comparing conditions' text. The same rows are asked for in many words, and
   the same words mean other rows after a refresh. The sketch decides both.
 - That the rows with a recorded outcome should be one more group. A study with three missing outcomes would then
   block every later study of a complete outcome in that cohort. A blank is a third value of the outcome instead.
+- That this was then enough. It covers one cohort, and left padding between two cohorts open.
 - That blanks could then count as shared events. Patients lost to follow-up are blank for every outcome, so any two
   rare outcomes looked like variants. The trial has no such blanks, and did not show it; a test now does.

@@ -139,6 +139,13 @@ def test_bands_that_leave_one_patient_over_are_caught_across_studies(release):
         release(cohort="n BETWEEN 3001 AND 3499")
 
 
+def test_bands_that_leave_one_patient_over_are_caught_under_another_treatment(release):
+    for cohort in BANDS[:3]:
+        release(cohort=cohort)
+    with pytest.raises(TooClose):
+        release(cohort="n <= 2000", treatment="other_drug")
+
+
 def test_pairs_are_still_compared_after_many_other_studies(release):
     columns = patients() | {f"x{i}": np.random.default_rng(i).random(ROWS) < 0.5 for i in range(RECENT)}
     release(columns, cohort="n >= 100")
@@ -251,3 +258,108 @@ def test_a_rare_outcome_goes_through_in_a_clearly_different_cohort(release):
 def test_a_hospital_can_turn_the_check_off(release):
     release(cohort="n >= 100")
     assert release(limits=Release(min_difference=1), cohort="n >= 101") == set()
+
+
+def with_losses():
+    """From 3000 on, patients are lost to follow-up."""
+    columns = patients()
+    columns["fell"] = np.roll(columns["died"], 1)
+    for name in ("died", "days"):
+        columns[name][3000:] = np.nan
+    return columns
+
+
+LOST_OUTCOMES = [
+    {},
+    {"outcome": "days", "outcome_type": "continuous"},
+    {"outcome": "fell", "outcome_type": "survival", "follow_up": FollowUp(time="days", horizon=90)},
+    {"outcome": "fell", "negative_controls": ("died",)},
+]
+
+
+@pytest.mark.parametrize("parts", LOST_OUTCOMES)
+@pytest.mark.parametrize(
+    "cohorts", [("n < 900", "n <= 900 OR n >= 3000"), ("n <= 900 OR n >= 3000", "n < 900")]
+)
+def test_patients_without_an_outcome_cannot_pad_a_cohort(release, parts, cohorts):
+    release(with_losses(), cohort=cohorts[0], **parts)
+    with pytest.raises(TooClose, match="recorded outcome"):
+        release(with_losses(), cohort=cohorts[1], **parts)
+    assert release(with_losses(), cohort=f"{cohorts[0]} OR n BETWEEN 3000 AND 3499", **parts) == set()
+
+
+def test_padding_is_noticed_after_another_outcome_and_in_other_words(release):
+    release(with_losses(), cohort="n < 900")
+    assert release(with_losses(), cohort="n <= 900 OR n >= 3000", outcome="fell") == set()
+    with pytest.raises(TooClose, match="recorded outcome"):
+        release(with_losses(), cohort="n <= 900 OR n >= 3000", outcome="died = 0 AND n >= 0")
+
+
+@pytest.mark.parametrize("padded", ["n <= 900 OR n >= 3500", "n BETWEEN 901 AND 3499"])
+def test_patients_without_an_outcome_cannot_pad_a_subgroup(release, padded):
+    assert release(with_losses(), subgroups={"a": "n < 900", "b": padded}) == {"b"}
+    assert release(with_losses(), subgroups={"c": padded}) == {"c"}
+
+
+def test_patients_without_an_outcome_cannot_pad_a_combination(release):
+    for cohort in BANDS[:3]:
+        release(with_losses(), cohort=cohort)
+    with pytest.raises(TooClose, match="recorded outcome"):
+        release(with_losses(), cohort="n <= 2000 OR n >= 3000")
+
+
+@pytest.mark.parametrize("blanks", [1, 3, 10])
+def test_a_few_blank_outcomes_cost_no_study_and_no_subgroup(release, blanks):
+    columns = patients()
+    columns["fell"] = np.roll(columns["died"], 1)
+    columns["died"][:blanks] = columns["days"][950 : 950 + blanks] = np.nan
+    subgroups = {"a": "n < 900", "b": "n >= 900", "c": "n < 2000"}
+    related = "died = 1 OR days > 60"
+    assert release(columns, subgroups=subgroups, negative_controls=("fell", "days > 90")) == set()
+    for outcome in ("fell", related):
+        assert release(columns, outcome=outcome, subgroups=subgroups) == set()
+
+
+def test_a_negative_control_that_is_nearly_always_blank_costs_no_study(release):
+    columns = patients()
+    columns["days"][6:] = np.nan
+    for cohort in (None, "n < 2000 AND n > 1"):
+        assert release(columns, cohort=cohort, negative_controls=("days > 50",)) == set()
+
+
+@pytest.mark.parametrize("last", range(3))
+@pytest.mark.parametrize("wording", ["died = 1 AND n <> {} AND n < 2000", "died = 0 OR n = {}"])
+def test_an_outcome_on_two_halves_and_its_variant_on_the_whole_are_caught(release, wording, last):
+    victim = np.flatnonzero(patients()["died"])[0]
+    studies = [
+        {"cohort": "n < 900"},
+        {"cohort": "n BETWEEN 900 AND 1999"},
+        {"cohort": "n < 2000", "outcome": wording.format(victim)},
+    ]
+    final = studies.pop(last)
+    for study in studies:
+        release(**study)
+    with pytest.raises(TooClose, match="outcome"):
+        release(**final)
+
+
+def test_an_outcome_cannot_stand_in_for_a_cohort(release):
+    victim = np.flatnonzero(patients()["died"])[200]
+    release(cohort=f"n < {victim}")
+    with pytest.raises(TooClose, match="outcome"):
+        release(outcome=f"died = 1 AND n <= {victim}")
+
+
+def test_a_related_outcome_does_not_block_an_outcome_in_a_clearly_different_cohort(release):
+    release()
+    release(outcome="died = 1 AND days > 60")
+    assert release(cohort="n >= 30") == set()
+
+
+def test_the_count_of_unknown_treatments_cannot_be_moved_by_one_patient(release):
+    columns = patients()
+    columns["drug"][4::5] = np.nan
+    release(columns, cohort="n < 900")
+    with pytest.raises(TooClose, match="cohort"):
+        release(columns, cohort="n < 900 OR n = 904")
+    assert release(columns, cohort="n < 940") == set()

@@ -24,9 +24,10 @@ CREATE INDEX IF NOT EXISTS bodies_by_size ON bodies (bytes);
 
 CREATE TABLE IF NOT EXISTS clearances (key TEXT PRIMARY KEY, withheld TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS sets (
-    within BLOB, size INTEGER, name BLOB, columns TEXT NOT NULL, marks BLOB NOT NULL,
+    within BLOB, size INTEGER, name BLOB, labels TEXT NOT NULL, marks BLOB NOT NULL,
     PRIMARY KEY (within, size, name)) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS recent_sets (name BLOB UNIQUE, weights BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS recent_sets (
+    within BLOB, name BLOB, labels TEXT NOT NULL, weights BLOB NOT NULL, UNIQUE (within, name));
 PRAGMA user_version = {FORMAT};
 COMMIT;
 """

@@ -3,22 +3,29 @@
 Groups (cohorts, arms, subgroups and what subgroups leave over) are held to the plain rule: equal to an
 earlier group, or at least `min_difference` patients away from every one, and from their combinations.
 
-Outcomes cannot be. Any two rare events differ in few patients at a small hospital, and declining for that
-would make taking part depend on outcomes. So an outcome is compared only with others in the very same
-group, and only refused if it is a variant of one: see `_Screen.outcome_is_variant`.
+An outcome's sums cover only those for whom it is recorded, so patients with blanks could pad a group until
+it looks different. Each group's recorded part is held to the same rule, among outcomes with a common column.
+
+Events cannot be. Any two rare events differ in few patients at a small hospital, and declining for that
+would make taking part depend on outcomes. So an outcome is only refused if it is a variant of another:
+see `_Screen.outcome_is_variant` and `_Screen.events_are_variant`.
 """
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.site.history import Clearance, History, Released
 from fedeffect.site.policy import Release
-from fedeffect.site.row_sets import Outcome, RowSets
+from fedeffect.site.row_sets import Outcome, Recorded, RowSets
 from fedeffect.site.sketch import Arms, Sketch
 from fedeffect.site.span import Span
+
+_IS_ARM = (True, True, False)
+"""For each of `Arms.parts`."""
 
 
 class TooClose(Exception):
@@ -37,18 +44,82 @@ def clear(key: str, sets: RowSets, history: History, release: Release) -> Cleara
     cohort = sets.cohort
     if screen.cohort_is_close(cohort.both, sets.table - cohort.both):
         raise TooClose("cohort")
-    if not screen.admit(cohort):
+    dropped_are_counted = (sets.eligible - cohort.both).patients >= release.min_cell
+    if dropped_are_counted and not screen.admit([_Group(Released(sets.eligible, b"eligible"))]):
+        raise TooClose("cohort")
+    if not screen.admit(_groups(cohort)):
         raise TooClose("treatment, within its cohort,")
     for outcome in sets.outcomes:
         if screen.outcome_is_variant(outcome, cohort):
             raise TooClose(outcome.role.replace("_", " "))
-    withheld = set()
-    for name, subgroup in sorted(sets.subgroups.items()):
-        rest = cohort - subgroup
-        cells = (subgroup.control, subgroup.treated, rest.control, rest.treated)
-        if any(0 < cell.patients < release.min_cell for cell in cells) or not screen.admit(subgroup, rest):
-            withheld.add(name)
+    recorded = [part for each in sets.recorded for part in _recorded(each, each.cohort, cohort, release)]
+    if not screen.admit(recorded):
+        raise TooClose("cohort, among patients with a recorded outcome,")
+    flags = [outcome for outcome in sets.outcomes if outcome.wording]
+    for outcome in flags:
+        if screen.events_are_variant(outcome):
+            raise TooClose(outcome.role.replace("_", " "))
+    screen.arms += (arm for outcome in flags for arm in _events(outcome))
+    withheld = {name for name in sorted(sets.subgroups) if not _admit_subgroup(name, sets, screen, release)}
     return Clearance(key, frozenset(withheld), tuple(screen.sets), tuple(screen.arms))
+
+
+@dataclass(frozen=True)
+class _Group:
+    """A set to be compared in pairs and, if `combined`, with sums and differences of earlier arms."""
+
+    released: Released
+    combined: bool = False
+    is_arm: bool = False
+
+
+def _admit_subgroup(name: str, sets: RowSets, screen: "_Screen", release: Release) -> bool:
+    subgroup = sets.subgroups[name]
+    rest = sets.cohort - subgroup
+    cells = (subgroup.control, subgroup.treated, rest.control, rest.treated)
+    if any(0 < cell.patients < release.min_cell for cell in cells):
+        return False
+    groups = _groups(subgroup) + _groups(rest, combined=False)
+    for each in sets.recorded:
+        if known := each.subgroups.get(name):
+            groups += _recorded(each, known, subgroup, release)
+            groups += _recorded(each, each.cohort - known, rest, release, combined=False)
+    return screen.admit(groups)
+
+
+def _groups(arms: Arms, combined: bool = True) -> list[_Group]:
+    parts = zip(arms.parts, _IS_ARM, strict=True)
+    return [_Group(Released(part), combined, is_arm) for part, is_arm in parts if part.rows]
+
+
+def _recorded(
+    outcome: Recorded, known: Arms, group: Arms, release: Release, combined: bool = True
+) -> list[_Group]:
+    """The `known` part of a group, on the shelf of each column that the outcome reads, labelled by the group.
+
+    A part under the cell size is the estimator's to withhold, and any two such would look close.
+    """
+    parts = zip(known.parts, group.parts, _IS_ARM, strict=True)
+    return [
+        _Group(Released(part, _shelf("recorded", column), (whole.name.hex(),)), combined, is_arm)
+        for part, whole, is_arm in parts
+        if part.patients >= release.min_cell
+        for column in outcome.columns
+    ]
+
+
+def _events(outcome: Outcome) -> list[Released]:
+    """Each arm's events, read the rarer way round, on the shelf of each column, labelled by the wording."""
+    rarer = min(outcome.readings, key=lambda reading: reading.both.rows)
+    return [
+        Released(arm, _shelf("events", column), (outcome.wording,))
+        for arm in (rarer.control, rarer.treated)
+        for column in outcome.columns
+    ]
+
+
+def _shelf(kind: str, column: str) -> bytes:
+    return f"{kind} of {column}".encode()
 
 
 class _Screen:
@@ -57,35 +128,62 @@ class _Screen:
     def __init__(self, history: History, patients: int) -> None:
         self._history, self._patients = history, patients
         self.sets: list[Released] = []
-        self.arms: list[Sketch] = []
-        self._span = Span()
-        for weights in history.recent():
-            self._span.add(weights)
+        self.arms: list[Released] = []
+        self._spans: dict[bytes, Span] = {}
 
-    def admit(self, group: Arms, rest: Arms | None = None) -> bool:
-        """Take in a group and what it leaves of the cohort, unless either is close to something released."""
-        parts = [part for arms in (group, rest or Arms()) for part in arms.parts if part.rows]
-        if any(map(self._is_close, parts)):
+    def admit(self, groups: Sequence[_Group]) -> bool:
+        """Take in all of the groups, or none if any is close to something released before them."""
+        if any(self._is_close(group.released, group.combined) for group in groups):
             return False
-        rank = self._span.rank
-        for arm in (group.control, group.treated):
-            if self._is_close_to_combination(arm):
-                self._span.rank = rank
-                return False
-            self._span.add(arm.weights)
-        self.sets += map(Released, parts)
-        self.arms += (group.control, group.treated)
+        self.sets += (group.released for group in groups)
+        for arm in (group.released for group in groups if group.combined and group.is_arm):
+            self.arms.append(arm)
+            if arm.within in self._spans:
+                self._spans[arm.within].add(arm.sketch.weights)
         return True
 
     def cohort_is_close(self, cohort: Sketch, outside: Sketch) -> bool:
         """Those outside a cohort are counted too, though nothing is summed over them."""
         if self._is_known(Released(cohort)):
             return False
-        return self._is_close(cohort) or (outside.patients >= self._patients and self._is_close(outside))
+        counted = (cohort, outside) if outside.patients >= self._patients else (cohort,)
+        return any(self._is_close(Released(group)) for group in counted)
 
-    def _is_close(self, group: Sketch) -> bool:
-        candidate = Released(group)
-        return not self._is_known(candidate) and any(self._near(candidate))
+    def _is_close(self, candidate: Released, combined: bool = False) -> bool:
+        """Parts of one group that differ only in their blanks are left to `outcome_is_variant`."""
+        if self._is_known(candidate):
+            return False
+        if near := {tuple(labels) for _, labels in self._near(candidate)}:
+            return not candidate.labels or near != {candidate.labels}
+        return combined and self._is_close_to_combination(candidate)
+
+    def _is_close_to_combination(self, arm: Released) -> bool:
+        if arm.within not in self._spans:
+            earlier = [weights for weights, _ in self._history.recent(arm.within)]
+            own = [each.sketch.weights for each in self.arms if each.within == arm.within]
+            self._spans[arm.within] = Span(earlier + own)
+        distance = self._spans[arm.within].distance(arm.sketch.weights)
+        itself = int(np.count_nonzero(arm.sketch.weights))  # what is left when no combination comes near
+        return 0 < distance < min(self._patients, itself)
+
+    def events_are_variant(self, outcome: Outcome) -> bool:
+        """Whether a crowd of events cancels, but for a few, against a related outcome's in other cohorts.
+
+        One outcome may have nearly the same events in two cohorts that clearly differ, since nobody can tell
+        whose the difference is. So a combination counts only if it needs an outcome that is worded otherwise.
+        """
+        for column in outcome.columns:
+            earlier = self._history.recent(_shelf("events", column))
+            alike = [weights for weights, labels in earlier if outcome.wording in labels]
+            if len(alike) == len(earlier):
+                continue
+            every, same = Span(weights for weights, _ in earlier), Span(alike)
+            for events in (part.weights for reading in outcome.readings for part in reading.parts):
+                distance = every.distance(events)
+                crowd = np.count_nonzero(events) - distance >= self._patients
+                if crowd and 0 < distance < self._patients <= same.distance(events):
+                    return True
+        return False
 
     def outcome_is_variant(self, outcome: Outcome, cohort: Arms) -> bool:
         """Whether, in an arm or in both, the outcome is an earlier one with a few patients changed.
@@ -104,17 +202,12 @@ class _Screen:
             for reading, own in zip(readings, events, strict=True):
                 for marks, columns in self._near(reading):
                     differs = marks != reading.sketch.marks
-                    related = not set(json.loads(columns)).isdisjoint(outcome.columns)
+                    related = not set(columns).isdisjoint(outcome.columns)
                     enough = max(int(differs.sum()), 1) if related else self._patients
                     if np.count_nonzero(own.weights[~differs]) >= enough:
                         return True
             self.sets.append(readings[0])
         return False
-
-    def _is_close_to_combination(self, arm: Sketch) -> bool:
-        distance = self._span.distance(arm.weights)
-        itself = int(np.count_nonzero(arm.weights))  # what is left when no combination comes near
-        return 0 < distance < min(self._patients, itself) and not self._is_known(Released(arm))
 
     def _is_known(self, candidate: Released) -> bool:
         names = (each.sketch.name for each in self._admitted(candidate))
@@ -128,14 +221,14 @@ class _Screen:
             and abs(each.sketch.size - candidate.sketch.size) <= self._patients
         ]
 
-    def _near(self, candidate: Released) -> Iterator[tuple[NDArray[np.uint8], str]]:
-        """Marks and columns of each set that may differ from the candidate in too few patients."""
+    def _near(self, candidate: Released) -> Iterator[tuple[NDArray[np.uint8], Sequence[str]]]:
+        """Marks and labels of each set that may differ from the candidate in too few patients."""
         if self._patients == 1:
             return
         own = candidate.sketch.marks
         for each in self._admitted(candidate):
             if np.count_nonzero(each.sketch.marks != own) < self._patients:
-                yield each.sketch.marks, json.dumps(each.columns)
-        for marks, columns in self._history.of_similar_size(candidate, self._patients):
+                yield each.sketch.marks, each.labels
+        for marks, labels in self._history.of_similar_size(candidate, self._patients):
             for row in np.flatnonzero(np.count_nonzero(marks != own, axis=1) < self._patients):
-                yield marks[row], columns[row]
+                yield marks[row], json.loads(labels[row])

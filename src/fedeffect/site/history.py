@@ -11,18 +11,21 @@ from fedeffect.site.database import Database
 from fedeffect.site.sketch import BUCKETS, Sketch
 
 RECENT = 192
-"""How many of the latest arms, of cohorts and subgroups, are kept whole to be searched in combination."""
+"""How many of the latest arms on each shelf are kept whole, to be searched in combination."""
 
 _PAGE = 4096
 
 
 @dataclass(frozen=True, eq=False)
 class Released:
-    """A group of patients; or, `within` a named group, those with an outcome defined on `columns`."""
+    """A set of patients, which is compared only with others `within` the same shelf.
+
+    Plain groups are on the unnamed shelf. The rule that fills a shelf decides what its `labels` say.
+    """
 
     sketch: Sketch
     within: bytes = b""
-    columns: tuple[str, ...] = ()
+    labels: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,7 +35,7 @@ class Clearance:
     key: str
     withheld: frozenset[str]
     sets: tuple[Released, ...] = ()
-    arms: tuple[Sketch, ...] = ()
+    arms: tuple[Released, ...] = ()
 
 
 class History:
@@ -52,9 +55,9 @@ class History:
     def of_similar_size(
         self, candidate: Released, patients: int
     ) -> Iterator[tuple[NDArray[np.uint8], list[str]]]:
-        """Marks and columns (as JSON) of every set that could be within `patients`, a page at a time."""
+        """Marks and labels (as JSON) of every set that could be within `patients`, a page at a time."""
         query = (
-            "SELECT size, name, marks, columns FROM sets "
+            "SELECT size, name, marks, labels FROM sets "
             "WHERE within = ? AND (size, name) > (?, ?) AND size <= ? ORDER BY size, name LIMIT ?"
         )
         size = int(candidate.sketch.size)
@@ -64,25 +67,30 @@ class History:
             yield marks.reshape(-1, BUCKETS), [row[3] for row in page]
             after = page[-1][:2]
 
-    def recent(self) -> list[NDArray[np.int64]]:
-        rows = self._database.rows("SELECT weights FROM recent_sets ORDER BY rowid")
-        return [np.frombuffer(weights, "<i8") for (weights,) in rows]
+    def recent(self, within: bytes) -> list[tuple[NDArray[np.int64], list[str]]]:
+        """Weights and labels of a shelf's latest arms, oldest first."""
+        query = "SELECT weights, labels FROM recent_sets WHERE within = ? ORDER BY rowid"
+        rows = self._database.rows(query, within)
+        return [(np.frombuffer(weights, "<i8"), json.loads(labels)) for weights, labels in rows]
 
     def record(self, clearance: Clearance) -> None:
         if not clearance.sets:
             return
         sets = [
-            (s.within, int(s.sketch.size), s.sketch.name, json.dumps(s.columns), s.sketch.marks.tobytes())
+            (s.within, int(s.sketch.size), s.sketch.name, json.dumps(s.labels), s.sketch.marks.tobytes())
             for s in clearance.sets
         ]
-        arms = [(arm.name, arm.weights.astype("<i8").tobytes()) for arm in clearance.arms]
+        arms = [
+            (arm.within, arm.sketch.name, json.dumps(arm.labels), arm.sketch.weights.astype("<i8").tobytes())
+            for arm in clearance.arms
+        ]
         with self._database.transaction() as database:
             database.executemany("INSERT OR IGNORE INTO sets VALUES (?, ?, ?, ?, ?)", sets)
-            database.executemany("INSERT OR REPLACE INTO recent_sets VALUES (?, ?)", arms)
-            database.execute(
-                "DELETE FROM recent_sets WHERE rowid NOT IN "
-                "(SELECT rowid FROM recent_sets ORDER BY rowid DESC LIMIT ?)",
-                (RECENT,),
+            database.executemany("INSERT OR REPLACE INTO recent_sets VALUES (?, ?, ?, ?)", arms)
+            database.executemany(
+                "DELETE FROM recent_sets WHERE rowid IN "
+                "(SELECT rowid FROM recent_sets WHERE within = ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)",
+                [(within, RECENT) for within in {arm.within for arm in clearance.arms}],
             )
             withheld = json.dumps(sorted(clearance.withheld))
             database.execute("INSERT OR IGNORE INTO clearances VALUES (?, ?)", (clearance.key, withheld))

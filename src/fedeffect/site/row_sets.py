@@ -6,10 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.estimation.cohort.absent import WithBlanks
-from fedeffect.estimation.cohort.selection import numbers, select, truth
+from fedeffect.estimation.cohort.selection import Selection, numbers, select, truth
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.sketch import Arms, Block, Sketch
-from fedeffect.study.conditions import Condition
+from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.model import Question
 from fedeffect.study.roles import Role, conditions, measures
 from fedeffect.study.table import Table, fold, read_columns, spans
@@ -23,14 +23,29 @@ class Outcome:
     columns: tuple[str, ...]
     readings: tuple[Arms, ...]
     blanks: Arms
+    wording: str = ""
+    """Names a flag's condition, which a measure does not have."""
+
+
+@dataclass(frozen=True)
+class Recorded:
+    """Those for whom an outcome or a negative control is known. Only they add to its sums."""
+
+    columns: tuple[str, ...]
+    cohort: Arms
+    subgroups: Mapping[str, Arms]
+    """Empty for a negative control, which is summed over the cohort alone."""
 
 
 @dataclass(frozen=True)
 class RowSets:
     table: Sketch
+    eligible: Sketch
+    """The cohort before those with an unknown treatment, or gone by the landmark, are counted and dropped."""
     cohort: Arms
     subgroups: Mapping[str, Arms]
     outcomes: tuple[Outcome, ...]
+    recorded: tuple[Recorded, ...]
 
 
 def definition(question: Question) -> str:
@@ -41,21 +56,29 @@ def definition(question: Question) -> str:
 
 def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = lambda: None) -> RowSets:
     table, flags, measured = WithBlanks(table, question), _flags(question), list(measures(question))
-    totals = [Arms()] * (2 + len(question.subgroups) + 2 * len(flags) + 2 * len(measured))
+    totals = [Arms()] * (4 + 2 * len(question.subgroups) + 2 * len(flags) + 2 * len(measured))
     for start, stop in spans(table):
         checkpoint()
         block = _sketch_block(question, table, start, stop)
         totals = [total + more for total, more in zip(totals, block, strict=True)]
     each = iter(totals)
-    everyone, cohort = next(each).both, next(each)
-    subgroups = {name: next(each) for name in question.subgroups}
+    everyone, eligible = next(each).both, next(each).both
+    cohort, subgroups = next(each), {name: next(each) for name in question.subgroups}
+    known, known_subgroups = next(each), {name: next(each) for name in question.subgroups}
+    horizon = question.follow_up and question.follow_up.horizon
     outcomes = []
     for role, condition in flags:
         events, blanks = next(each), next(each)
         columns = tuple(map(fold, condition.columns()))
-        outcomes.append(Outcome(role, columns, (events, cohort - events - blanks), blanks))
+        wording = sha256(repr((condition, None if role == "negative_control" else horizon)).encode())
+        outcomes.append(Outcome(role, columns, (events, cohort - events - blanks), blanks, wording))
     outcomes += [Outcome(role, (fold(column),), (next(each),), next(each)) for role, column in measured]
-    return RowSets(everyone, cohort, subgroups, tuple(outcomes))
+    read = {column for one in outcomes if one.role != "negative_control" for column in one.columns}
+    recorded = [Recorded(tuple(sorted(read)), known, known_subgroups)]
+    recorded += [
+        Recorded(one.columns, cohort - one.blanks, {}) for one in outcomes if one.role == "negative_control"
+    ]
+    return RowSets(everyone, eligible, cohort, subgroups, tuple(outcomes), tuple(recorded))
 
 
 def _flags(question: Question) -> list[tuple[Role, Condition]]:
@@ -63,9 +86,10 @@ def _flags(question: Question) -> list[tuple[Role, Condition]]:
 
 
 def _sketch_block(question: Question, table: Table, start: int, stop: int) -> list[Arms]:
-    """All rows; the cohort; each subgroup; then for each flag and each measure, its events and its blanks."""
+    """The groups; then for each flag and each measure, its events and its blanks."""
     selection = select(question, table, start, stop)
-    members = [truth(text, table, start, stop).holds for text in question.subgroups.values()]
+    subgroups = [truth(text, table, start, stop).holds for text in question.subgroups.values()]
+    members: list[Mask] = []
     for role, condition in _flags(question):
         holds, known = condition.evaluate(read_columns(table, condition.columns(), start, stop))
         if question.follow_up and role != "negative_control":
@@ -74,8 +98,17 @@ def _sketch_block(question: Question, table: Table, start: int, stop: int) -> li
             )
         members += (holds, ~known)
     block, kept = Block(table.keys(start, stop), selection.treated), selection.kept
-    found = block.sketches([np.ones_like(kept), kept, *(member & kept for member in members)])
+    found = _sketch_groups(block, selection, subgroups)
+    found += block.sketches([member & kept for member in members])
     for _, column in measures(question):
         values = numbers(table, column, start, stop)
         found += (block.sketch_values(kept, values), *block.sketches([kept & np.isnan(values)]))
     return found
+
+
+def _sketch_groups(block: Block, selection: Selection, subgroups: list[Mask]) -> list[Arms]:
+    """All rows; the eligible; the cohort and each subgroup; and those again, where the outcome is known."""
+    kept, blank = selection.kept, np.isnan(selection.outcome)
+    groups = [kept, *(subgroup & kept for subgroup in subgroups)]
+    found = block.sketches([np.ones_like(kept), selection.passed[0], *groups])
+    return found + (block.sketches([rows & ~blank for rows in groups]) if np.any(kept & blank) else found[2:])

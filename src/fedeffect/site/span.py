@@ -6,6 +6,8 @@ but for a few patients, least squares on the sketches finds that combination. Fl
 verdict comes from an exact integer remainder.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -20,12 +22,13 @@ _DEPENDENT = 1e-9
 class Span:
     """Independent sketches S = L Q, kept by Gram-Schmidt as an orthonormal Q and the inverse of L."""
 
-    def __init__(self) -> None:
+    def __init__(self, sets: Iterable[NDArray[np.int64]] = ()) -> None:
         self.rank = 0
-        """Setting it back forgets the sets added since."""
         self._sets = np.zeros((CAPACITY, BUCKETS), np.int64)
         self._axes = np.zeros((CAPACITY, BUCKETS))
         self._inverse = np.zeros((CAPACITY, CAPACITY))
+        for weights in sets:
+            self.add(weights)
 
     def add(self, weights: NDArray[np.int64]) -> None:
         coefficients, rest = self._fit(weights)
