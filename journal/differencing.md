@@ -100,7 +100,8 @@ each group's recorded part is compared too, on a shelf for each column that the 
 **A variant over another group.** `y` on two halves, less `y AND i <> 200` on the whole, gave one patient. Comparing
 outcomes over the whole table would catch that, but not once `AND block = 7` is added, and it would refuse an
 unchanged outcome after a refresh that adds three events. So the search for combinations now runs on events too.
-A combination of one wording alone does not count, or a rare outcome could never be asked in a second cohort.
+A combination of one outcome alone does not count, or a rare outcome could never be asked in a second cohort.
+Two outcomes are one if they have the same wording, or split the whole table alike.
 Subgroups' events are not sketched, so that route stays open.
 
 **Unknown treatments.** Their count is exact, so a cohort with one more such patient showed. Comparing the dropped

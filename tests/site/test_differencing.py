@@ -356,6 +356,12 @@ def test_a_related_outcome_does_not_block_an_outcome_in_a_clearly_different_coho
     assert release(cohort="n >= 30") == set()
 
 
+@pytest.mark.parametrize("outcome", ["died", "died = 1", "died = 0"])
+def test_an_outcome_may_be_reworded_in_a_clearly_different_cohort(release, outcome):
+    release()
+    assert release(cohort="n >= 30", outcome=outcome) == set()
+
+
 def test_the_count_of_unknown_treatments_cannot_be_moved_by_one_patient(release):
     columns = patients()
     columns["drug"][4::5] = np.nan

@@ -55,7 +55,7 @@ def clear(key: str, sets: RowSets, history: History, release: Release) -> Cleara
     recorded = [part for each in sets.recorded for part in _recorded(each, each.cohort, cohort, release)]
     if not screen.admit(recorded):
         raise TooClose("cohort, among patients with a recorded outcome,")
-    flags = [outcome for outcome in sets.outcomes if outcome.wording]
+    flags = [outcome for outcome in sets.outcomes if outcome.names]
     for outcome in flags:
         if screen.events_are_variant(outcome):
             raise TooClose(outcome.role.replace("_", " "))
@@ -109,10 +109,10 @@ def _recorded(
 
 
 def _events(outcome: Outcome) -> list[Released]:
-    """Each arm's events, read the rarer way round, on the shelf of each column, labelled by the wording."""
+    """Each arm's events, read the rarer way round, on the shelf of each column, labelled by its names."""
     rarer = min(outcome.readings, key=lambda reading: reading.both.rows)
     return [
-        Released(arm, _shelf("events", column), (outcome.wording,))
+        Released(arm, _shelf("events", column), outcome.names)
         for arm in (rarer.control, rarer.treated)
         for column in outcome.columns
     ]
@@ -170,11 +170,11 @@ class _Screen:
         """Whether a crowd of events cancels, but for a few, against a related outcome's in other cohorts.
 
         One outcome may have nearly the same events in two cohorts that clearly differ, since nobody can tell
-        whose the difference is. So a combination counts only if it needs an outcome that is worded otherwise.
+        whose the difference is. So a combination counts only if it needs a different outcome.
         """
         for column in outcome.columns:
             earlier = self._history.recent(_shelf("events", column))
-            alike = [weights for weights, labels in earlier if outcome.wording in labels]
+            alike = [weights for weights, labels in earlier if set(labels) & set(outcome.names)]
             if len(alike) == len(earlier):
                 continue
             every, same = Span(weights for weights, _ in earlier), Span(alike)

@@ -23,8 +23,8 @@ class Outcome:
     columns: tuple[str, ...]
     readings: tuple[Arms, ...]
     blanks: Arms
-    wording: str = ""
-    """Names a flag's condition, which a measure does not have."""
+    names: tuple[str, ...] = ()
+    """A flag's wording, which outlasts a refresh, and its split of the table, which outlasts a rewording."""
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,7 @@ def definition(question: Question) -> str:
 
 def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = lambda: None) -> RowSets:
     table, flags, measured = WithBlanks(table, question), _flags(question), list(measures(question))
-    totals = [Arms()] * (4 + 2 * len(question.subgroups) + 2 * len(flags) + 2 * len(measured))
+    totals = [Arms()] * (4 + 2 * len(question.subgroups) + 4 * len(flags) + 2 * len(measured))
     for start, stop in spans(table):
         checkpoint()
         block = _sketch_block(question, table, start, stop)
@@ -69,9 +69,10 @@ def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = 
     outcomes = []
     for role, condition in flags:
         events, blanks = next(each), next(each)
+        split = sha256(b"".join(sorted((next(each).both.name, next(each).both.name))))
         columns = tuple(map(fold, condition.columns()))
         wording = sha256(repr((condition, None if role == "negative_control" else horizon)).encode())
-        outcomes.append(Outcome(role, columns, (events, cohort - events - blanks), blanks, wording))
+        outcomes.append(Outcome(role, columns, (events, cohort - events - blanks), blanks, (wording, split)))
     outcomes += [Outcome(role, (fold(column),), (next(each),), next(each)) for role, column in measured]
     read = {column for one in outcomes if one.role != "negative_control" for column in one.columns}
     recorded = [Recorded(tuple(sorted(read)), known, known_subgroups)]
@@ -86,9 +87,10 @@ def _flags(question: Question) -> list[tuple[Role, Condition]]:
 
 
 def _sketch_block(question: Question, table: Table, start: int, stop: int) -> list[Arms]:
-    """The groups; then for each flag and each measure, its events and its blanks."""
+    """The groups; each flag's events, blanks and split of the table; each measure's values and blanks."""
     selection = select(question, table, start, stop)
     subgroups = [truth(text, table, start, stop).holds for text in question.subgroups.values()]
+    kept = selection.kept
     members: list[Mask] = []
     for role, condition in _flags(question):
         holds, known = condition.evaluate(read_columns(table, condition.columns(), start, stop))
@@ -96,10 +98,10 @@ def _sketch_block(question: Question, table: Table, start: int, stop: int) -> li
             holds = holds & (
                 numbers(table, question.follow_up.time, start, stop) <= question.follow_up.horizon
             )
-        members += (holds, ~known)
-    block, kept = Block(table.keys(start, stop), selection.treated), selection.kept
+        members += (holds & kept, ~known & kept, holds, known & ~holds)
+    block = Block(table.keys(start, stop), selection.treated)
     found = _sketch_groups(block, selection, subgroups)
-    found += block.sketches([member & kept for member in members])
+    found += block.sketches(members)
     for _, column in measures(question):
         values = numbers(table, column, start, stop)
         found += (block.sketch_values(kept, values), *block.sketches([kept & np.isnan(values)]))
