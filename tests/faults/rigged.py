@@ -5,6 +5,7 @@ coordinator gets there first deletes the file and dies by SIGKILL, having told n
 as its key, a space and its value; an accepted summary as `answer`.
 """
 
+import asyncio
 import os
 import re
 import signal
@@ -29,7 +30,13 @@ def rig(owner, method, trigger, describe):
 
     async def rigged(self, *arguments):
         die_if_due("before", describe(*arguments))
-        result = await genuine(self, *arguments)
+        try:
+            result = await genuine(self, *arguments)
+        except asyncio.CancelledError:
+            # The driver drops its task once it sees the stage stored, which may be before `create` returns.
+            if describe(*arguments).startswith("stage/"):
+                die_if_due("after", describe(*arguments))
+            raise
         die_if_due("after", describe(*arguments))
         return result
 

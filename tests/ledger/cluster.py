@@ -2,32 +2,21 @@
 
 import asyncio
 import os
-import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 import aiohttp
 import msgspec
 
 from fedeffect.ledger import Credentials, LedgerConfig, Peer, Unavailable, initialise
+from fedeffect.local.ports import Ports
 from fedeffect.wire import pki
 
 PATIENCE_S = 90
-
-
-def free_ports(count):
-    """Below the range of outgoing connections, so that none takes the port of a replica that is down."""
-    ports = set()
-    while len(ports) < count:
-        port = random.SystemRandom().randrange(10_000, 32_000)
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            ports.add(port)
-    return list(ports)
 
 
 def issue_credentials(folder, names):
@@ -42,9 +31,9 @@ def issue_credentials(folder, names):
     return issued
 
 
-def configure(folder, size, arbiter):
-    names, ports = [f"r{i}" for i in range(size)], free_ports(2 * size)
-    peers = tuple(Peer(name, "127.0.0.1", ports.pop(), ports.pop()) for name in names)
+def configure(folder, size, arbiter, ports):
+    names = [f"r{i}" for i in range(size)]
+    peers = tuple(Peer(name, "127.0.0.1", ports.claim(), ports.claim()) for name in names)
     issued = issue_credentials(folder / "keys", names)
     for name in names:
         initialise(folder / name)
@@ -65,10 +54,9 @@ async def eventually(attempt):
 
 
 class Node:
-    def __init__(self, config, session):
+    def __init__(self, config, session, port):
         self.config, self.folder, self.session = config, config.folder, session
-        (self.port,) = free_ports(1)
-        self.process = None
+        self.port, self.process = port, None
 
     def start(self):
         settings = msgspec.json.encode(self.config, enc_hook=str).decode()
@@ -149,8 +137,12 @@ async def all_serving(nodes):
 
 @asynccontextmanager
 async def running(folder, size, arbiter):
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
-        nodes = [Node(config, session) for config in configure(folder, size, arbiter)]
+    async with (
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session,
+        AsyncExitStack() as stack,
+    ):
+        ports = stack.enter_context(Ports())
+        nodes = [Node(config, session, ports.claim()) for config in configure(folder, size, arbiter, ports)]
         try:
             for node in nodes:
                 node.start()

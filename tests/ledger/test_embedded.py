@@ -8,6 +8,7 @@ import shutil
 import pytest
 
 from fedeffect.ledger import LedgerConfig, LedgerError, MissingFile, back_up, initialise, open_ledger, restore
+from fedeffect.local.ports import Ports
 from tests.ledger.cluster import configure
 
 
@@ -148,4 +149,5 @@ async def test_a_backup_of_a_running_ledger_restores_and_a_damaged_one_is_refuse
 
 async def test_replicas_never_fall_back_when_etcd_is_missing(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path))
-    assert "need etcd" in await refusal(configure(tmp_path, 3, "etcd")[0])
+    with Ports() as ports:
+        assert "need etcd" in await refusal(configure(tmp_path, 3, "etcd", ports)[0])
