@@ -55,3 +55,18 @@ network, so that restarted sites sent summaries of a newer shape.
 
 The probe was heavier than I had planned: with 40 sites, 3,456 of 4,084 summaries were Profile rounds, mostly for studies
 that it had already cancelled. The long run on one machine therefore submits a probe every 1.5 s.
+
+## A second reading
+
+The promises were later listed again from the manual alone, and compared with the checker. That added eight checks. The largest gap: a site that
+*declined* because of a fault passed as a marked absence, though it never comes back and a strict study goes on without it. Also, nothing
+tied a summary to one round, and nothing noticed a client that gave up beside a serving coordinator. The 32-minute records passed all eight.
+
+## A slow disk, on separate machines
+
+With one coordinator's disk throttled, a client waited over 2 s in 9 of 10 cases, and up to 23.6 s, with either arbiter. The readers pinned to the
+other four were answered within 1.8 s throughout, so the ledger was not waiting for the slow one. Its own clients were: they judge a slow call by
+pings, and a ping touches no disk. The simulator could not see this, because its scenario asks only the healthy replicas.
+
+An analyst's call now goes to a second coordinator too once it is 1 s overdue. Sites' calls do not, since doubling a thousand of them would turn a busy
+spell into an overload. Failing the ping during a slow sync would also move the sites; it was not built.

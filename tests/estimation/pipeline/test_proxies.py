@@ -255,8 +255,5 @@ def test_an_arm_of_one_patient_harms_the_bridges_no_more_than_it_does_plain_weig
     effect = run(study, sites, limits=relaxed).estimate.face_value
     del study["proxies"]
     plain = run(study, sites, limits=relaxed).estimate.face_value
-    assert (
-        abs(effect.estimate - world.effect)
-        < 0.75 * (effect.high - effect.low)
-        < 1.5 * (plain.high - plain.low)
-    )
+    assert effect.low < world.effect < effect.high
+    assert effect.high - effect.low < 1.1 * (plain.high - plain.low) < 2
