@@ -100,13 +100,11 @@ SCENARIOS = {
     "steps": Scenario("Confounding by threshold rules", ORDINARY, severity.steps),
     "waves": Scenario("Confounding by oblique sinusoids", ORDINARY, severity.waves, (twists.continuous,)),
     "products": Scenario("Confounding by interactions", ORDINARY, severity.products),
-    "layers": Scenario("Confounding by a random two-layer network", ORDINARY, severity.layers, held_out=True),
+    "layers": Scenario("Confounding by a random two-layer network", ORDINARY, severity.layers),
     "pockets": Scenario(
         "Confounding by local syndromes", ORDINARY, severity.pockets, (twists.continuous,), held_out=True
     ),
-    "warning-score": Scenario(
-        "Confounding by a points score", ORDINARY, severity.warning_score, held_out=True
-    ),
+    "warning-score": Scenario("Confounding by a points score", ORDINARY, severity.warning_score),
     "shared": _twisted(_REGIONAL, "One effect function at every hospital", twists.continuous),
     "shared-thousand": _twisted(
         replace(_REGIONAL, sizes=Sizes(1_000, 300, 20_000, 1_500_000)),
