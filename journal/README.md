@@ -16,6 +16,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [summary-federation](summary-federation.md) | Why do sites send fixed-size summaries? |
 | [exact-arithmetic](exact-arithmetic.md) | How does an estimate come out the same, bit for bit, on any machine? |
 | [native-kernels](native-kernels.md) | Which loops are worth compiling, and how do they keep the same bits? |
+| [speed](speed.md) | Where did the time go, and what moved it? |
 
 ## The statistics
 
