@@ -70,3 +70,6 @@ pings, and a ping touches no disk. The simulator could not see this, because its
 
 An analyst's call now goes to a second coordinator too once it is 1 s overdue. Sites' calls do not, since doubling a thousand of them would turn a busy
 spell into an overload. Failing the ping during a slow sync would also move the sites; it was not built.
+
+On the same machines afterwards, five slow disks cost the probe at most 1.1 s. That run had one network and not two, so its cores were freer. But readers
+pinned to the slow coordinator still waited up to 5.9 s, so the gain is not only that.
