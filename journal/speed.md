@@ -67,3 +67,13 @@ The test machine's kernel has no `netem`, so a relay process delays and paces ea
 no slow start. An offline site is a frozen process, whose connections fall silent and do not close. A slow one runs for a
 fifth of each second. Both kinds are redrawn every 90 s. A read is timed from when it was due, so a stall counts against
 every read that it delays.
+
+## On separate machines
+
+One machine had predicted that a burst of 200 studies would miss its hour; with 40 sites on their own cores it took 31 minutes. The
+week's p95 still missed, at 152 s against 120, in the minutes after its peak. A first cold study of the final build took 100 s, and we
+suspected the map's second layer. The sites' logs showed three of them frozen for 75 s: the script that afflicts sites for the week had
+started early. Three clean runs took 23 to 30 s.
+
+At 1,000 sites we expected the 5% that we had broken to be the absent ones. With four sites to a core, healthy ones were also
+taken for stragglers, and version 1 lacked a fifth of the patients. The straggler rule assumes that a site has its cores to itself.
