@@ -29,7 +29,7 @@ def effects(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interv
         name: _cells(column) for name, column in zip(profiles.column_names, profiles.columns, strict=True)
     }
     table = MemoryTable.of(columns | {_POSITION: np.arange(profiles.num_rows)})
-    intervals = predict(bundle.request, bundle.summaries, table, site)
+    intervals = predict(bundle.request, bundle.summaries, table, site, bundle.estimate.method)
     return [intervals[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
 
 

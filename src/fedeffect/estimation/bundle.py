@@ -107,7 +107,7 @@ def audit(path: Path) -> Bundle:
     ]
     try:
         _check_summaries(bundle)
-        recomputed = combine(bundle.request, bundle.summaries, bystanders)
+        recomputed = combine(bundle.request, bundle.summaries, bystanders, stored.method)
     except (ValueError, LookupError, ArithmeticError, msgspec.ValidationError) as error:
         raise AuditError(f"The estimate cannot be recomputed from this bundle: {error}") from error
     if recomputed.digest() != bundle.digest:
@@ -146,9 +146,11 @@ def _unpack(archive: zipfile.ZipFile) -> Bundle:
     return Bundle(manifest.study, manifest.version, manifest.digest, estimate, request, summaries)
 
 
-def _require(what: str, found: object, known: int) -> None:
-    if found != known:
-        raise AuditError(f"The bundle has {what} {found}, and this release knows {known}. Upgrade fedeffect.")
+def _require(what: str, found: object, newest: int) -> None:
+    if found not in range(1, newest + 1):
+        raise AuditError(
+            f"The bundle has {what} {found}, and this release knows up to {newest}. Upgrade fedeffect."
+        )
 
 
 def _member(archive: zipfile.ZipFile, name: str, what: str, digest: str | None = None) -> bytes:

@@ -14,7 +14,7 @@ from fedeffect.estimation.cohort.profile import read_profile
 from fedeffect.estimation.protocol import Step
 from fedeffect.estimation.proximal import bridge_round
 from fedeffect.estimation.proximal.terms import plan_kinds
-from fedeffect.estimation.request import Header, header_of
+from fedeffect.estimation.request import METHOD, Header, header_of
 from fedeffect.estimation.score.basis_plan import plan_basis
 from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
@@ -30,8 +30,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
         raise ValueError("No round follows the Score round.")
     header = header_of(step.request)
     if header.step == "bridge":
-        models = bridge_round.pooled(step.request, summaries)
-        return Step("score", replace(header, step="score").request(models), final=True)
+        return _score(header, bridge_round.pooled(step.request, summaries))
     if header.encoding is not None:
         return _step(header, nuisance.advance(step.request, step.memo, summaries))
     profiles = {site: read_profile(summaries[site]) for site in sorted(summaries)}
@@ -49,5 +48,11 @@ def _step(header: Header, models: nuisance.Round | nuisance.Shared) -> Step:
         return Step(
             models.name, replace(header, step=models.name).request(models.request), models.asked, models.memo
         )
-    header = replace(header, step="bridge" if header.question.proxies else "score", features=models.features)
-    return Step(header.step, header.request(models.message), final=header.step == "score")
+    header = replace(header, features=models.features)
+    if header.question.proxies:
+        return Step("bridge", replace(header, step="bridge").request(models.message))
+    return _score(header, models.message)
+
+
+def _score(header: Header, models: Message) -> Step:
+    return Step("score", replace(header, step="score", method=METHOD).request(models), final=True)

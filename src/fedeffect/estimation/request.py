@@ -13,6 +13,8 @@ from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
 
 CURVE_POINTS = 10
+METHOD = 1
+"""Raised by any change to a bit or a word of an estimate. Older methods must then stay computable."""
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -24,6 +26,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     basis: BasisPlan | None = None
     features: int = 0
     bridge_kinds: int = 0
+    method: int = 1
+    """Fixed when the Score round opens, so that a study's versions differ only in who answered."""
 
     def request(self, models: Message | None = None) -> Message:
         models = models or Message()
@@ -47,6 +51,8 @@ class ScoreRequest:
     encoding: Encoding
     basis: Basis
     features: int
+    method: int
+    """The newest that both the request and this release know. An estimate records the one that made it."""
 
     @staticmethod
     @lru_cache(maxsize=4)
@@ -55,7 +61,8 @@ class ScoreRequest:
         if header.encoding is None or header.basis is None:
             raise ValueError("This is not the request of a Score round.")
         basis = Basis(header.basis, header.question, header.encoding)
-        return ScoreRequest(message, header.question, header.encoding, basis, header.features)
+        method = min(header.method, METHOD)
+        return ScoreRequest(message, header.question, header.encoding, basis, header.features, method)
 
     @property
     def times(self) -> tuple[float, ...]:

@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from fedeffect.estimation.bundle import SEAL_BYTES, AuditError, audit, pack_bundle, read_bundle
+from fedeffect.estimation.estimate import METHOD
 from fedeffect.exact.message import Message, sha256
 from tests.estimation.combining.studies import binary
 
@@ -95,6 +96,6 @@ def test_a_later_format_or_method_asks_for_an_upgrade(audited):
     def later_format(members):
         members["manifest.json"] = json.dumps({"format": 2}).encode()
 
-    for data in (resealed(later_format), pack(structs.replace(binary().estimate, method=2))):
+    for data in (resealed(later_format), pack(structs.replace(binary().estimate, method=METHOD + 1))):
         with pytest.raises(AuditError, match="Upgrade"):
             audited(data)

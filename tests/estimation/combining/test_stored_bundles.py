@@ -1,5 +1,6 @@
 """Estimates that were once published must recompute bit for bit, in every release and on every CPU."""
 
+import json
 import os
 import subprocess
 import sys
@@ -9,7 +10,7 @@ from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from fedeffect.estimation.bundle import audit
 from fedeffect.estimation.estimate import METHOD
-from tests.fixtures.make_bundles import FOLDER, KINDS
+from tests.fixtures.make_bundles import FOLDER, KINDS, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
 
@@ -21,6 +22,11 @@ def test_every_kind_of_study_is_stored_for_the_present_method():
 @pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)
 def test_a_stored_bundle_passes_its_audit(path):
     assert path.stem.endswith(audit(path).study)
+
+
+@pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)
+def test_a_stored_bundle_predicts_what_it_first_did(path):
+    assert predictions_digest(path) == json.loads(PREDICTIONS.read_text())[path.name]
 
 
 def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():

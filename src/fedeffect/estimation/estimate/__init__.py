@@ -1,6 +1,7 @@
 """From a Score request and its summaries to the published estimate."""
 
-from fedeffect.estimation.estimate.assemble import METHOD, PredictionError, combine, predict
+from fedeffect.estimation.estimate.assemble import PredictionError, combine, predict
 from fedeffect.estimation.estimate.types import Estimate, Interval
+from fedeffect.estimation.request import METHOD
 
 __all__ = ["METHOD", "Estimate", "Interval", "PredictionError", "combine", "predict"]

@@ -1,9 +1,11 @@
 """Putting an estimate together. Everything here is a pure function of its arguments."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
-from fedeffect.estimation.estimate import diagnostics
 from fedeffect.estimation.estimate.absence import whole_network
+from fedeffect.estimation.estimate.attrition import attrition
+from fedeffect.estimation.estimate.diagnostics import network_diagnostics
 from fedeffect.estimation.estimate.estimands import arms, estimands, everyone, survival
 from fedeffect.estimation.estimate.intervals import interval
 from fedeffect.estimation.estimate.network import Network
@@ -11,6 +13,7 @@ from fedeffect.estimation.estimate.profiles import Profiles, heterogeneity
 from fedeffect.estimation.estimate.sensitivity import negative_controls, sensitivity
 from fedeffect.estimation.estimate.sites import site_entries, transfer_matrix
 from fedeffect.estimation.estimate.subgroups import contrasts, subgroups
+from fedeffect.estimation.estimate.tables import balance, overlap
 from fedeffect.estimation.estimate.types import Estimate, Interval
 from fedeffect.estimation.estimate.warnings import warnings
 from fedeffect.estimation.protocol import Bystander
@@ -20,30 +23,33 @@ from fedeffect.exact.message import Message, sha256
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Table
 
-METHOD = 1
-"""Raised by any change to a bit or a word of an estimate. Older methods must then stay computable."""
-
 
 class PredictionError(ValueError):
     """The profiles or the site do not fit the study."""
 
 
-def combine(request: Message, summaries: Mapping[str, Message], bystanders: Sequence[Bystander]) -> Estimate:
-    """The estimate from one summary a contributing site. The order of the sites is immaterial."""
+def combine(
+    request: Message,
+    summaries: Mapping[str, Message],
+    bystanders: Sequence[Bystander],
+    method: int | None = None,
+) -> Estimate:
+    """The estimate from one summary a contributing site. The order of the sites is immaterial.
+
+    To repeat a published estimate, give its `method`: a coordinator of an older release may have made it.
+    """
     listed = [*summaries, *(site.site for site in bystanders)]
     if not summaries or len(set(listed)) < len(listed):
         raise ValueError("An estimate needs at least one summary, and each site listed once.")
-    network, files = _read(request, summaries)
+    network, files = _read(request, summaries, method)
     headline, consensus = _headline(network)
     profiles, weights = Profiles.of(network, headline), network.borrowing.weights()
     sites = site_entries(network, weights, files, bystanders)
     whole, assumption = whole_network(network, headline, profiles, bystanders)
-    checks = diagnostics.network_diagnostics(
-        network.request, dict(zip(network.names, network.sums, strict=True))
-    )
+    checks = network_diagnostics(network.request, dict(zip(network.names, network.sums, strict=True)))
     by_subgroup, others = subgroups(network), estimands(network, headline)
     return Estimate(
-        method=METHOD,
+        method=network.request.method,
         round=sha256(request.encode()),
         features=network.request.features,
         outcome_type=network.request.question.outcome_type,
@@ -58,9 +64,9 @@ def combine(request: Message, summaries: Mapping[str, Message], bystanders: Sequ
         arms=arms(network),
         warnings=warnings(network, sites, checks, by_subgroup),
         diagnostics=tuple(checks),
-        attrition=tuple(diagnostics.attrition(network.sums)),
-        balance=tuple(diagnostics.balance(network.request, network.sums)),
-        overlap=diagnostics.overlap(network.sums),
+        attrition=tuple(attrition(network.sums)),
+        balance=tuple(balance(network.request, network.sums)),
+        overlap=overlap(network.sums),
         subgroups=by_subgroup,
         contrasts=contrasts(network, profiles),
         modifiers={} if profiles is None else profiles.along_modifiers(),
@@ -75,7 +81,11 @@ def combine(request: Message, summaries: Mapping[str, Message], bystanders: Sequ
 
 
 def predict(
-    request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None = None
+    request: Message,
+    summaries: Mapping[str, Message],
+    profiles: Table,
+    site: str | None = None,
+    method: int | None = None,
 ) -> list[Interval | None]:
     """The effect for each row of modifiers, over all contributing patients or at one site.
 
@@ -87,16 +97,22 @@ def predict(
         psi = ScoreRequest.read(request).basis.evaluate(profiles)
     except ValueError as error:
         raise PredictionError(str(error)) from error
-    network, _ = _read(request, summaries)
+    network, _ = _read(request, summaries, method)
     function = Profiles.of(network, _headline(network)[0])
     if function is None:
         return [None] * len(psi)
     return [*function.at(psi, None if site is None else network.names.index(site))]
 
 
-def _read(request: Message, summaries: Mapping[str, Message]) -> tuple[Network, dict[str, tuple[str, int]]]:
+def _read(
+    request: Message, summaries: Mapping[str, Message], method: int | None
+) -> tuple[Network, dict[str, tuple[str, int]]]:
     """The network, and each summary's hash and size. Summaries may load lazily, so each is taken once."""
     asked, sums, files = ScoreRequest.read(request), {}, {}
+    if method is not None:
+        if not 1 <= method <= asked.method:
+            raise ValueError(f"The request allows no method but 1 to {asked.method}, so not method {method}.")
+        asked = replace(asked, method=method)
     for name, summary in summaries.items():
         encoded = summary.encode()
         sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))

@@ -11,18 +11,16 @@ from functools import cache
 
 import numpy as np
 
-from fedeffect.estimation.estimate.attrition import attrition
 from fedeffect.estimation.estimate.intervals import reach
-from fedeffect.estimation.estimate.types import Balance, Diagnostic, Overlap
+from fedeffect.estimation.estimate.tables import standardised_differences
+from fedeffect.estimation.estimate.types import Diagnostic
 from fedeffect.estimation.proximal.diagnostics import proxy_diagnostics
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.checks import BALANCE_ROWS, BINS, balance_terms
+from fedeffect.estimation.score.checks import balance_terms
 from fedeffect.estimation.score.moments import pooled
 from fedeffect.estimation.score.view import SiteSums, Support
-from fedeffect.exact.maths import Floats, normal_quantile, total
+from fedeffect.exact.maths import normal_quantile, total
 from fedeffect.study.spelling import some_of
-
-__all__ = ["attrition", "balance", "network_diagnostics", "overlap", "site_diagnostics"]
 
 MOST_IMBALANCE = 0.1
 LEAST_EQUIPOISE = 0.2
@@ -81,35 +79,8 @@ def _critical(tests: int) -> float:
     return float(normal_quantile(1 - FALSE_ALARM / (2 * tests)))
 
 
-def _differences(sites: Sites) -> tuple[Floats, Floats] | None:
-    """Standardised differences within sites, averaged by rows, and the weighted one's standard error."""
-    parts = []
-    for site in sites:
-        if (differences := site.checks.balance) is not None and site.checks.support is not None:
-            rows = np.where(np.isnan(differences[0]), 0.0, site.rows)
-            control, treated = (max(size, 1) for size in site.checks.support.effective)
-            variance = (1 / control + 1 / treated) * max(site.rows / BALANCE_ROWS, 1.0)
-            parts.append([rows, *(np.nan_to_num(differences) * rows), variance * rows * rows])
-    if not parts:
-        return None
-    rows, before, after, variance = total(np.array(parts), 0)
-    rows = np.where(rows > 0, rows, np.nan)
-    return np.array([before, after]) / rows, np.sqrt(variance) / rows
-
-
-def balance(request: ScoreRequest, sites: Sites) -> tuple[Balance, ...]:
-    if (found := _differences(sites)) is None:
-        return ()
-    pairs = (
-        [None if math.isnan(gap) else round(gap, 4) + 0.0 for gap in pair] for pair in found[0].T.tolist()
-    )
-    return tuple(
-        Balance(term.name, *pair) for term, pair in zip(balance_terms(request.encoding), pairs, strict=True)
-    )
-
-
 def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
-    found = _differences(sites)
+    found = standardised_differences(sites)
     if found is None or np.isnan(found[1]).all():
         return _unevaluated("balance")
     sizes, errors = np.abs(found[0][1]), found[1]
@@ -127,14 +98,6 @@ def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
         return Diagnostic("balance", float(sizes[worst]), "pass", f"{finding}, {within}.")
     sentence = f"{finding}. The limit is {MOST_IMBALANCE}: the estimate leans on the outcome model there."
     return Diagnostic("balance", float(sizes[worst]), "fail", sentence)
-
-
-def overlap(sites: Sites) -> Overlap | None:
-    histograms = [site.checks.histogram for site in sites if site.checks.histogram is not None]
-    if not histograms:
-        return None
-    control, treated = np.sum(histograms, axis=0).tolist()
-    return Overlap(tuple(edge / BINS for edge in range(BINS + 1)), tuple(treated), tuple(control))
 
 
 def _support(sites: Sites) -> list[Diagnostic]:

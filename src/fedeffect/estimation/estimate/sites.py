@@ -4,7 +4,8 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from fedeffect.estimation.estimate import diagnostics
+from fedeffect.estimation.estimate.attrition import attrition
+from fedeffect.estimation.estimate.diagnostics import site_diagnostics
 from fedeffect.estimation.estimate.intervals import around, interval, reach, spanning, with_bias
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.types import Interval, Site, Transfer
@@ -40,8 +41,8 @@ def site_entries(
                 own=network.possible(interval(sums.everyone)),
                 effect=network.possible(valid),
                 borrowed=network.possible(borrowed),
-                attrition=tuple(diagnostics.attrition([sums])),
-                diagnostics=tuple(diagnostics.site_diagnostics(network.request, sums)),
+                attrition=tuple(attrition([sums])),
+                diagnostics=tuple(site_diagnostics(network.request, sums)),
             )
         )
     return tuple(sorted(entries, key=lambda entry: entry.site))
