@@ -8,11 +8,17 @@ python -m benchmarks.speed one FOLDER --scenario thousand --site-cores 1 --offli
 
 Each starts a fresh network on this machine; FOLDER keeps the tables and truths for the next. With --running,
 FOLDER is a fleet that `benchmarks.fleet` laid out and that already runs elsewhere. `tables` only makes them.
+
+Every run keeps its record in a file. `report FLEET --record FILE` audits and reports one, even a cut-off one.
+`--prepare` submits nothing: it works out a run's truths, and says when its peak will be.
+On separate machines, see also `benchmarks.speed.trouble` and `benchmarks.speed.logs`.
 """
 
 import asyncio
+import os
 import shutil
 import time
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
@@ -22,11 +28,12 @@ import uvloop
 
 from benchmarks.fleet import Fleet, enrol
 from benchmarks.speed import logs, tables, trouble
-from benchmarks.speed.load import Load, audit_all
+from benchmarks.speed.audits import audit_all
+from benchmarks.speed.load import Load
 from benchmarks.speed.machine import Machine, started
-from benchmarks.speed.record import Record
+from benchmarks.speed.record import Record, Recorder, Start
 from benchmarks.speed.report import report
-from benchmarks.speed.traffic import Arrival, arrivals
+from benchmarks.speed.traffic import Arrival, arrivals, peak_s
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.wire.home import Replica
 
@@ -39,6 +46,8 @@ class Trial:
     studies: int
     readers: int
     wait_s: float | None
+    patient_share: float
+    start_at: float | None
     linger_s: float
     features: int | None
     seed: int
@@ -52,36 +61,50 @@ class Trial:
         over_s = WEEK_GAP_S * self.studies if self.case == "week" else 0.0
         return arrivals(fleet.world, self.studies, over_s, len(fleet.analysts()), self.seed)
 
-    async def run(self, fleet: Fleet, machine: Machine | None = None) -> Record:
+    async def run(self, fleet: Fleet, path: Path, machine: Machine | None = None) -> Record:
         settings: dict[str, object] = {"seed": self.seed, "features": self.features}
+        rule = None
         if self.wait_s is not None:
-            settings["coverage"] = {"wait_s": self.wait_s, "min_site_share": 0.7, "min_patient_share": 0.6}
-        plan, troubles = self.plan(fleet), []
-        async with Load(fleet, settings, self.linger_s) as load, asyncio.TaskGroup() as group:
-            if machine:
-                troubles.append(trouble.afflict(machine, self.offline, self.slow, self.seed))
-                troubles += [trouble.kill_at_peak(machine, plan)] if self.kill else []
-            tasks = list(map(group.create_task, troubles))
-            record = await load.run(plan, self.readers)
-            for task in tasks:
-                task.cancel()
-        return record
+            rule = {"wait_s": self.wait_s, "min_site_share": 0.7, "min_patient_share": self.patient_share}
+            settings["coverage"] = rule
+        plan, schedule = self.plan(fleet), trouble.Schedule.of(fleet, self.offline, self.slow, self.seed)
+        path.write_bytes(b"")
+        with closing(Recorder(path)) as recorder:
+            async with Load(fleet, settings, self.linger_s, recorder) as load, asyncio.TaskGroup() as group:
+                start, troubles = self.start_at or time.time(), []
+                recorder.add(Start(start, rule, schedule))
+                print(f"recording in {path}; the peak is at {start + peak_s(plan):.0f}", flush=True)
+                if machine:
+                    troubles.append(trouble.afflict(schedule, machine.sites, start))
+                    troubles += [kill_at(machine, start + peak_s(plan))] if self.kill else []
+                tasks = list(map(group.create_task, troubles))
+                await load.run(plan, self.readers, start)
+                for task in tasks:
+                    task.cancel()
+        return Record.read(path)
 
 
-def measure(fleet: Fleet, machine: Machine, trial: Trial) -> Record:
+async def kill_at(machine: Machine, when: float) -> None:
+    """It never comes back."""
+    await asyncio.sleep(when - time.time())
+    machine.kill_a_coordinator()
+
+
+def measure(fleet: Fleet, machine: Machine, trial: Trial, path: Path) -> Record:
     before = machine.cpu_s()
-    record = uvloop.run(trial.run(fleet, machine))
+    record = uvloop.run(trial.run(fleet, path, machine))
     used = {name: (s - before[name]) / len(record.outcomes) for name, s in machine.cpu_s().items()}
     for role, names in (("site", machine.sites), ("coordinator", machine.coordinators)):
         each, peak = [used[name] for name in names], max(map(machine.peak_mib, names))
         cpu = f"{sum(each):.1f} in all, median {median(each):.1f}, most {max(each):.1f}"
         print(f"{len(names)} {role}s' CPU-s a study: {cpu}; peak {peak:.0f} MiB")
+    os.sched_setaffinity(0, machine.cores.sites)
     uvloop.run(audit_all(fleet, record))
     return record
 
 
 @click.command(help=__doc__)
-@click.argument("case", type=click.Choice(["one", "week", "burst", "tables"]))
+@click.argument("case", type=click.Choice(["one", "week", "burst", "tables", "report"]))
 @click.argument("folder", type=Path)
 @click.option("--scenario", default="meridian")
 @click.option("--scale", default=1.0)
@@ -90,9 +113,13 @@ def measure(fleet: Fleet, machine: Machine, trial: Trial) -> Record:
 @click.option("--site-cores", default=2)
 @click.option("--far", is_flag=True, help="Give each site a 40 ms round trip and 100 Mbit/s.")
 @click.option("--running", is_flag=True)
+@click.option("--prepare", is_flag=True, help="For a fleet that `benchmarks.fleet` laid out.")
+@click.option("--record", "path", type=Path, help="Unless given, a new file in FOLDER.")
+@click.option("--start-at", type=float, help="Unix time. Unless given, now.")
 @click.option("--studies", default=200, help="For `week`, they arrive at 200 an hour.")
 @click.option("--readers", default=0, help="Analysts who read a result every two seconds meanwhile.")
 @click.option("--wait-s", type=float, help="Let studies go without sites after this long.")
+@click.option("--patient-share", default=0.6, help="With --wait-s, the least that a version must cover.")
 @click.option("--linger-s", default=0.0, help="How long to wait for complete versions at the end.")
 @click.option("--features", type=int)
 @click.option("--seed", default=0, help="For the studies, their arrivals and the faults.")
@@ -108,12 +135,19 @@ def main(
     site_cores: int,
     far: bool,
     running: bool,
+    prepare: bool,
+    path: Path | None,
     **options: object,
 ) -> None:
     trial = Trial(**options)
-    if running:
-        fleet, kept = Fleet(folder), folder
-        record = uvloop.run(trial.run(fleet))
+    fleet, kept = Fleet(folder), folder
+    path = path or folder / f"{trial.case}-{time.time():.0f}.jsonl"
+    if prepare:
+        print(f"the peak is {peak_s(trial.plan(fleet)):.0f} s after the start", flush=True)
+        tables.truths(fleet, {arrival.study for arrival in trial.plan(fleet)}, kept)
+        return
+    if running or trial.case == "report":
+        record = Record.read(path) if trial.case == "report" else uvloop.run(trial.run(fleet, path))
         uvloop.run(audit_all(fleet, record))
     else:
         kept = folder / f"{scenario}-{scale:g}-{data_seed}"
@@ -129,8 +163,8 @@ def main(
             with started(fleet, paths, ports, site_cores, far) as machine:
                 rows = sum(site.rows for site in fleet.world.sites)
                 print(f"{len(paths):,} sites read {rows:,} rows in {time.monotonic() - began:.1f} s")
-                record = measure(fleet, machine, trial)
-        logs.report_rounds(fleet)
+                record = measure(fleet, machine, trial, path)
+        logs.report_rounds(fleet.path.glob("homes/*/node.log"))
     truths = tables.truths(fleet, {outcome.study for outcome in record.outcomes}, kept)
     raise SystemExit(not report(record, truths))
 

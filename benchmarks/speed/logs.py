@@ -1,19 +1,27 @@
-"""Where a study's time and bytes went, from the nodes' own logs."""
+"""Where a study's time and bytes went, from the nodes' own logs.
+
+\b
+python -m benchmarks.speed.logs LOG...
+
+The coordinators' logs give each round's time and sites. The sites' add the bytes that they sent.
+"""
 
 import json
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from itertools import pairwise
+from pathlib import Path
 from statistics import median
 from typing import Any
 
-from benchmarks.fleet import Fleet
+import click
+
 from benchmarks.speed.report import spread
 
 
-def _events(fleet: Fleet) -> Iterator[dict[str, Any]]:
-    for log in fleet.path.glob("homes/*/node.log"):
+def _events(logs: Iterable[Path]) -> Iterator[dict[str, Any]]:
+    for log in logs:
         for line in log.read_text().splitlines():
             event = json.loads(line) if line.startswith("{") else {"level": "ERROR", "event": line[:80]}
             if "time" in event:
@@ -21,29 +29,47 @@ def _events(fleet: Fleet) -> Iterator[dict[str, Any]]:
             yield event
 
 
-def report_rounds(fleet: Fleet) -> None:
-    stages, answers, sent, complaints = defaultdict(list), defaultdict(list), Counter(), Counter()
-    for event in _events(fleet):
-        if event["event"] == "stage":
+def _print_rounds(stages: Iterable[list[dict[str, Any]]]) -> None:
+    rounds = defaultdict(list)
+    for found in stages:
+        for opened, closed in pairwise(sorted(found, key=lambda stage: stage["number"])):
+            if opened["state"] == "pending" and closed["number"] == opened["number"] + 1:
+                name = f"{opened['number']} {opened.get('step') or 'queue'}"
+                rounds[name].append({**closed, "round_s": closed["time"] - opened["time"]})
+    for name, closings in sorted(rounds.items()):
+        print(f"{name}:", spread([closed["round_s"] for closed in closings], "s"))
+        closing_s, answers, silent = (
+            median(closed.get(fact, 0) for closed in closings) for fact in ("closing_s", "answers", "silent")
+        )
+        print(f"  median: {closing_s:.1f} s to close, with {answers:.0f} answers and without {silent:.0f}")
+
+
+def report_rounds(logs: Iterable[Path]) -> None:
+    stages, sent, sizes, complaints = defaultdict(list), Counter(), defaultdict(list), Counter()
+    for event in _events(logs):
+        if event["event"] == "submitted":
+            stages[event["study"]].append({**event, "number": 0, "state": "pending"})
+        elif event["event"] == "stage":
             stages[event["study"]].append(event)
         elif event["event"] == "summary":
-            answers[event["study"], event["round"]].append(event)
+            sizes[event["round"]].append(event["bytes"] / 1e3)
             sent[event["study"], event["site"]] += event["bytes"]
         elif event["level"] != "INFO":
             complaints[event["event"]] += 1
-    rounds = defaultdict(list)
-    for study, found in stages.items():
-        for opened, closed in pairwise(sorted(found, key=lambda stage: stage["number"])):
-            timely = [a for a in answers[study, opened["number"]] if a["time"] < closed["time"] + 0.05]
-            if opened["step"] and timely:
-                last, sizes = max(a["time"] for a in timely), [a["bytes"] / 1e3 for a in timely]
-                figures = last - opened["time"], closed["time"] - last, len(timely), median(sizes), max(sizes)
-                rounds[opened["number"], opened["step"]].append(figures)
-    print("round: s to the last summary + s to close; sites; median and largest kB")
-    for (number, step), figures in sorted(rounds.items()):
-        sites_s, closing_s, sites, usual, most = map(median, zip(*figures, strict=True))
-        print(f"{number} {step}: {sites_s:.1f} + {closing_s:.1f}; {sites:.0f}; {usual:.0f} {most:.0f}")
-    small = sum(size < 2e6 for size in sent.values())
-    print("up, a site and study:", spread([size / 1e6 for size in sent.values()], "MB"), f"{small} under 2")
+    _print_rounds(stages.values())
+    if sent:
+        print("median kB, by round:", {number: round(median(kb)) for number, kb in sorted(sizes.items())})
+        small = sum(size < 2e6 for size in sent.values())
+        print("up, a site and study:", spread([n / 1e6 for n in sent.values()], "MB"), f"{small} under 2")
     if complaints:
         print("warnings:", dict(complaints.most_common(4)))
+
+
+@click.command(help=__doc__)
+@click.argument("logs", type=Path, nargs=-1, required=True)
+def main(logs: tuple[Path, ...]) -> None:
+    report_rounds(logs)
+
+
+if __name__ == "__main__":
+    main()

@@ -65,7 +65,7 @@ class Machine:
         os.kill(self.coordinators.popitem()[1], signal.SIGKILL)
 
     def cpu_s(self) -> dict[str, float]:
-        """A coordinator's includes its workers and its etcd."""
+        """With each node's workers, and a coordinator's etcd."""
         nodes = self.sites | self.coordinators
         return {name: sum(sum(p.cpu_times()[:2]) for p in self._family(name)) for name in nodes}
 
@@ -74,9 +74,7 @@ class Machine:
         return sum(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) / 1024
 
     def _family(self, name: str) -> list[psutil.Process]:
-        if name in self.sites:
-            return [psutil.Process(self.sites[name])]
-        node = psutil.Process(self.coordinators[name])
+        node = psutil.Process(self.sites.get(name) or self.coordinators[name])
         return [node, *node.children(recursive=True)]
 
 

@@ -1,6 +1,7 @@
 """A world's tables and truths, made with every core and kept for the next run."""
 
 import json
+import os
 from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
@@ -20,9 +21,14 @@ Cohorts = dict[str, tuple[int, float]]
 _fleet = cache(Fleet)
 
 
+def every_core() -> ProcessPoolExecutor:
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    return ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn"))
+
+
 def _each_site(fleet: Fleet, work: Callable[[synth.World, str], T]) -> dict[str, T]:
-    names = [site.name for site in fleet.world.sites]
-    with ProcessPoolExecutor(mp_context=get_context("spawn")) as pool:
+    names = [site.name for site in sorted(fleet.world.sites, key=lambda site: -site.rows)]
+    with every_core() as pool:
         return dict(zip(names, pool.map(partial(_in_worker, fleet.path, work), names), strict=True))
 
 

@@ -35,3 +35,9 @@ def arrivals(world: synth.World, count: int, over_s: float, analysts: int, seed:
         studies = left[zipf(draws, len(left))]
         found.append(Arrival(at_s, zipf(draws, analysts), studies.pop(draws.randrange(len(studies)))))
     return found
+
+
+def peak_s(plan: Sequence[Arrival]) -> float:
+    """Three seconds after the last arrival of the busiest minute."""
+    times = [arrival.at_s for arrival in plan]
+    return 3 + max(times, key=lambda end: sum(end - 60 < at <= end for at in times))

@@ -1,42 +1,102 @@
-"""Sites that are offline or slow, and a coordinator that dies at the peak."""
+"""Freezes or slows this machine's sites, on a schedule that every machine works out alike from the seed.
+
+\b
+python -m benchmarks.speed.trouble FLEET NAME=PID... --start-at UNIX --seconds 3900 --offline 3 --slow 2
+
+Give `benchmarks.speed` the same start, seed and counts. A site's children are signalled with it.
+A frozen site's connections just fall silent. Every site is running again when this ends.
+"""
 
 import asyncio
-import os
 import random
 import signal
-from collections.abc import Iterable, Sequence
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
 
-from benchmarks.speed.machine import Machine
-from benchmarks.speed.traffic import Arrival
+import click
+import psutil
+from msgspec import Struct
+
+from benchmarks.fleet import Fleet
 
 SPELL_S = 90
 SLOW_SHARE = 0.2
 """A slow site runs for this much of every second."""
-PEAK_S = 60.0
 
 
-def _signal(pids: Iterable[int], number: signal.Signals) -> None:
-    for pid in pids:
-        os.kill(pid, number)
+class Schedule(Struct, frozen=True):
+    sites: tuple[str, ...]
+    offline: int
+    slow: int
+    seed: int
+
+    @classmethod
+    def of(cls, fleet: Fleet, offline: int, slow: int, seed: int) -> "Schedule":
+        return cls(tuple(sorted(site.name for site in fleet.world.sites)), offline, slow, seed)
+
+    def spells(self) -> Iterator[tuple[int, list[str], list[str]]]:
+        """When each spell begins, and the frozen and the slow sites, which it draws afresh."""
+        draws, at_s = random.Random(self.seed), 0
+        while True:
+            victims = draws.sample(self.sites, self.offline + self.slow)
+            yield at_s, victims[self.slow :], victims[: self.slow]
+            at_s += SPELL_S
 
 
-async def afflict(machine: Machine, offline: int, slow: int, seed: int) -> None:
-    """Each spell draws its victims afresh. An offline site is frozen, so its connections just fall silent."""
-    draws = random.Random(seed)
-    while True:
-        victims = draws.sample(list(machine.sites.values()), offline + slow)
+def _signal(family: Iterable[psutil.Process], number: signal.Signals) -> None:
+    for process in family:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def _families(pids: Mapping[str, int], names: list[str]) -> list[psutil.Process]:
+    found = []
+    for name in pids.keys() & names:
+        with suppress(psutil.NoSuchProcess):
+            node = psutil.Process(pids[name])
+            found += [node, *node.children(recursive=True)]
+    return found
+
+
+async def afflict(schedule: Schedule, pids: Mapping[str, int], start: float) -> None:
+    for at_s, frozen_names, slow_names in schedule.spells():
+        await asyncio.sleep(start + at_s - time.time())
+        frozen, slow = _families(pids, frozen_names), _families(pids, slow_names)
         try:
-            for _ in range(SPELL_S):
-                _signal(victims, signal.SIGSTOP)
-                await asyncio.sleep(1 - SLOW_SHARE)
-                _signal(victims[:slow], signal.SIGCONT)
-                await asyncio.sleep(SLOW_SHARE)
+            for second in range(max(at_s, int(time.time() - start)), at_s + SPELL_S):
+                _signal(frozen + slow, signal.SIGSTOP)
+                await asyncio.sleep(start + second + 1 - SLOW_SHARE - time.time())
+                _signal(slow, signal.SIGCONT)
+                await asyncio.sleep(start + second + 1 - time.time())
         finally:
-            _signal(victims, signal.SIGCONT)
+            _signal(frozen + slow, signal.SIGCONT)
 
 
-async def kill_at_peak(machine: Machine, plan: Sequence[Arrival]) -> None:
-    """Three seconds after the last arrival of the busiest minute. It never comes back."""
-    times = [arrival.at_s for arrival in plan]
-    await asyncio.sleep(3 + max(times, key=lambda end: sum(end - PEAK_S < at <= end for at in times)))
-    machine.kill_a_coordinator()
+@click.command(help=__doc__)
+@click.argument("folder", type=Path)
+@click.argument("sites", nargs=-1, required=True)
+@click.option("--start-at", type=float, required=True, help="Unix time.")
+@click.option("--seconds", type=float, required=True, help="Counted from the start.")
+@click.option("--offline", default=0)
+@click.option("--slow", default=0)
+@click.option("--seed", default=0)
+def main(folder: Path, sites: tuple[str, ...], start_at: float, seconds: float, **counts: int) -> None:
+    schedule = Schedule.of(Fleet(folder), **counts)
+    pids = {name: int(pid) for name, pid in (site.split("=") for site in sites)}
+    if strangers := pids.keys() - schedule.sites:
+        raise click.BadParameter(f"the fleet has no site named {min(strangers)}")
+
+    async def run() -> None:
+        task = asyncio.create_task(afflict(schedule, pids, start_at))
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        asyncio.get_running_loop().call_later(start_at + seconds - time.time(), task.cancel)
+        with suppress(asyncio.CancelledError):
+            await task
+
+    asyncio.run(run())
+
+
+if __name__ == "__main__":
+    main()

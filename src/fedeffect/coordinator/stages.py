@@ -7,6 +7,7 @@ keeps one.
 import asyncio
 import logging
 from collections.abc import Mapping
+from contextvars import ContextVar
 
 import msgspec
 from msgspec.structs import replace
@@ -25,6 +26,9 @@ log = logging.getLogger(__name__)
 
 MAX_ROUNDS = 100
 
+_closing: ContextVar[tuple[float, int, int]] = ContextVar("closing")
+"""For the log: when this task began to close a round, how many sites had answered, and how many had not."""
+
 
 class Stages:
     def __init__(self, ledger: Ledger, compute: Compute, roster: Roster) -> None:
@@ -34,6 +38,7 @@ class Stages:
         """Close the open round, if there is one, with exactly these answers."""
         seats = rounds.close(live.seats, answers, self._roster.extract_dates())
         round = live.stage.round
+        _closing.set((now(), len(answers), len(live.silent - answers.keys())))
         try:
             if round is None:
                 await self._open(live, live.stage.roll, await self._compute.first(live.study.question()))
@@ -75,7 +80,15 @@ class Stages:
         )
         if won:
             step = stage.round.step if stage.round and stage.state == "pending" else None
-            facts = {"state": stage.state, "step": step, "version": stage.version, "reason": stage.reason}
+            facts: dict[str, object] = {
+                "state": stage.state,
+                "step": step,
+                "version": stage.version,
+                "reason": stage.reason,
+            }
+            if closing := _closing.get(None):
+                began, answers, silent = closing
+                facts |= {"closing_s": round(now() - began, 3), "answers": answers, "silent": silent}
             log.info("stage", extra={"study": study, "number": after + 1, **facts})
         return won
 

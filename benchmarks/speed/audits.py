@@ -1,0 +1,47 @@
+"""Exports each study's first and last version, and recomputes them with every core."""
+
+import asyncio
+import tempfile
+from concurrent.futures import Executor
+from contextlib import closing
+from pathlib import Path
+
+from benchmarks.fleet import Fleet
+from benchmarks.speed.load import PATIENCE_S
+from benchmarks.speed.record import Outcome, Record, Recorder
+from benchmarks.speed.tables import every_core
+from fedeffect.estimation.bundle import audit
+from fedeffect.wire import api
+from fedeffect.wire.dial import Dialler
+
+EXPORTS_AT_ONCE = 8
+
+
+def _digest(path: Path) -> str:
+    return audit(path).estimate.digest()
+
+
+async def _audit(dialler: Dialler, turns: asyncio.Semaphore, pool: Executor, outcome: Outcome) -> None:
+    for number in {1, len(outcome.versions)}:
+        version = outcome.versions[number - 1]
+        if version.audited:
+            continue
+        with tempfile.TemporaryDirectory() as folder:
+            path = Path(folder, "bundle")
+            async with turns:
+                await dialler.download(api.BUNDLE, path, {"version": number}, study=outcome.id)
+            version.bundle_bytes = path.stat().st_size
+            version.audited = await asyncio.wrap_future(pool.submit(_digest, path)) == version.digest
+
+
+async def audit_all(fleet: Fleet, record: Record) -> None:
+    """The findings join the record, so a second report needs no network."""
+    turns = asyncio.Semaphore(EXPORTS_AT_ONCE)
+    with every_core() as pool, closing(Recorder(record.path)) as recorder:
+        async with Dialler(fleet.home("auditor"), PATIENCE_S) as dialler:
+
+            async def check(outcome: Outcome) -> None:
+                await _audit(dialler, turns, pool, outcome)
+                recorder.add(outcome)
+
+            await asyncio.gather(*(check(outcome) for outcome in record.outcomes if outcome.versions))
