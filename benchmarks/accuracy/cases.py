@@ -4,8 +4,12 @@ from dataclasses import dataclass, replace
 
 from benchmarks.accuracy import measures as m
 from benchmarks.accuracy.figures import Measure
+from fedeffect.synth import SCENARIOS, make_world
 
-HARSH = ("bedside", "steps", "waves", "products", "layers", "pockets", "warning-score")
+ONE_CAUSE = ("bedside", "steps", "waves", "products", "layers", "pockets", "warning-score")
+TWO_CAUSES = ("mixed-terms", "friedman", "organs", "protocols")
+BLIND = tuple(name for name, recipe in SCENARIOS.items() if recipe.held_out)
+HARSH = ONE_CAUSE + TWO_CAUSES + BLIND
 AWKWARD = ("jagged", "heavy-tails", "poor-overlap", "missing", "varied", "family", "tangle")
 LATENT = ("latent", "latent-curved", "latent-curved-treatment", "latent-curved-outcome")
 
@@ -56,10 +60,14 @@ _INTERVALS = (
     _covers("site effect", m.sites("effect")),
     Measure("worst site's coverage", m.lowest_coverage(m.sites("effect")), 0.93),
     _covers("site borrowed", m.sites("borrowed")),
-    _covers("profile", m.profiles, 0.90),
     _BIAS,
     Measure("share of sites contributing", m.share_contributing),
 )
+
+
+def _profiles(world: str) -> tuple[Measure, ...]:
+    """An effect on the odds has no true profiles to cover."""
+    return (_covers("profile", m.profiles, 0.90),) if make_world(world).study.profiles else ()
 
 
 def _widths(at_most: float | None) -> tuple[Measure, ...]:
@@ -99,8 +107,8 @@ CASES: dict[str, list[Check]] = {
         ),
     ],
     "coverage": [
-        *_each(("mild",), *_INTERVALS, *_widths(1.3)),
-        *_each(HARSH + AWKWARD, *_INTERVALS, *_widths(None)),
+        *_each(("mild",), *_INTERVALS, *_profiles("mild"), *_widths(1.3)),
+        *(Check((name,), (*_INTERVALS, *_profiles(name), *_widths(None))) for name in HARSH + AWKWARD),
     ],
     "shared": [
         *_each(

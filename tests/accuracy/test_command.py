@@ -32,7 +32,7 @@ def test_shards_make_up_a_run_that_then_only_reports(tmp_path):
 
 
 def test_held_out_worlds_run_only_when_asked(tmp_path):
-    result = CliRunner().invoke(main, ["coverage", "--world", "pockets", "--store", str(tmp_path)])
+    result = CliRunner().invoke(main, ["coverage", "--world", "blind-1", "--store", str(tmp_path)])
     assert result.exit_code == 2
     assert "--held-out" in result.output
 

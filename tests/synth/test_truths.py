@@ -9,6 +9,9 @@ from fedeffect.synth import SCENARIOS, make_world, sample, truths
 from fedeffect.synth.care import TREATMENT
 from fedeffect.synth.follow_up import HORIZON, LANDMARK
 from fedeffect.synth.model import Rows
+from fedeffect.synth.patients import FACTORS
+
+PAIRED = [name for name in SCENARIOS if "causes" in make_world(name).variables]
 
 
 def one_site(name, rows=200_000, seed=0):
@@ -34,7 +37,7 @@ def test_the_oracle_finds_the_truth(name):
 
 
 @pytest.mark.parametrize(
-    "name", ["meridian", "steps", "waves", "products", "layers", "pockets", "warning-score"]
+    "name", ["meridian", "steps", "waves", "products", "layers", "pockets", "warning-score", *PAIRED]
 )
 def test_weighting_the_table_by_true_propensities_removes_real_confounding(name):
     world = one_site(name)
@@ -43,6 +46,29 @@ def test_weighting_the_table_by_true_propensities_removes_real_confounding(name)
     centred, gain = outcome - outcome.mean(), (site.rows.treated - site.rows.control).mean()
     assert errors_from(centred / (site.rows.propensity - 1 + arm), gain) < 4
     assert errors_from(centred / (arm.mean() - 1 + arm), gain) > 8
+
+
+@pytest.mark.parametrize("name", [name for name in SCENARIOS if not name.startswith("latent")])
+def test_no_confounder_is_hidden(name):
+    """Other patients at the site, given the same written covariates, have the same chances."""
+    world = one_site(name, 2_000)
+    rows, study = all_rows(world), world.study
+    written = {column: rows[column] for column in (*study.covariates, study.treatment)}
+    others = Rows(
+        world.having({column: lambda _, v=v: v for column, v in written.items()}), rows.site, 1, 2_000
+    )
+    assert all((others[factor] != rows[factor]).any() for factor in FACTORS)
+    for law in (f"{study.treatment}.propensity", f"{study.outcome}.mean"):
+        np.testing.assert_array_equal(others[law], rows[law])
+
+
+@pytest.mark.parametrize("name", PAIRED)
+def test_paired_laws_do_not_depend_on_the_scale(name):
+    small, large = (
+        Rows(make_world(name, scale, 1), make_world(name).sites[3], 0, 500) for scale in (0.1, 10)
+    )
+    np.testing.assert_array_equal(small["causes"], large["causes"])
+    assert 0.05 < np.corrcoef(small["causes"])[0, 1] < 0.99
 
 
 def test_subgroups_and_profiles_agree_with_the_rows():

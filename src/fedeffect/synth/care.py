@@ -57,7 +57,7 @@ def treatment(name: str, share: float, confounding: float, variety: float) -> Va
         habits = ("z.age", "z.creatinine", "z.haemoglobin", "diabetes")
         sway = combination(rows, {habit: 0.3 * variety * rows.trait(f"{name} {habit}") for habit in habits})
         heed = confounding * (1 + 0.35 * variety * rows.trait(f"{name} heed"))
-        return logit(share) + 0.6 * variety * rows.trait(f"{name} rate") + heed * rows["severity"] + sway
+        return logit(share) + 0.6 * variety * rows.trait(f"{name} rate") + heed * rows["indication"] + sway
 
     return {
         f"{name}.preference": preference,
@@ -102,6 +102,7 @@ def network(sizes: Sequence[int], seed: int, severity: Formula, confounding: flo
         variables={
             **PATIENTS,
             "severity": severity,
+            "indication": lambda rows: rows["severity"],
             "prognosis": _prognosis,
             "effect": smooth_effect,
             **treatment(TREATMENT, 0.4, confounding, variety),

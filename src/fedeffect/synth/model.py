@@ -19,6 +19,7 @@ from fedeffect.synth.study import Study
 
 Array = NDArray[Any]
 Formula = Callable[["Rows"], Array]
+Twist = Callable[["World"], "World"]
 Variables = Mapping[str, Formula]
 
 # Random streams restart at each chunk, so changing this changes every table.

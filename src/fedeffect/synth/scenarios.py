@@ -3,20 +3,18 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
 
-from fedeffect.synth import severity, twists
+from fedeffect.synth import blind, severity, shapes, twists
 from fedeffect.synth.care import network
+from fedeffect.synth.causes import Pair, assays, confounded_by, odds_ratio, whole_chart
 from fedeffect.synth.follow_up import censoring, delayed_treatment
 from fedeffect.synth.latent import hidden_confounder
 from fedeffect.synth.meridian import full_tables
-from fedeffect.synth.model import Formula, World
-
-Twist = Callable[[World], World]
+from fedeffect.synth.model import Formula, Twist, World
 
 # However small the scale, a hospital keeps this many rows.
 MIN_SITE_ROWS = 100
@@ -78,8 +76,14 @@ _REGIONAL = Scenario("", REGIONAL, severity.bedside, confounding=0.6, variety=0.
 _LINEAR = replace(_MILD, confounding=0.7)
 
 
-def _twisted(base: Scenario, description: str, *changes: Twist, held_out: bool = False) -> Scenario:
-    return replace(base, description=description, twists=changes, held_out=held_out)
+def _twisted(base: Scenario, description: str, *changes: Twist) -> Scenario:
+    return replace(base, description=description, twists=changes)
+
+
+def _paired(description: str, pair: Pair, confounding: float, *changes: Twist) -> Scenario:
+    return Scenario(
+        description, ORDINARY, severity.linear, (*changes, partial(confounded_by, pair)), confounding
+    )
 
 
 def _latent(description: str, *, treatment: bool, outcome: bool) -> Scenario:
@@ -101,10 +105,24 @@ SCENARIOS = {
     "waves": Scenario("Confounding by oblique sinusoids", ORDINARY, severity.waves, (twists.continuous,)),
     "products": Scenario("Confounding by interactions", ORDINARY, severity.products),
     "layers": Scenario("Confounding by a random two-layer network", ORDINARY, severity.layers),
-    "pockets": Scenario(
-        "Confounding by local syndromes", ORDINARY, severity.pockets, (twists.continuous,), held_out=True
-    ),
+    "pockets": Scenario("Confounding by local syndromes", ORDINARY, severity.pockets, (twists.continuous,)),
     "warning-score": Scenario("Confounding by a points score", ORDINARY, severity.warning_score),
+    "mixed-terms": _paired(
+        "Polynomials, steps and their products, in 50 covariates", shapes.mixed_terms, 1.4, whole_chart
+    ),
+    "friedman": _paired(
+        "Friedman's function, among 50 covariates", shapes.friedman, 1.2, assays, twists.continuous
+    ),
+    "organs": _paired(
+        "Clinical formulas, with an effect on the odds", shapes.organs, 0.5, whole_chart, odds_ratio
+    ),
+    "protocols": _paired("Decision trees, some of them each hospital's own", shapes.protocols, 1.2),
+    **{
+        f"blind-{number}": Scenario(
+            "Held out, to judge an estimator", ORDINARY, severity.linear, changes, held_out=True
+        )
+        for number, changes in enumerate(blind.TWISTS, 1)
+    },
     "shared": _twisted(_REGIONAL, "One effect function at every hospital", twists.continuous),
     "shared-thousand": _twisted(
         replace(_REGIONAL, sizes=Sizes(1_000, 300, 20_000, 1_500_000)),
@@ -136,7 +154,6 @@ SCENARIOS = {
         twists.jagged_effect,
         twists.sites_vary,
         twists.missing_outcomes,
-        held_out=True,
     ),
     "latent": _latent("both bridges simple", treatment=False, outcome=False),
     "latent-curved": _latent("both bridges curved", treatment=True, outcome=True),
