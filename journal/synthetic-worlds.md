@@ -10,8 +10,9 @@ hand-derived truth for each scenario would be 35 chances to be wrong with nobody
 
 **The worlds were written without sight of the estimator or its prototypes,** from the list of targets alone, and
 fixed before the estimator first ran on any. Confounding comes in unlike shapes: rules that suit trees, waves that suit
-Fourier features, and products and a random network that suit neither. Four worlds are held out, and the benchmark
-skips them unless asked. Two of them, `layers` and `warning-score`, were released for tuning after they exposed misses at 60M rows.
+Fourier features, and products and a random network that suit neither. Some worlds are held out, and the benchmark
+skips them unless asked. The first four, `layers`, `warning-score`, `pockets` and `tangle`, were released for tuning once
+their results had been seen. `blind-1` to `blind-7` took their place.
 
 **A world is a structural causal model,** evaluated lazily, with one random stream for each name, site and chunk. A
 scenario replaces a few formulas, and the truth is an intervention that meets the same noise. Sites can be made on
@@ -28,6 +29,48 @@ One core writes Meridian's largest site, 8M rows of 67 columns, in 30 s and 187 
 
 The tests check truths by routes that share no formula with them: weighting the recorded table by true propensities,
 each proximal bridge alone, and weighting for censoring.
+
+## A second set, with two laws
+
+The first worlds had three things in common that an estimator could lean on unnoticed. One severity drove both treatment
+and outcome, so whatever was learned from one served the other. Its shape was the same at every site. And all but
+Meridian had 12 covariates, with the bends in the same eight. Eleven more worlds drop these in different combinations.
+They too were written without sight of the estimator, and fixed before it ran on any. Four are for tuning. Seven are
+held out, and this page does not say what they hold, since a description is enough to tune on.
+
+Harshness is the bias that linear adjustment leaves, as a multiple of the effect. It is the partially linear estimate's
+bias, computed from the true propensities and outcome means, with a fit at each of six sites of 6,000 rows, and with
+indicators for blanks and levels. The range is over seeds 0 to 2.
+
+| World | Bias / effect | Correlation of the two laws, at seed 2 | CPU seconds to draw 60M rows, from one chunk |
+|---|---|---|---|
+| `mild` | 0.01 to 0.02 | 1 | |
+| `meridian` | 0.43 | 1 | 57 |
+| The seven first shapes | 0.53 to 3.1 | 1 | 22 to 32 |
+| `organs` | 0.24 to 0.29 | 0.90 | 47 |
+| `mixed-terms` | 0.42 to 0.64 | 0.56 | 59 |
+| `friedman` | 0.57 to 0.75 | 0.80 | 53 |
+| `protocols` | 0.65 to 0.92 | 0.72 | 23 |
+| The seven held out | 0.30 to 1.65 | 0.71 to 0.93 | 19 to 63 |
+
+At that seed, at most 3% of propensities in the new worlds are outside 0.05 to 0.95, so they test shape and not overlap.
+
+- **Laws are standardised on a reference population** of 12,000 rows. The first shapes were scaled by constants, which
+  is how `pockets` went wrong, and why `layers` runs from 0.86 to 2.2 over three seeds. Standardising on each chunk
+  would have been simpler, but a patient's risk would then depend on the other patients, and on the scale.
+- **The first strengths were too alike.** With prescribers heeding each law about equally, the four open worlds all fell
+  between 0.29 and 0.64, because only the overlap of the two laws confounds. They were spread out by that figure alone.
+- **That no confounder is hidden is now a test.** It redraws the hidden factors and all noise, keeps the written
+  covariates, and requires the same propensity and outcome mean to the bit. Every world passes but `latent` and its
+  kin, which hide one on purpose and are left out.
+
+## The peers at 60M rows
+
+DoubleML takes minutes and gigabytes at the largest site. With a whole draw as the unit of work, one machine held each
+draw, and a worker for each core could exhaust its memory. Now each large site is a job with its own file and its own
+process. Jobs are dealt to shards largest first, and start only while their estimated memory fits. At 640,000 rows
+the peak was 0.83 GiB with 12 covariates and 1.7 GiB with 50, which points to 7 and 17 GiB at 8M. Their files are keyed
+by the generator's and the peers' code alone, so they are computed once while the estimator changes.
 
 ## The peer had to be made stronger
 

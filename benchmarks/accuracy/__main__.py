@@ -14,13 +14,14 @@ from rich.table import Table
 
 from benchmarks.accuracy import markdown, pooled, real
 from benchmarks.accuracy.cases import CASES, Check
-from benchmarks.accuracy.draws import Job, Store, run
+from benchmarks.accuracy.draws import Job, Kind, Store, run, share
 from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.records import Peers, Product
 from benchmarks.accuracy.trial import WORLDS, Trial
 
 REAL_CASES = {"real": real.references, "ihdp": real.ihdp}
 SINGLE_RUNS = [*REAL_CASES, "pooled"]
+KINDS: dict[str, Kind] = {"product": Product, "peers": Peers}
 _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 
 
@@ -39,6 +40,7 @@ _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 @click.option(
     "--shard", type=(click.IntRange(0), click.IntRange(1)), metavar="I N", help="Only run share I of N."
 )
+@click.option("--side", type=click.Choice(list(KINDS)), help="Only run this side, and give no figures.")
 @click.option("--store", type=click.Path(path_type=Path), default=".accuracy_cache", help="Keeps each draw.")
 @click.option(
     "--data", type=click.Path(path_type=Path), default="../shared/data", help="The public data sets."
@@ -52,6 +54,7 @@ def main(
     only: tuple[str, ...],
     held_out: bool,
     shard: tuple[int, int] | None,
+    side: str | None,
     store: Path,
     data: Path,
 ) -> None:
@@ -76,15 +79,15 @@ def main(
     ]
     if not plan and not set(SINGLE_RUNS) & set(cases):
         raise click.UsageError("These cases have none of these worlds. Held-out worlds need --held-out.")
-    wanted = (
-        Job(trial, kind, records.path(kind, trial))
+    wanted = dict.fromkeys(
+        (kind, trial)
         for _, check, trials in plan
         for trial in trials
-        for kind in (Product, Peers)
-        if kind is Product or check.peers
+        for name, kind in KINDS.items()
+        if side in (name, None) and (kind is Product or check.peers)
     )
-    _fill(list(dict.fromkeys(wanted)), shard or (0, 1), workers)
-    if shard:
+    _fill([job for pair in wanted for job in records.jobs(*pair)], shard or (0, 1), workers)
+    if shard or side:
         return
     figures = [figure for entry in plan for figure in _figures(records, *entry)]
     for case, measure in REAL_CASES.items():
@@ -105,10 +108,8 @@ def _checks(cases: tuple[str, ...], only: tuple[str, ...], held_out: bool) -> It
 
 
 def _fill(jobs: list[Job], shard: tuple[int, int], workers: int) -> None:
-    """Shares are dealt before looking in the store, and kind by kind, so that they are disjoint and even."""
-    index, shards = shard
-    share = sorted(jobs, key=lambda job: job.kind is Peers)[index::shards]
-    missing = [job for job in share if not job.path.exists()]
+    """Shares are dealt before looking in the store, so that they are disjoint."""
+    missing = [job for job in share(jobs, *shard) if not job.path.exists()]
     ends = track(
         run(missing, workers), "Drawing", len(missing), console=Console(stderr=True), disable=not missing
     )

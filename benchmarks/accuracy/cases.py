@@ -98,6 +98,7 @@ CASES: dict[str, list[Check]] = {
     "scale": [
         *_each(HARSH_60M, *_ONE_WORLD, Measure("seconds a study", m.seconds), draws=2, peers=True),
         Check(HARSH_60M, _AT_SCALE, draws=2, peers=True),
+        Check(tuple(f"{name}-60m" for name in BLIND), _AT_SCALE, draws=2, peers=True),
         *_each(
             ("mild-60m",),
             _ERROR,

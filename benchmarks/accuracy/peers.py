@@ -1,8 +1,7 @@
 """What networks do today: DoubleML with LightGBM at each site, then a meta-analysis or a pool by rows."""
 
 import warnings
-from collections.abc import Mapping
-from functools import partial
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -13,8 +12,8 @@ from numpy.typing import NDArray
 from sklearn.model_selection import StratifiedKFold
 from statsmodels.stats.meta_analysis import combine_effects
 
-from benchmarks.accuracy.records import Fit, Peers
-from benchmarks.accuracy.trial import Spread, Trial
+from benchmarks.accuracy.records import Fit, Peers, SiteFit
+from benchmarks.accuracy.trial import Trial
 from fedeffect.synth import sample
 
 FOLDS = 3
@@ -22,21 +21,19 @@ ROWS_PER_LEAF = 500
 DEFAULT_LEAVES = 31
 
 
-def measure(trial: Trial, spread: Spread) -> Peers:
-    names = [site.name for site in trial.world.sites]
-    fits = spread(partial(fit_site, trial), names)
-    return combine({name: fit for name, fit in zip(names, fits, strict=True) if fit})
+def measure(trial: Trial, sites: Iterable[str]) -> dict[str, SiteFit]:
+    return {site: fit_site(trial, site) for site in sites}
 
 
-def fit_site(trial: Trial, site: str) -> tuple[int, Fit] | None:
-    """A site's rows and its own estimate, from rows with an outcome; None if an arm is too thin to split."""
+def fit_site(trial: Trial, site: str) -> SiteFit:
+    """A site's own estimate, from rows with an outcome."""
     study, patients = trial.world.study, sample(trial.world, site)
     table = patients.table.filter(
         patients.rows.in_cohort & patients.table[study.outcome].is_valid().to_numpy()
     )
     arm, outcome = (table[name].to_numpy().astype(float) for name in (study.treatment, study.outcome))
     if min(arm.sum(), (1 - arm).sum()) < 2 * FOLDS:
-        return None
+        return SiteFit(len(arm), None)
     covariates = np.column_stack([column for name in study.covariates for column in numbers(table[name])])
     settings = _settings(len(arm))
     learner = LGBMClassifier if study.outcome_type == "binary" else LGBMRegressor
@@ -48,7 +45,7 @@ def fit_site(trial: Trial, site: str) -> tuple[int, Fit] | None:
             data, learner(**settings), LGBMClassifier(**settings), draw_sample_splitting=False
         )
         model.set_sample_splitting(list(StratifiedKFold(FOLDS).split(covariates, arm))).fit()
-    return len(arm), Fit(float(model.coef[0]), float(model.se[0]))
+    return SiteFit(len(arm), Fit(float(model.coef[0]), float(model.se[0])))
 
 
 def _settings(rows: int) -> dict[str, Any]:

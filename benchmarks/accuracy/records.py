@@ -75,6 +75,13 @@ class Fit(Struct, frozen=True):
         return Interval(self.estimate, self.estimate - margin, self.estimate + margin)
 
 
+class SiteFit(Struct, frozen=True):
+    """A peer's work at one site. It has no fit if an arm is too thin to split."""
+
+    rows: int
+    fit: Fit | None
+
+
 class Peers(Struct, frozen=True):
     """``shrunk`` is each site's best linear prediction under the random-effects model."""
 

@@ -1,6 +1,7 @@
 """The benchmark from end to end, on one small world."""
 
 import json
+import threading
 
 import numpy as np
 import pytest
@@ -10,8 +11,8 @@ pytest.importorskip("doubleml", reason="The benchmark needs the bench extra.")
 
 from benchmarks.accuracy import peers, product, trial
 from benchmarks.accuracy.__main__ import main
-from benchmarks.accuracy.draws import Job
-from benchmarks.accuracy.records import Fit, Product
+from benchmarks.accuracy.draws import Job, Store, run, share, within_memory
+from benchmarks.accuracy.records import Fit, Peers, Product
 
 
 def test_shards_make_up_a_run_that_then_only_reports(tmp_path):
@@ -29,6 +30,47 @@ def test_shards_make_up_a_run_that_then_only_reports(tmp_path):
     figures = {item["name"]: item for item in json.loads((tmp_path / "figures.json").read_text())["figures"]}
     assert 0 < figures["network error, in oracle SEs"]["measured"] < 4
     assert result.exit_code == (figures["smallest third's error / site-alone"]["verdict"] != "met")
+
+
+def test_each_side_runs_alone(tmp_path):
+    arguments = ["family", "--world", "jagged", "--draws", "1", "--scale", "0.05", "--workers", "1"]
+    for side in ("peers", "product"):
+        result = CliRunner().invoke(main, [*arguments, "--side", side, "--store", str(tmp_path / side)])
+        assert result.exit_code == 0
+        assert [path.name.split("-")[0] for path in (tmp_path / side).iterdir()] == [side]
+
+
+def test_peers_run_a_site_at_a_time_give_the_same_record(tmp_path, monkeypatch):
+    small, whole, parts = trial.Trial("demo", 0.02, 0), Store(tmp_path / "whole"), Store(tmp_path / "parts")
+    assert all(job.run() for job in whole.jobs(Peers, small))
+    expected = whole.peers(small)
+    monkeypatch.setattr(trial, "MOST_ROWS_IN_MEMORY", 0)
+    first, *others = parts.jobs(Peers, small)
+    assert list(run([first], 1)) + [job.run() for job in others] == [True] * 8
+    assert parts.peers(small) == expected
+
+
+def test_large_sites_are_dealt_evenly_and_fit_in_memory(tmp_path):
+    draws = [trial.Trial(name, 1.0, seed) for name in ("meridian", "waves-60m") for seed in range(4)]
+    jobs = [job for draw in draws for job in Store(tmp_path).jobs(Peers, draw)]
+    shares = [share(jobs, index, 3) for index in range(3)]
+    assert sorted(job.path for part in shares for job in part) == sorted(job.path for job in jobs)
+    loads = [sum(job.memory for job in part) for part in shares]
+    assert max(loads) < 1.1 * min(loads)
+
+    # Nothing ends until the first job has a neighbour, which can only be one of the smallest.
+    ordered, together, started = share(jobs, 0, 1), threading.Barrier(2), []
+    largest, smallest = ordered[0], ordered[-1]
+
+    def work(job):
+        started.append(job)
+        return job not in (largest, smallest) or together.wait(60) >= 0
+
+    assert (
+        list(within_memory([*ordered[:2], smallest], 8, largest.memory + smallest.memory, work)) == [True] * 3
+    )
+    assert started[2] == ordered[1]
+    assert list(within_memory([ordered[1]], 8, 0, work)) == [True]
 
 
 def test_held_out_worlds_run_only_when_asked(tmp_path):
