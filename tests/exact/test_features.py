@@ -33,6 +33,7 @@ def one_atom(shape, start, width, level=NUMBER):
         (Shape.RAMP, lambda t: t.clip(0, 1), 0.501),
         (Shape.WAVE, lambda t: np.sin(2 * np.pi * t), 0.65),
         (Shape.SIGMOID, lambda t: (1 + np.tanh(t)) / 2, 2.1),
+        (Shape.BUMP, lambda t: np.exp(-16.5 * t * t), 2.1),
     ],
 )
 def test_atoms_have_their_shapes_at_every_code(shape, function, slack):
@@ -97,7 +98,7 @@ def test_histogram_sums_each_feature_by_its_own_covariate():
         {"start": np.array([np.nan], np.float32)},
         {"slope": np.array([np.inf], np.float32)},
         {"gain": np.full(3, -1e9, np.float32)},
-        {"shape": np.array([4], np.uint8)},
+        {"shape": np.array([len(Shape)], np.uint8)},
         {"mixed": np.zeros(2, np.int32), "weights": np.array([[-32768, 1]], np.int16)},
     ],
 )

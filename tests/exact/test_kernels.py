@@ -86,7 +86,7 @@ def map_of(rng, covariates, features):
         mixed=rng.integers(0, columns, mixes, np.int32),
         weights=weights * (rng.random(weights.shape) < 0.8),
         source=rng.integers(0, columns + directions, atoms, np.int32),
-        shape=rng.integers(0, 4, atoms, np.uint8),
+        shape=rng.integers(0, len(exact.Shape), atoms, np.uint8),
         start=rng.choice([0, 1, -300.5, 1000, 2**16], atoms, p=[0.3, 0.2, 0.2, 0.2, 0.1]).astype(np.float32),
         slope=(1 / widths).astype(np.float32),
         factors=factors.astype(np.int32),

@@ -49,6 +49,7 @@ class Shape(IntEnum):
     RAMP = 1  # t, held within [0, 1]: a hinge or, with a slope of 1, a step
     WAVE = 2  # sin(2 pi t), to within 0.001
     SIGMOID = 3  # nearly (1 + tanh t) / 2
+    BUMP = 4  # nearly exp(-16.5 t t)
 
 
 @dataclass(frozen=True)
@@ -251,11 +252,20 @@ def _sigmoid(t: NDArray[np.float32]) -> NDArray[np.float32]:
     return t
 
 
+def _bump(t: NDArray[np.float32]) -> NDArray[np.float32]:
+    """(1 - t t) ** 16, with t held within 7/8 of zero so that no product of three is subnormal."""
+    value = np.float32(1) - np.square(t.clip(-0.875, 0.875, out=t))
+    for _ in range(4):
+        value *= value
+    return value
+
+
 _SHAPES: dict[Shape, Callable[[NDArray[np.float32]], NDArray[np.float32]]] = {
     Shape.LINE: lambda t: t.clip(-1, 1, out=t),
     Shape.RAMP: lambda t: t.clip(0, 1, out=t),
     Shape.WAVE: _wave,
     Shape.SIGMOID: _sigmoid,
+    Shape.BUMP: _bump,
 }
 
 

@@ -68,6 +68,10 @@ INLINE void atom_values(const Work *work, Size atom, Floats t[DEPTH]) {
     } else if (shape == SIGMOID) EACH(j, DEPTH) {
         Floats held = lesser(greater(t[j], all(-3)), all(3)), square = held * held;
         t[j] = held * (square + 27.0f) / (square * 18.0f + 54.0f) + 0.5f;
+    } else if (shape == BUMP) EACH(j, DEPTH) {
+        Floats held = lesser(magnitude(t[j]), all(0.875f));
+        t[j] = 1.0f - held * held;
+        EACH(k, 4) t[j] *= t[j];
     } else EACH(j, DEPTH) t[j] = lesser(greater(t[j], all(shape == LINE ? -1 : 0)), all(1));
 }
 

@@ -6,7 +6,7 @@ typedef ptrdiff_t Size;
 
 enum { BINS = 4096, CODE_LIMIT = 2047, BLANK = -32768 };
 enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127 };
-enum { LINE, RAMP, WAVE, SIGMOID, SHAPES };
+enum { LINE, RAMP, WAVE, SIGMOID, BUMP, SHAPES };
 
 typedef enum { DONE, NO_MEMORY, OUT_OF_RANGE } Status;
 
