@@ -74,7 +74,9 @@ def one_study(rounds: list[Message], table: Snapshot, workspace: Workspace, skip
         return estimation.answer(request, SITE, table, Limits(), workspace).summary.encode()
 
     steps = [("sketches", sketches)]
-    steps += [(each.meta.get("nuisance", {}).get("task", "profile"), partial(summary, each)) for each in rounds]
+    steps += [
+        (each.meta.get("nuisance", {}).get("task", "profile"), partial(summary, each)) for each in rounds
+    ]
     return sum(timed(name, work) for name, work in steps if name not in skip)
 
 
@@ -95,7 +97,9 @@ def main(
             print(f"{rows:,} rows, study {study}")
             with tempfile.TemporaryDirectory(dir=folder) as work:
                 used += one_study(rounds[study], table, Workspace(Path(work), threads), skip)
-    print(f"{used:.2f} CPU-s in all; peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MiB")
+    print(
+        f"{used:.2f} CPU-s in all; peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MiB"
+    )
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ earlier group, or at least `min_difference` patients away from every one, and fr
 
 An outcome's sums cover only those for whom it is recorded, so patients with blanks could pad a group until
 it looks different. Each group's recorded part is held to the same rule, among outcomes with a common column.
+So is the part that is not censored, and so are the frames of a group that an outcome helps to choose.
 
 Events cannot be. Any two rare events differ in few patients at a small hospital, and declining for that
 would make taking part depend on outcomes. So an outcome is only refused if it is a variant of another:
@@ -14,13 +15,14 @@ see `_Screen.outcome_is_variant` and `_Screen.events_are_variant`.
 import json
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import combinations
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.site.history import Clearance, History, Released
+from fedeffect.site.history import Clearance, History, Released, events_shelf, recorded_shelf
 from fedeffect.site.policy import Release
-from fedeffect.site.row_sets import Outcome, Recorded, RowSets
+from fedeffect.site.row_sets import Groups, Outcome, RowSets
 from fedeffect.site.sketch import Arms, Sketch
 from fedeffect.site.span import Span
 
@@ -42,6 +44,10 @@ def clear(key: str, sets: RowSets, history: History, release: Release) -> Cleara
     """Decide what may be released, or raise `TooClose`. Nothing is remembered until `History.record`."""
     screen = _Screen(history, release.difference)
     cohort = sets.cohort
+    recorded, framed = _recorded(sets, None, release)
+    # First, so that the wording of a refusal cannot depend on a patient's outcome either.
+    if _frames_are_close(sets, None, release) or screen.any_close(framed):
+        raise TooClose("cohort, leaving aside its tests of outcomes,")
     if screen.cohort_is_close(cohort.both, sets.table - cohort.both):
         raise TooClose("cohort")
     dropped_are_counted = (sets.eligible - cohort.both).patients >= release.min_cell
@@ -52,8 +58,7 @@ def clear(key: str, sets: RowSets, history: History, release: Release) -> Cleara
     for outcome in sets.outcomes:
         if screen.outcome_is_variant(outcome, cohort):
             raise TooClose(outcome.role.replace("_", " "))
-    recorded = [part for each in sets.recorded for part in _recorded(each, each.cohort, cohort, release)]
-    if not screen.admit(recorded):
+    if not screen.admit(recorded + framed):
         raise TooClose("cohort, among patients with a recorded outcome,")
     flags = [outcome for outcome in sets.outcomes if outcome.names]
     for outcome in flags:
@@ -79,12 +84,27 @@ def _admit_subgroup(name: str, sets: RowSets, screen: "_Screen", release: Releas
     cells = (subgroup.control, subgroup.treated, rest.control, rest.treated)
     if any(0 < cell.patients < release.min_cell for cell in cells):
         return False
-    groups = _groups(subgroup) + _groups(rest, combined=False)
-    for each in sets.recorded:
-        if known := each.subgroups.get(name):
-            groups += _recorded(each, known, subgroup, release)
-            groups += _recorded(each, each.cohort - known, rest, release, combined=False)
-    return screen.admit(groups)
+    recorded, framed = _recorded(sets, name, release)
+    groups = _groups(subgroup) + _groups(rest, combined=False) + recorded + framed
+    return not _frames_are_close(sets, name, release) and screen.admit(groups)
+
+
+def _frames_are_close(sets: RowSets, subgroup: str | None, release: Release) -> bool:
+    """Whether so few patients' outcomes decide who is in a group that its size would show them."""
+    frames = [_sides(frame, subgroup)[0] for frame in sets.frames]
+    parts = [[each.both for each in frames]]
+    if subgroup is None:
+        parts += [[each.control for each in frames], [each.treated for each in frames]]
+    pairs = (pair for part in parts for pair in combinations(part, 2))
+    return any(0 < np.count_nonzero(a.weights != b.weights) < release.difference for a, b in pairs)
+
+
+def _sides(groups: Groups | RowSets, subgroup: str | None) -> list[Arms]:
+    """The cohort, or else a subgroup and what it leaves."""
+    if subgroup is None:
+        return [groups.cohort]
+    inside = groups.subgroups.get(subgroup)
+    return [inside, groups.cohort - inside] if inside else []
 
 
 def _groups(arms: Arms, combined: bool = True) -> list[_Group]:
@@ -92,34 +112,43 @@ def _groups(arms: Arms, combined: bool = True) -> list[_Group]:
     return [_Group(Released(part), combined, is_arm) for part, is_arm in parts if part.rows]
 
 
-def _recorded(
-    outcome: Recorded, known: Arms, group: Arms, release: Release, combined: bool = True
-) -> list[_Group]:
-    """The `known` part of a group, on the shelf of each column that the outcome reads, labelled by the group.
+def _recorded(sets: RowSets, subgroup: str | None, release: Release) -> tuple[list[_Group], list[_Group]]:
+    """A group's recorded parts, and those of its frames that are not among them.
 
-    A part under the cell size is the estimator's to withhold, and any two such would look close.
+    Each goes on the shelf of every column that the outcome reads, labelled by the group. A part under the
+    cell size is the estimator's to withhold, and any two such would look close.
     """
-    parts = zip(known.parts, group.parts, _IS_ARM, strict=True)
-    return [
-        _Group(Released(part, _shelf("recorded", column), (whole.name.hex(),)), combined, is_arm)
-        for part, whole, is_arm in parts
-        if part.patients >= release.min_cell
-        for column in outcome.columns
+
+    def shelved(groups: Groups, columns: Sequence[str]) -> Iterator[_Group]:
+        for known, group, combined in zip(
+            _sides(groups, subgroup), _sides(sets, subgroup), (True, False), strict=False
+        ):
+            for part, whole, is_arm in zip(known.parts, group.parts, _IS_ARM, strict=True):
+                for column in columns if part.patients >= release.min_cell else ():
+                    yield _Group(
+                        Released(part, recorded_shelf(column), (whole.name.hex(),)), combined, is_arm
+                    )
+
+    def place(group: _Group) -> tuple[bytes, bytes]:
+        return group.released.within, group.released.sketch.name
+
+    recorded = [part for each in sets.recorded for part in shelved(each.groups, each.columns)]
+    framed = [
+        part for each in sets.recorded for frame in each.frames for part in shelved(frame, each.columns)
     ]
+    taken = set(map(place, recorded))
+    # Where an arm's frame is the whole group's, the whole, which comes later, gives the label.
+    return recorded, list({place(part): part for part in framed if place(part) not in taken}.values())
 
 
 def _events(outcome: Outcome) -> list[Released]:
     """Each arm's events, read the rarer way round, on the shelf of each column, labelled by its names."""
     rarer = min(outcome.readings, key=lambda reading: reading.both.rows)
     return [
-        Released(arm, _shelf("events", column), outcome.names)
+        Released(arm, events_shelf(column), outcome.names)
         for arm in (rarer.control, rarer.treated)
         for column in outcome.columns
     ]
-
-
-def _shelf(kind: str, column: str) -> bytes:
-    return f"{kind} of {column}".encode()
 
 
 class _Screen:
@@ -133,7 +162,7 @@ class _Screen:
 
     def admit(self, groups: Sequence[_Group]) -> bool:
         """Take in all of the groups, or none if any is close to something released before them."""
-        if any(self._is_close(group.released, group.combined) for group in groups):
+        if self.any_close(groups):
             return False
         self.sets += (group.released for group in groups)
         for arm in (group.released for group in groups if group.combined and group.is_arm):
@@ -141,6 +170,9 @@ class _Screen:
             if arm.within in self._spans:
                 self._spans[arm.within].add(arm.sketch.weights)
         return True
+
+    def any_close(self, groups: Sequence[_Group]) -> bool:
+        return any(self._is_close(group.released, group.combined) for group in groups)
 
     def cohort_is_close(self, cohort: Sketch, outside: Sketch) -> bool:
         """Those outside a cohort are counted too, though nothing is summed over them."""
@@ -173,7 +205,7 @@ class _Screen:
         whose the difference is. So a combination counts only if it needs a different outcome.
         """
         for column in outcome.columns:
-            earlier = self._history.recent(_shelf("events", column))
+            earlier = self._history.recent(events_shelf(column))
             alike = [weights for weights, labels in earlier if set(labels) & set(outcome.names)]
             if len(alike) == len(earlier):
                 continue

@@ -16,6 +16,14 @@ RECENT = 192
 _PAGE = 4096
 
 
+def recorded_shelf(column: str) -> bytes:
+    return f"recorded of {column}".encode()
+
+
+def events_shelf(column: str) -> bytes:
+    return f"events of {column}".encode()
+
+
 @dataclass(frozen=True, eq=False)
 class Released:
     """A set of patients, which is compared only with others `within` the same shelf.
@@ -46,6 +54,12 @@ class History:
         """The clearance under which the same conditions on the same rows were answered before."""
         withheld = self._database.value("SELECT withheld FROM clearances WHERE key = ?", key)
         return None if withheld is None else Clearance(key, frozenset(json.loads(withheld)))
+
+    def outcome_columns(self) -> set[str]:
+        """Every column that a released outcome, negative control or follow-up has read."""
+        prefix, query = recorded_shelf(""), "SELECT DISTINCT within FROM recent_sets"
+        shelves = (shelf for (shelf,) in self._database.rows(query) if shelf.startswith(prefix))
+        return {shelf.removeprefix(prefix).decode() for shelf in shelves}
 
     def holds(self, candidate: Released) -> bool:
         query = "SELECT 1 FROM sets WHERE within = ? AND size IN (?, ?) AND name = ?"

@@ -185,7 +185,7 @@ class Responder:
     def _clear(
         self, key: str, question: Question, table: Table, release: Release, workspace: Workspace
     ) -> Clearance:
-        sets = row_sets(question, table, workspace.checkpoint)
+        sets = row_sets(question, table, workspace.checkpoint, self._history.outcome_columns())
         control, treated, both = sets.cohort.parts
         few = f"fewer than {release.min_cell}"
         if both.patients < release.min_cell:

@@ -1,18 +1,20 @@
 """Sketches, in one pass over a table, every set of patients that a study's summaries will sum over."""
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator, Mapping
+from dataclasses import dataclass, replace
+from itertools import chain, repeat, zip_longest
 
 import numpy as np
 
 from fedeffect.estimation.cohort.absent import WithBlanks
-from fedeffect.estimation.cohort.selection import Selection, numbers, select, truth
+from fedeffect.estimation.cohort.selection import Ending, Selection, numbers, select, truth
 from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.site.frames import choosing_columns, frame_tables
 from fedeffect.site.sketch import Arms, Block, Sketch
 from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.model import Question
-from fedeffect.study.roles import Role, conditions, measures
-from fedeffect.study.table import Table, fold, read_columns, spans
+from fedeffect.study.roles import Role, conditions, measures, uses
+from fedeffect.study.table import Table, fold, is_blank, read_columns, spans
 
 
 @dataclass(frozen=True)
@@ -28,13 +30,19 @@ class Outcome:
 
 
 @dataclass(frozen=True)
+class Groups:
+    cohort: Arms
+    subgroups: Mapping[str, Arms]
+
+
+@dataclass(frozen=True)
 class Recorded:
     """Those for whom an outcome or a negative control is known. Only they add to its sums."""
 
     columns: tuple[str, ...]
-    cohort: Arms
-    subgroups: Mapping[str, Arms]
-    """Empty for a negative control, which is summed over the cohort alone."""
+    groups: Groups
+    """With no subgroups for a negative control, which is summed over the cohort alone."""
+    frames: tuple[Groups, ...]
 
 
 @dataclass(frozen=True)
@@ -44,8 +52,19 @@ class RowSets:
     """The cohort before those with an unknown treatment, or gone by the landmark, are counted and dropped."""
     cohort: Arms
     subgroups: Mapping[str, Arms]
+    frames: tuple[Groups, ...]
+    """Empty unless an outcome helps to choose the groups: see `site.frames`."""
     outcomes: tuple[Outcome, ...]
     recorded: tuple[Recorded, ...]
+
+
+@dataclass(frozen=True)
+class _Record:
+    """One way of telling which rows have an outcome."""
+
+    columns: tuple[str, ...]
+    rows: Callable[[Selection, int, int], Mask]
+    by_subgroup: bool = True
 
 
 def definition(question: Question) -> str:
@@ -54,43 +73,119 @@ def definition(question: Question) -> str:
     return sha256(canonical_json([getattr(question, part) for part in parts]))
 
 
-def row_sets(question: Question, table: Table, checkpoint: Callable[[], None] = lambda: None) -> RowSets:
-    table, flags, measured = WithBlanks(table, question), _flags(question), list(measures(question))
-    totals = [Arms()] * (4 + 2 * len(question.subgroups) + 4 * len(flags) + 2 * len(measured))
+def row_sets(
+    question: Question,
+    table: Table,
+    checkpoint: Callable[[], None] = lambda: None,
+    earlier_outcomes: Collection[str] = (),
+) -> RowSets:
+    """`earlier_outcomes` are the columns that other studies here have used as outcomes."""
+    table = WithBlanks(table, question)
+    records = _records(question, table, earlier_outcomes)
+    outcome_columns = {column for record in records for column in record.columns}
+    if question.follow_up and question.follow_up.treatment_time:
+        outcome_columns.discard(fold(question.follow_up.treatment_time))
+    frames = frame_tables(question, table, outcome_columns, checkpoint)
+    totals: list[Arms] = []
     for start, stop in spans(table):
         checkpoint()
-        block = _sketch_block(question, table, start, stop)
-        totals = [total + more for total, more in zip(totals, block, strict=True)]
-    each = iter(totals)
+        block = _sketch_block(question, table, frames, records, start, stop)
+        totals = [total + more for total, more in zip_longest(totals, block, fillvalue=Arms())]
+    each = chain(totals, repeat(Arms()))  # a table with no rows has no blocks
+
+    def groups(by_subgroup: bool = True) -> Groups:
+        return Groups(next(each), {name: next(each) for name in question.subgroups if by_subgroup})
+
     everyone, eligible = next(each).both, next(each).both
-    cohort, subgroups = next(each), {name: next(each) for name in question.subgroups}
-    known, known_subgroups = next(each), {name: next(each) for name in question.subgroups}
+    versions = [[groups(), *(groups(one.by_subgroup) for one in records)] for _ in (table, *frames)]
+    (whole, *framed), *parts = zip(*versions, strict=True)
+    recorded = [
+        Recorded(record.columns, part[0], part[1:]) for record, part in zip(records, parts, strict=True)
+    ]
+    outcomes = tuple(_outcomes(question, whole.cohort, each))
+    return RowSets(
+        everyone, eligible, whole.cohort, whole.subgroups, tuple(framed), outcomes, tuple(recorded)
+    )
+
+
+def _records(question: Question, table: Table, earlier_outcomes: Collection[str]) -> list[_Record]:
+    """The censored have a time but are known to add no event, so survival is taken with them and without."""
+
+    def answers(condition: Condition) -> Callable[[Selection, int, int], Mask]:
+        return lambda _, *span: condition.evaluate(read_columns(table, condition.columns(), *span)).known
+
+    def filled(column: str) -> Callable[[Selection, int, int], Mask]:
+        return lambda _, *span: ~is_blank(table.read(column, *span))
+
+    own = tuple(sorted({fold(column) for role, column in uses(question) if role in ("outcome", "follow_up")}))
+    records = [_Record(own, lambda selection, *_: ~np.isnan(selection.outcome))]
+    if question.follow_up:
+        records.append(_Record(own, lambda selection, *_: np.asarray(selection.ending != Ending.CENSORED)))
+    controls = [condition for role, condition in _flags(question) if role == "negative_control"]
+    records += [_Record(tuple(map(fold, each.columns())), answers(each), False) for each in controls]
+    # A group that is chosen by another study's outcome counts that outcome in its size.
+    counted = choosing_columns(question).intersection(earlier_outcomes).difference(own)
+    return records + [_Record((column,), filled(column)) for column in sorted(counted)]
+
+
+def _outcomes(question: Question, cohort: Arms, each: Iterator[Arms]) -> Iterator[Outcome]:
     horizon = question.follow_up and question.follow_up.horizon
-    outcomes = []
-    for role, condition in flags:
+    for role, condition in _flags(question):
         events, blanks = next(each), next(each)
         split = sha256(b"".join(sorted((next(each).both.name, next(each).both.name))))
         columns = tuple(map(fold, condition.columns()))
         wording = sha256(repr((condition, None if role == "negative_control" else horizon)).encode())
-        outcomes.append(Outcome(role, columns, (events, cohort - events - blanks), blanks, (wording, split)))
-    outcomes += [Outcome(role, (fold(column),), (next(each),), next(each)) for role, column in measured]
-    read = {column for one in outcomes if one.role != "negative_control" for column in one.columns}
-    recorded = [Recorded(tuple(sorted(read)), known, known_subgroups)]
-    recorded += [
-        Recorded(one.columns, cohort - one.blanks, {}) for one in outcomes if one.role == "negative_control"
-    ]
-    return RowSets(everyone, eligible, cohort, subgroups, tuple(outcomes), tuple(recorded))
+        yield Outcome(role, columns, (events, cohort - events - blanks), blanks, (wording, split))
+    for role, column in measures(question):
+        yield Outcome(role, (fold(column),), (next(each),), next(each))
 
 
 def _flags(question: Question) -> list[tuple[Role, Condition]]:
     return [pair for pair in conditions(question) if pair[0] in ("outcome", "negative_control", "follow_up")]
 
 
-def _sketch_block(question: Question, table: Table, start: int, stop: int) -> list[Arms]:
-    """The groups; each flag's events, blanks and split of the table; each measure's values and blanks."""
-    selection = select(question, table, start, stop)
-    subgroups = [truth(text, table, start, stop).holds for text in question.subgroups.values()]
+def _sketch_block(
+    question: Question, table: Table, frames: list[Table], records: list[_Record], start: int, stop: int
+) -> list[Arms]:
+    """All rows and the eligible; the groups, in the table and in each frame; then the outcomes."""
+    selection, keys = select(question, table, start, stop), table.keys(start, stop)
+    block = Block(keys, selection.treated)
+    recorded = [(record.rows(selection, start, stop), record.by_subgroup) for record in records]
+    groups = _members(question, table, selection, start, stop)
+    found = block.sketches([np.ones_like(selection.kept), selection.passed[0], *groups])
+    found += _recorded_parts(block, groups, found[2:], recorded)
+    for frame in frames:
+        framed = select(question, frame, start, stop)
+        if (plan := question.follow_up) and plan.treatment_time:  # those who left early stay out
+            stayed = ~(numbers(table, plan.time, start, stop) <= (plan.landmark or 0.0))
+            framed = replace(framed, passed=(*framed.passed[:2], framed.kept & stayed))
+        arms, groups = Block(keys, framed.treated), _members(question, frame, framed, start, stop)
+        whole = arms.sketches(groups)
+        found += whole + _recorded_parts(arms, groups, whole, recorded)
+    return found + _sketch_outcomes(question, table, block, selection.kept, start, stop)
+
+
+def _members(question: Question, table: Table, selection: Selection, start: int, stop: int) -> list[Mask]:
+    """The cohort, then each subgroup."""
     kept = selection.kept
+    return [kept, *(truth(text, table, start, stop).holds & kept for text in question.subgroups.values())]
+
+
+def _recorded_parts(
+    block: Block, groups: list[Mask], whole: list[Arms], recorded: list[tuple[Mask, bool]]
+) -> list[Arms]:
+    found = []
+    for known, by_subgroup in recorded:
+        wanted = slice(None if by_subgroup else 1)
+        complete = not np.any(groups[0] & ~known)
+        found += whole[wanted] if complete else block.sketches([rows & known for rows in groups[wanted]])
+    return found
+
+
+def _sketch_outcomes(
+    question: Question, table: Table, block: Block, kept: Mask, start: int, stop: int
+) -> list[Arms]:
+    """Each flag's events, blanks and split of the table; each measure's values and blanks."""
     members: list[Mask] = []
     for role, condition in _flags(question):
         holds, known = condition.evaluate(read_columns(table, condition.columns(), start, stop))
@@ -99,18 +194,8 @@ def _sketch_block(question: Question, table: Table, start: int, stop: int) -> li
                 numbers(table, question.follow_up.time, start, stop) <= question.follow_up.horizon
             )
         members += (holds & kept, ~known & kept, holds, known & ~holds)
-    block = Block(table.keys(start, stop), selection.treated)
-    found = _sketch_groups(block, selection, subgroups)
-    found += block.sketches(members)
+    found = block.sketches(members)
     for _, column in measures(question):
         values = numbers(table, column, start, stop)
         found += (block.sketch_values(kept, values), *block.sketches([kept & np.isnan(values)]))
     return found
-
-
-def _sketch_groups(block: Block, selection: Selection, subgroups: list[Mask]) -> list[Arms]:
-    """All rows; the eligible; the cohort and each subgroup; and those again, where the outcome is known."""
-    kept, blank = selection.kept, np.isnan(selection.outcome)
-    groups = [kept, *(subgroup & kept for subgroup in subgroups)]
-    found = block.sketches([np.ones_like(kept), selection.passed[0], *groups])
-    return found + (block.sketches([rows & ~blank for rows in groups]) if np.any(kept & blank) else found[2:])
