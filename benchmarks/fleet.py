@@ -71,16 +71,15 @@ def main() -> None:
 @click.option("--port", default=7443, help="The first of the ports to use, three for each coordinator.")
 @click.option("--scale", default=1.0)
 @click.option("--seed", default=0)
+@click.option("--sites", type=int, help="Keep only this many, spread evenly over the sizes.")
 @click.option("--analysts", default=300)
-def plan(
-    folder: Path, scenario: str, coordinators: str, port: int, scale: float, seed: int, analysts: int
-) -> None:
+def plan(folder: Path, coordinators: str, port: int, analysts: int, **recipe: Any) -> None:
     """Enrol every member."""
     replicas = tuple(
         Replica(f"coordinator-{number + 1}", host, *range(port + 3 * number, port + 3 * number + 3))
         for number, host in enumerate(coordinators.split(","))
     )
-    enrol(folder, {"scenario": scenario, "scale": scale, "seed": seed}, replicas, analysts)
+    enrol(folder, recipe, replicas, analysts)
 
 
 @main.command()
