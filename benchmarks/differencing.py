@@ -1,6 +1,6 @@
 """What the differencing check costs: in time at a large site with a long past, and in ordinary studies lost.
 
-python -m benchmarks.differencing [--rows N] [--studies N] [--ist ../shared/data/ist/ist.csv.gz]
+python -m benchmarks.differencing [--rows N] [--studies N] [--ist ../shared/data/ist/ist.csv.gz] [--week SCALE]
 """
 
 import argparse
@@ -15,6 +15,7 @@ import numpy as np
 import pyarrow.compute as pc
 from pyarrow import csv
 
+from benchmarks.accuracy.product import memory_table
 from fedeffect.site.database import Database
 from fedeffect.site.differencing import TooClose, clear
 from fedeffect.site.history import Clearance, History, Released
@@ -23,6 +24,8 @@ from fedeffect.site.row_sets import RowSets, row_sets
 from fedeffect.site.sketch import BUCKETS, Sketch
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
+from fedeffect.study.parse import parse_study
+from fedeffect.synth import SCENARIOS, sample
 
 HEPARIN, ASPIRIN = "RXHEP <> 'N'", "RXASP = 'Y'"
 RECURRENCE, KNOWN = "ISC14 = 1 OR NK14 = 1", "OCCODE BETWEEN 1 AND 4"
@@ -81,6 +84,25 @@ def ist_in_turn(path: Path) -> None:
         print(f"{name:22} {dict(counts)}")
 
 
+def week_in_turn(scale: float) -> None:
+    """Meridian's 200 studies at its three smallest sites, where groups are likeliest to be close."""
+    world = SCENARIOS["meridian"].world(scale, 0)
+    studies = [parse_study(study.document()).question() for study in world.other_studies]
+    for site in sorted(world.sites, key=lambda site: site.rows)[:3]:
+        table, history = memory_table(sample(world, site.name).table), History(Database(Path(":memory:")))
+        tally: Counter[str] = Counter()
+        for number, study in enumerate(studies):
+            sets = row_sets(study, table, earlier_outcomes=history.outcome_columns())
+            try:
+                clearance = clear(str(number), sets, history, Release())
+            except TooClose:
+                tally["declined"] += 1
+                continue
+            history.record(clearance)
+            tally.update({"answered": 1, "subgroups withheld": len(clearance.withheld)})
+        print(f"{table.rows:,} rows: {dict(tally)}")
+
+
 def long_past(rows: int, studies: int, folder: Path) -> None:
     random = np.random.default_rng(0)
     flags = {name: random.integers(2, size=rows, dtype=np.int8) for name in ("drug", "died", *"abcde")}
@@ -108,9 +130,12 @@ if __name__ == "__main__":
     parser.add_argument("--rows", type=int, default=8_000_000)
     parser.add_argument("--studies", type=int, default=50_000)
     parser.add_argument("--ist", type=Path)
+    parser.add_argument("--week", type=float, metavar="SCALE")
     options = parser.parse_args()
     if options.ist:
         ist_in_turn(options.ist)
+    elif options.week:
+        week_in_turn(options.week)
     else:
         with tempfile.TemporaryDirectory() as scratch:
             long_past(options.rows, options.studies, Path(scratch))
