@@ -92,3 +92,19 @@ def test_an_answer_goes_again_only_if_a_later_poll_still_lists_it():
     assert scheduler.take(100) is None
     scheduler.update([task("a")], 6)
     assert scheduler.take(100).task.study == "a"
+
+
+def test_beside_a_score_round_a_short_round_goes_before_an_older_score_round():
+    scheduler = Scheduler()
+    scheduler.update([task("a", final=True), task("b", "bob", final=True), task("c", "cy")], 0)
+    scoring = scheduler.take(0)
+    short = scheduler.take(0, [scoring])
+    assert [job.task.study for job in (scoring, short, scheduler.take(0, [short]))] == ["a", "c", "b"]
+
+
+def test_late_tasks_leave_a_place_free_until_they_are_overdue():
+    scheduler = Scheduler()
+    scheduler.update([task(study, late=True, final=True) for study in "ab"], 0)
+    first = scheduler.take(0)
+    assert scheduler.take(1, [first]) is None
+    assert scheduler.take(LATE_WAIT_S, [first]).task.study == "b"

@@ -39,7 +39,10 @@ class Workspace:
     """What a site lends to a computation. Nothing here can change its result."""
 
     folder: Path
-    """Kept between the rounds of one study on one snapshot, but may be found empty at any round."""
+    """Kept between the rounds of one study on one snapshot, but may be found empty at any round.
+
+    Its files are not synced, so it must not be lent again after a restart.
+    """
     threads: int = 1
     checkpoint: Callable[[], None] = lambda: None
     """Called between blocks of rows. It raises if the work is no longer wanted."""

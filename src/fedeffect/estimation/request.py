@@ -9,7 +9,7 @@ import msgspec
 from fedeffect.estimation.cohort.encoding import Encoding
 from fedeffect.estimation.score.basis import Basis
 from fedeffect.estimation.score.basis_plan import BasisPlan
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 from fedeffect.study.model import Question
 
 CURVE_POINTS = 10
@@ -42,6 +42,19 @@ def header_of(request: Message) -> Header:
 
 def question_of(request: Message) -> Question:
     return header_of(request).question
+
+
+def essence(request: Message) -> str | None:
+    """A hash of all that the answer depends on, for a round that ignores subgroups and modifiers.
+
+    Studies that differ only in those two share their Profile, Map and Fit answers.
+    """
+    header = header_of(request)
+    if header.step not in ("profile", "map", "fit"):
+        return None
+    question = msgspec.structs.replace(header.question, subgroups={}, modifiers=())
+    meta = {**request.meta, "question": msgspec.to_builtins(question), "basis": None}
+    return sha256(Message(meta, request.arrays).encode())
 
 
 @dataclass(frozen=True, eq=False)

@@ -11,6 +11,7 @@ from typing import Any
 import threadpoolctl
 import uvloop
 
+from fedeffect.site import memory
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, cause
 from fedeffect.site.gate import Gate, Parcel, Withdrawal
@@ -33,6 +34,7 @@ PAUSE_WHEN_REJECTED_S = 5.0
 def serve(path: Path) -> None:
     home = SiteHome(path)
     log_as_json("site", home.credential().identity.name, "info")
+    memory.keep_between_blocks()
     run_with_room(home, lambda: _run_node(home))
 
 
@@ -153,6 +155,7 @@ class Node:
     def _refresh(self, finished: set[str]) -> None:
         """Notice a new table or policy, and delete what no study needs any more."""
         self._responder.forget(finished)
+        self._responder.cores.rest()
         if self._home.withdrawn_file.exists():
             self._responder.drop_all_tables()
         else:

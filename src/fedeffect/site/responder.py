@@ -8,7 +8,6 @@ import shutil
 import sqlite3
 from collections.abc import Callable, Collection, Iterable
 from contextlib import AbstractContextManager, nullcontext
-from importlib.metadata import version
 
 from msgspec.structs import asdict
 
@@ -21,8 +20,10 @@ from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.gate import Answer, Refusal, denied_use
+from fedeffect.site.helper import RELEASE, Cores, HelperLost
 from fedeffect.site.history import Clearance, History
 from fedeffect.site.home import SiteHome
+from fedeffect.site.memory import MB, give_back
 from fedeffect.site.outbox import Outbox
 from fedeffect.site.permitted import Permitted
 from fedeffect.site.pins import PinLost, Pins
@@ -30,7 +31,7 @@ from fedeffect.site.policy import Policy, Release
 from fedeffect.site.row_sets import definition, row_sets
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.source import TableError
-from fedeffect.site.workspaces import MB, Abandoned, Workspaces, threads
+from fedeffect.site.workspaces import Abandoned, Workspaces, threads
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.parse import parse_study
 from fedeffect.study.table import Table
@@ -41,7 +42,6 @@ PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
 
 Aside = Callable[[], AbstractContextManager[None]]
 
-_RELEASE = version("fedeffect")
 _OUTBOX_SHARE = 10
 
 
@@ -65,7 +65,7 @@ class Responder:
         self._pins = Pins(database, self._snapshots, home.pin_secret())
         self.approvals = Approvals(database)
         self._history, self._outbox = History(database), Outbox(database)
-        self._workspaces = Workspaces(home.work_folder)
+        self._workspaces, self.cores = Workspaces(home.work_folder), Cores()
 
     def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
@@ -74,6 +74,7 @@ class Responder:
         if key not in self._offers:
             offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
             self._offers = {key: tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())}
+            give_back()  # a new table has been read
         date = table.extract_date.isoformat()
         return api.Registration(rows=table.rows, columns=self._offers[key], extract_date=date)
 
@@ -85,7 +86,7 @@ class Responder:
         wanted: Callable[[], bool],
         aside: Aside = nullcontext,
     ) -> Answer | Refusal:
-        """Raises only `Held`, `Abandoned` or a passing fault. No unexpected exception's text is released.
+        """Raises only what is worth another try. No unexpected exception's text is released.
 
         `aside` is entered for any computing that may overlap with another task.
         """
@@ -100,7 +101,7 @@ class Responder:
             pin = self._pins.token(task.study, snapshot.version)
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
             return self._answer(task, pin, request, snapshot, policy.release, workspace, aside)
-        except (Held, Abandoned, *PASSING_FAULTS):
+        except (Held, Abandoned, HelperLost, MemoryError, *PASSING_FAULTS):
             raise
         except (NotEstimable, StudyError) as error:
             rows = error.cohort_rows if isinstance(error, TooFew) else None
@@ -111,8 +112,6 @@ class Responder:
             reason = (
                 "The site no longer has the version of its table that this study began on. Submit it again."
             )
-        except MemoryError:
-            reason = "The study needs more memory than the site allows."
         except Exception as error:
             self._events.log("fault", study=task.study, round=task.round, **fault(error))
             reason = "The site met an unexpected fault, which its own log locates."
@@ -170,7 +169,9 @@ class Responder:
         sets_key = sha256(canonical_json([definition(question), snapshot.version, release]))
         recorded = self._history.clearance(sets_key)
         clearance = recorded or self._clear(sets_key, question, table, release, workspace)
-        key = sha256(canonical_json([_RELEASE, self._site, task.request, sets_key]))
+        essence = estimation.essence(request)
+        inputs = [essence, snapshot.version, release] if essence else [task.request, sets_key]
+        key = sha256(canonical_json([RELEASE, self._site, *inputs]))
         if self._outbox.answer(key) is not None:
             return Answer(task, pin, request, clearance, key, None)
         limits = Limits(
@@ -179,7 +180,7 @@ class Responder:
             withheld_subgroups=clearance.withheld,
         )
         with aside() if recorded else nullcontext():
-            draft = estimation.answer(request, self._site, table, limits, workspace)
+            draft = self.cores.answer(request, self._site, snapshot, limits, workspace)
         return Answer(task, pin, request, clearance, key, draft)
 
     def _clear(

@@ -6,6 +6,9 @@ waits for at most the task that is running and one each from the others, and has
 
 Each analyst's leading study keeps the tag that it began with. So the studies of several analysts finish
 one after another, where taking turns round by round would make them all finish last.
+
+Beside a Score round, which is long, the other place goes to a round that shapes the models: those are short,
+and every other site waits for them. Work for studies that have already published takes one place at most.
 """
 
 from collections.abc import Collection, Iterable
@@ -35,8 +38,13 @@ class Job:
     not_before: float = 0.0
     alone: bool = False
     """It ran short of memory beside another task."""
+    frugal: bool = False
+    """It ran out of memory, and gets one more try, alone and on one thread."""
     wanted: bool = True
     """The computing thread reads this between blocks of rows."""
+
+    def can_wait(self, now: float) -> bool:
+        return self.task.late and now < self.listed_at + LATE_WAIT_S
 
 
 class _Lead(NamedTuple):
@@ -74,9 +82,12 @@ class Scheduler:
         """The next task, if it may start `beside` those in hand. A study's rounds share one folder."""
         busy = {job.task.study for job in beside}
         ready = [j for j in self.in_state("queued") if j.not_before <= now and j.task.study not in busy]
+        if any(job.task.late for job in beside):
+            ready = [job for job in ready if not job.can_wait(now)]
         if not ready:
             return None
-        job = min(ready, key=lambda j: (j.task.late and now < j.listed_at + LATE_WAIT_S, self._tag(j)))
+        scoring = any(job.task.final for job in beside)
+        job = min(ready, key=lambda j: (j.can_wait(now), scoring and j.task.final, self._tag(j)))
         if beside and any(each.alone for each in (job, *beside)):
             return None
         task, tag = job.task, self._tag(job)

@@ -8,13 +8,16 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
+from fedeffect.site import memory
 from fedeffect.site.events import Events, cause
-from fedeffect.site.gate import Gate, Parcel, Refusal
+from fedeffect.site.gate import Answer, Gate, Parcel, Refusal
+from fedeffect.site.helper import HelperLost
 from fedeffect.site.home import SiteHome
 from fedeffect.site.lanes import LANES, Lanes
 from fedeffect.site.link import Link
-from fedeffect.site.policy import PolicyError
+from fedeffect.site.policy import Policy, PolicyError
 from fedeffect.site.responder import PASSING_FAULTS, Held, Responder
 from fedeffect.site.scheduler import FIRST_RETRY_S, Job, Scheduler
 from fedeffect.site.workspaces import Abandoned, memory_share, threads
@@ -62,6 +65,7 @@ class Worker:
         finally:
             self.scheduler.update((), time.monotonic())
             await asyncio.to_thread(self._lanes.close)
+            self.responder.cores.rest(0)
 
     async def call(self, work: Callable[[], T]) -> T:
         """Run with the sole use of the responder."""
@@ -100,7 +104,8 @@ class Worker:
         names = {"study": job.task.study, "round": job.task.round}
         try:
             request = await self.link.request(job.task)
-            return await self._lanes.run(lane, lambda: self._compute(job, request))
+            has_company = len(self._in_hand) > 1
+            return await self._lanes.run(lane, lambda: self._compute(job, request, has_company))
         except Abandoned:
             self.scheduler.put_back(job, "queued", time.monotonic())
             self.events.log("abandoned", **names)
@@ -116,8 +121,8 @@ class Worker:
             self.events.busy_seconds.inc(seconds)
         return None
 
-    def _compute(self, job: Job, request: bytes) -> Parcel:
-        task, policy = job.task, self.home.policy()
+    def _compute(self, job: Job, request: bytes, has_company: bool) -> Parcel:
+        policy = self.home.policy()
         shared = gave_way = False
 
         def wanted() -> bool:
@@ -129,20 +134,44 @@ class Worker:
                 job.alone = gave_way = True
             return job.wanted and not gave_way and not self.home.withdrawn_file.exists()
 
+        cores = 1 if job.frugal else max(threads(policy.resources) // (LANES if has_company else 1), 1)
+        lent = replace(policy, resources=replace(policy.resources, cores=cores))
         try:
-            self.responder.make_room(policy, [each.task.study for each in list(self._in_hand.values())])
-            answer = self.responder.respond(task, request, policy, wanted, self._lanes.aside)
-        except PASSING_FAULTS:
-            job.faults += 1
-            if job.faults < FAULTS_BEFORE_DECLINING:
-                raise
-            answer = Refusal(task, task.pin, "declined", "The site cannot read its table or use its disk.")
+            answer = self._respond(job, request, lent, wanted)
+        finally:
+            memory.give_back()
         if not wanted():
             raise Abandoned
         latest = self.home.policy()
         if (latest.release, latest.approval) != (policy.release, policy.approval):
             raise PolicyError("the policy changed during the task")
         return self.gate.release(answer, latest)
+
+    def _respond(
+        self, job: Job, request: bytes, policy: Policy, wanted: Callable[[], bool]
+    ) -> Answer | Refusal:
+        """A lack of memory or a lost helper costs time, unless the task cannot fit even on its own."""
+        task = job.task
+        try:
+            if job.alone:
+                self.responder.cores.rest(0)
+            self.responder.make_room(policy, [each.task.study for each in list(self._in_hand.values())])
+            return self.responder.respond(task, request, policy, wanted, self._lanes.aside)
+        except PASSING_FAULTS:
+            job.faults += 1
+            if job.faults < FAULTS_BEFORE_DECLINING:
+                raise
+            return Refusal(task, task.pin, "declined", "The site cannot read its table or use its disk.")
+        except HelperLost:
+            self.events.log("fault", study=task.study, round=task.round, error="HelperLost")
+        except MemoryError:
+            if job.frugal:
+                return Refusal(
+                    task, task.pin, "declined", "The study needs more memory than the site allows."
+                )
+            job.frugal = True
+        job.alone = True
+        raise Abandoned
 
     async def _deliver(self, job: Job, parcel: Parcel) -> None:
         """Whatever happens, the answer goes again only if the task is still listed after a wait."""

@@ -4,18 +4,19 @@ Working files hold patients' rows in encoded form. They live under the version o
 from, so they cannot be read for another version, and are deleted with it.
 """
 
-import mmap
 import os
 import shutil
+import time
 from collections.abc import Callable, Collection
 from pathlib import Path
 
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.message import sha256
+from fedeffect.site.memory import MB, private_bytes
 from fedeffect.site.policy import Resources
 
-MB = 1 << 20
-_MEMORY = Path("/proc/self/statm")
+_LOOK_EVERY_S = 0.005
+"""A checkpoint reads files, which takes longer than a small block of rows does."""
 
 
 class Abandoned(Exception):
@@ -28,20 +29,29 @@ def threads(resources: Resources) -> int:
 
 
 def memory_share(resources: Resources) -> float:
-    return _private_bytes() / (resources.memory_mb * MB)
+    return private_bytes() / (resources.memory_mb * MB)
 
 
 class Workspaces:
     def __init__(self, folder: Path) -> None:
+        """Working files are never synced, so those of an earlier run may have lost pages to a power cut."""
         self._folder = folder
         folder.mkdir(exist_ok=True)
+        for earlier in folder.glob("*/*"):
+            shutil.rmtree(earlier)
 
     def lend(self, study: str, version: str, resources: Resources, wanted: Callable[[], bool]) -> Workspace:
+        due_at = 0.0
+
         def checkpoint() -> None:
+            nonlocal due_at
+            if (now := time.monotonic()) < due_at:
+                return
             if not wanted():
                 raise Abandoned
             if memory_share(resources) > 1:
                 raise MemoryError
+            due_at = now + _LOOK_EVERY_S
 
         folder = self._folder / version / _name(study)
         folder.mkdir(parents=True, exist_ok=True)
@@ -79,11 +89,3 @@ def _name(study: str) -> str:
 
 def _bytes_under(folder: Path) -> int:
     return sum(path.stat().st_size for path in folder.rglob("*"))
-
-
-def _private_bytes() -> int:
-    """Resident memory that the system cannot reclaim, so without mapped files. Known on Linux only."""
-    if not _MEMORY.exists():
-        return 0
-    _, resident, shared, *_ = map(int, _MEMORY.read_text().split())
-    return (resident - shared) * mmap.PAGESIZE

@@ -190,13 +190,11 @@ def encoded_cohort(
     """Raises NotEstimable for a site with too few patients."""
     name = sha256(canonical_json([_FORMAT, question, encoding, limits.min_cell, table.rows]))
     path = workspace.folder / f"cohort-{name[:32]}"
-    if path.exists():
-        with closing(spill.Spill(path)) as stored:
-            yield EncodedCohort(question, encoding, stored, workspace)
-        return
-    census = take_census(question, table, workspace)
-    census.check(limits)
-    packer = Packer(question, Encoder.of(encoding, Sample.of(question, table), limits), table)
-    chunks = blocks.each_block(packer.chunk, spans(table, packer.chunk_rows), workspace)
-    with spill.created(path, chunks, msgspec.msgpack.encode(_Note(census, packer.encoder.odd))) as stored:
+    if not path.exists():
+        census = take_census(question, table, workspace)
+        census.check(limits)
+        packer = Packer(question, Encoder.of(encoding, Sample.of(question, table), limits), table)
+        chunks = blocks.each_block(packer.chunk, spans(table, packer.chunk_rows), workspace)
+        spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, packer.encoder.odd)))
+    with closing(spill.Spill(path)) as stored:
         yield EncodedCohort(question, encoding, stored, workspace)

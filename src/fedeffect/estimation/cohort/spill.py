@@ -5,8 +5,6 @@ import os
 import tempfile
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
 from functools import lru_cache
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -34,16 +32,12 @@ class _Index(msgspec.Struct, frozen=True):
     note: bytes
 
 
-@contextmanager
-def created(path: Path, chunks: Iterable[Fields], note: bytes) -> Iterator["Spill"]:
-    """The file takes its name only once it would survive a power cut, but can be read meanwhile."""
+def create(path: Path, chunks: Iterable[Fields], note: bytes) -> None:
+    """The file takes its name only when whole. It is not synced, as most are soon deleted."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=path.parent) as folder, Path(folder, "rows").open("wb") as file:
-        _write(file, chunks, note)
-        with closing(Spill(Path(file.name))) as stored, ThreadPoolExecutor(1) as pool:
-            synced = pool.submit(os.fsync, file.fileno())
-            yield stored
-            synced.result()
+    with tempfile.TemporaryDirectory(dir=path.parent) as folder:
+        with Path(folder, "rows").open("wb") as file:
+            _write(file, chunks, note)
         Path(file.name).replace(path)
 
 
@@ -60,7 +54,6 @@ def _write(file: BinaryIO, chunks: Iterable[Fields], note: bytes) -> None:
         start += widths[0]
     index = msgspec.msgpack.encode(_Index(tuple(kinds), tuple(written), note))
     file.write(index + len(index).to_bytes(_TRAILER, "little"))
-    file.flush()
 
 
 class Spill:

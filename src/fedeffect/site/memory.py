@@ -1,0 +1,45 @@
+"""How much memory a site holds, and when its allocator hands memory back to the system."""
+
+import ctypes
+import mmap
+import os
+from pathlib import Path
+
+MB = 1 << 20
+
+children: set[int] = set()
+"""The processes whose memory counts as this one's."""
+
+_LIBC = ctypes.CDLL(None)
+_IS_GLIBC = hasattr(_LIBC, "gnu_get_libc_version")
+_TRIM_THRESHOLD, _MMAP_THRESHOLD, _ARENA_MAX = -1, -3, -8  # mallopt's names for them
+
+
+def private_bytes() -> int:
+    """Resident memory that the system cannot reclaim, so without mapped files. Known on Linux only."""
+    return sum(map(_private_pages, [os.getpid(), *children])) * mmap.PAGESIZE
+
+
+def _private_pages(process: int) -> int:
+    try:
+        _, resident, shared, *_ = map(int, Path(f"/proc/{process}/statm").read_text().split())
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+    return resident - shared
+
+
+def keep_between_blocks() -> None:
+    """Each block of rows needs the same arrays as the last, and fresh pages cost more than the arithmetic.
+
+    One heap serves all threads, so that what one task frees the next can use.
+    """
+    if _IS_GLIBC:
+        _LIBC.mallopt(_MMAP_THRESHOLD, 32 * MB)
+        _LIBC.mallopt(_TRIM_THRESHOLD, 128 * MB)
+        _LIBC.mallopt(_ARENA_MAX, 1)
+
+
+def give_back() -> None:
+    """After a task, so that what it freed does not count against the next."""
+    if _IS_GLIBC:
+        _LIBC.malloc_trim(0)
