@@ -1,6 +1,6 @@
 """What the differencing check costs: in time at a large site with a long past, and in ordinary studies lost.
 
-python -m benchmarks.differencing [--rows N] [--studies N] [--ist ../shared/data/ist/ist.csv.gz] [--week SCALE]
+python -m benchmarks.differencing [--rows N] [--studies N] [--ist FILE] [--week SCALE]
 """
 
 import argparse

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.moments import pooled
 from fedeffect.estimation.score.reading import read_summary
@@ -149,7 +150,7 @@ def test_one_huge_outcome_is_summed_in_full():
     for columns in sites.values():
         columns["treated"] = np.arange(1000) % 2
     sites["site_0"]["days"][1] = 1e15
-    federated = run(sites, covariates=[])
+    federated = run(sites, {"limits": Limits(min_cell=1)}, covariates=[])  # or it would be blurred
     request = ScoreRequest.read(federated.request)
     effect = pooled([read_summary(request, summary).everyone for summary in federated.summaries.values()])
     assert effect.estimate == pytest.approx(1e15 / 1000, rel=0.1)

@@ -42,7 +42,7 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
-_FORMAT = 1
+_FORMAT = 2
 
 
 def problem(question: Question, encoding: Encoding) -> Problem:

@@ -6,6 +6,7 @@ import numpy as np
 
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number, Typical
 from fedeffect.estimation.cohort.sample import Sample, in_order, rough_spread
+from fedeffect.estimation.extremes import Fence
 from fedeffect.estimation.protocol import Limits, NotEstimable
 from fedeffect.exact.maths import Floats
 from fedeffect.study.table import Labels, Values, is_blank
@@ -24,6 +25,7 @@ class Encoder:
     encoding: Encoding
     moves: dict[int, tuple[float, float]]  # column to (gain, shift)
     odd: tuple[int, ...]  # columns absent, or coded unlike the network's; one past the last is the outcome
+    fence: Fence  # of a continuous outcome
 
     @classmethod
     def of(cls, encoding: Encoding, sample: Sample, limits: Limits) -> "Encoder":
@@ -44,7 +46,7 @@ class Encoder:
                 odd += [index] * (column.typical is not None)
         if encoding.outcome.typical and _move(encoding.outcome.typical, sample.outcome, limits):
             odd.append(len(encoding.described))
-        return cls(encoding, moves, tuple(odd))
+        return cls(encoding, moves, tuple(odd), Fence.of(in_order(sample.outcome), limits))
 
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]

@@ -61,6 +61,8 @@ class Packer:
         small[0] = (mix(keys, salt) >> np.uint64(32)) * np.uint64(LOTS) >> np.uint64(32)
         small[1] = 0 if selection.ending is None else selection.ending[kept]
         measures = np.empty((0, rows))
+        if question.outcome_type == "continuous":
+            outcome = self.encoder.fence.blur(outcome, keys)
         if question.outcome_type != "binary":
             measures = np.where(known, (outcome[None] - scaling.centre) / scaling.scale, 0.0)
         covariates = [

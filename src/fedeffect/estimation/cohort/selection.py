@@ -57,9 +57,8 @@ class Census(Struct, frozen=True):
     lost_patients: tuple[int, ...]
 
     def attrition(self, limits: Limits) -> NDArray[np.int64]:
-        """The first step is rounded: with the table's exact size, other studies could unmask theirs."""
-        lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
-        return np.where(is_small(self.lost_patients, limits), MASKED, lost).astype(np.int64)
+        """Rounded, or two cohorts' counts would show whether one patient's value is blank."""
+        return np.where(is_small(self.lost_patients, limits), MASKED, rounded(self.lost, limits))
 
     def cells(self, limits: Limits) -> dict[str, list[int]]:
         shown = [count for count in self.lost_patients if not is_small(count, limits)]
