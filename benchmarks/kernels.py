@@ -18,7 +18,9 @@ from fedeffect.estimation.nuisance.basis import seeded_terms
 from fedeffect.estimation.nuisance.inputs import Covariate
 from fedeffect.estimation.nuisance.terms import Columns
 from fedeffect.exact import features as exact
-from fedeffect.exact import linalg, lines, maths, native
+from fedeffect.exact import linalg, lines, maths, native, whole
+from fedeffect.exact.logistic import logistic_errors
+from fedeffect.exact.rows import look_up
 
 ROWS, FEATURES, MODELS = 2048, 4000, 3
 Case = Callable[[], NDArray[Any]]
@@ -66,7 +68,15 @@ def float_cases(rng: np.random.Generator) -> dict[str, Case]:
     square, stack = rng.normal(size=(600, 600)), rng.normal(size=(1000, 12, 12))
     large, small = (linalg.matmul(a, linalg.transpose(a)) + np.eye(a.shape[-1]) for a in (square, stack))
     lower, values, knots = linalg.cholesky(large), rng.normal(size=16384), np.linspace(-3, 3, 29)
+    shorts, terms = rng.integers(-1536, 1536, (30, 16384), np.int16), np.rint(rng.normal(0, 1e6, (3, 16384)))
+    labels = terms > 0
     return {
+        "look_up, 16,384": lambda: look_up(shorts[0], shorts[1]),
+        "multiply, 30 x 3 x 16,384": lambda: whole.multiply(shorts, terms),
+        "gram, 30 x 16,384": lambda: whole.gram(shorts),
+        "logistic_errors, 3 x 16,384": lambda: logistic_errors(
+            terms / 1e6, labels.astype(np.float32), labels
+        ),
         "matmul, 600": lambda: linalg.matmul(square, square),
         "matmul, 1,000 of 12": lambda: linalg.matmul(stack, stack),
         "cholesky, 600": lambda: linalg.cholesky(large),

@@ -11,6 +11,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,7 @@ import click
 import threadpoolctl
 
 from fedeffect import estimation, synth
+from fedeffect.estimation.cohort.absent import WithBlanks
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local.inprocess import run_study
@@ -68,7 +70,12 @@ def timed(name: str, work: Callable[[], bytes]) -> float:
 
 def one_study(rounds: list[Message], table: Snapshot, workspace: Workspace, skip: tuple[str, ...]) -> float:
     def sketches() -> bytes:
-        return row_sets(estimation.question_of(rounds[0]), table).cohort.both.name
+        question, rows = estimation.question_of(rounds[0]), table
+        with suppress(ImportError):  # as at older commits
+            from fedeffect.estimation.cohort.common import Common
+
+            rows = WithBlanks(table, question, Common.of(table, workspace))
+        return row_sets(question, rows).cohort.both.name
 
     def summary(request: Message) -> bytes:
         return estimation.answer(request, SITE, table, Limits(), workspace).summary.encode()
@@ -93,10 +100,13 @@ def main(
     rounds, used = {study: requests(folder, study) for study in studies}, 0.0
     for rows in sizes:
         table = hospital(folder, rows)
-        for study in studies:
-            print(f"{rows:,} rows, study {study}")
-            with tempfile.TemporaryDirectory(dir=folder) as work:
-                used += one_study(rounds[study], table, Workspace(Path(work), threads), skip)
+        with tempfile.TemporaryDirectory(dir=folder) as common:
+            for study in studies:
+                print(f"{rows:,} rows, study {study}")
+                with tempfile.TemporaryDirectory(dir=folder) as work:
+                    workspace = Workspace(Path(work), threads)
+                    vars(workspace)["common"] = Path(common)  # which older commits ignore
+                    used += one_study(rounds[study], table, workspace, skip)
     print(
         f"{used:.2f} CPU-s in all; peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MiB"
     )

@@ -9,9 +9,13 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
+from fedeffect.estimation.score.fixed import product_totals
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg, lines, maths, native
-from fedeffect.exact.features import BINS, NUMBER, WEIGHT_BUDGET, FeatureMap
+from fedeffect.exact import whole as products
+from fedeffect.exact.features import BINS, NUMBER, WEIGHT_BUDGET, FeatureMap, Shape
+from fedeffect.exact.logistic import logistic_errors
+from fedeffect.exact.rows import choose, look_up
 
 pytestmark = pytest.mark.skipif(native.path == "numpy", reason="the kernels are not in use")
 
@@ -108,6 +112,115 @@ def test_features(rng, features, rows, models):
 def test_take(rng, covariates, rows, share):
     codes, chosen = codes_of(rng, covariates, rows), np.flatnonzero(rng.random(rows) < share)
     assert_twins(lambda: exact.take(codes, chosen))
+
+
+@thorough
+@given(generators, st.integers(0, 5), sizes(64, 9000), st.floats(0, 1), st.sampled_from([np.int16, np.uint8]))
+def test_take_of_any_rows_in_any_order(rng, covariates, rows, share, dtype):
+    codes, chosen = whole(rng, (covariates, rows), dtype), np.flatnonzero(rng.random(rows) < share)
+    jostled = (chosen + rng.integers(-3, 4, len(chosen))).clip(0, rows - 1)
+    for order in (chosen, jostled, rng.permutation(chosen), np.repeat(chosen, 3)):
+        assert_twins(lambda order=order: exact.take(codes, order))
+
+
+@thorough
+@given(generators, FEATURES, sizes(64, 128, 700), MODELS)
+def test_features_that_share_steps_signs_and_bases(rng, features, rows, models):
+    """The kernels make these in bytes. Some atoms here only just fail to be such."""
+    ramps = [
+        (0, 512),
+        (512, -512),
+        (1, 1),
+        (1, -1),
+        (0, 0.5),
+        (-3, 1),
+        (0.5, 1),
+        (1, 2),
+        (0, 700),
+        (32767, -1),
+    ]
+    stock = [(Shape.RAMP, *each) for each in ramps] + [(shape, 5, 300) for shape in Shape]
+    stock += [(Shape.LINE, *each) for each in ((256, 256), (256, -256), (0, -512), (0, 512), (1, 1))]
+    shape, start, width = np.array(stock)[rng.integers(len(stock), size=12)].T
+    fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows)
+    fmap = replace(
+        fmap,
+        source=rng.integers(0, len(fmap.level) + len(fmap.weights), 12, np.int32),
+        shape=shape.astype(np.uint8),
+        start=start.astype(np.float32),
+        slope=(1 / width).astype(np.float32),
+        factors=rng.integers(0, 13, (features, 3), np.int32),
+    )
+    coefficients = sparse(rng, whole(rng, (models, features), np.int16))
+    assert_twins(lambda: exact.features(fmap, codes))
+    assert_twins(lambda: exact.predict_codes(fmap, codes, coefficients))
+
+
+@thorough
+@given(generators, sizes(64, 700), st.integers(0, 16))
+def test_choices(rng, rows, bits):
+    table, codes = whole(rng, 1 << bits, np.int16), whole(rng, rows, np.int16)
+    pair, second = reals(rng, 2, rows), rng.random(rows) < 0.5
+    assert_twins(lambda: look_up(table, codes))
+    assert_twins(lambda: choose(pair, second))
+
+
+@thorough
+@given(generators, st.integers(0, 11), st.integers(0, 7), sizes(256, 700, 4096))
+def test_products_of_whole_numbers(rng, lefts, rights, rows):
+    left = whole(rng, (lefts, rows), np.int16, -2048, 2048)
+    right = rng.integers(-(2**28), 2**28, (rights, rows)).astype(float)
+    assert_twins(lambda: products.multiply(left, right))
+    assert_twins(lambda: products.gram(left))
+
+
+@thorough
+@given(generators, st.integers(0, 9), sizes(256, 700, 8192), st.integers(-28, 30), st.booleans())
+def test_sums_of_rounded_products(rng, groups, rows, power, alike):
+    """Ties, and products on either side of what 64 bits can sum."""
+    terms = np.vstack([reals(rng, 2, rows), rng.integers(-99, 99, (2, rows)) * 2.0**power])
+    terms[-1] = 2.0**power * rng.choice([-1, 0.999, 1]) if alike else terms[-1]
+    pairs, members = rng.integers(-1, 4, (9, 2)).tolist(), rng.random((groups, rows)) < 0.7
+    assert_twins(lambda: np.array(str(product_totals(terms, pairs, members).tolist())))
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_a_score_that_is_not_finite_is_refused(value):
+    with pytest.raises(OverflowError):
+        product_totals(np.array([[0.0, value, 1.0]]), [(0, -1)])
+
+
+@thorough
+@given(generators, MODELS, sizes(64, 700))
+def test_logistic_errors(rng, models, rows):
+    predictor = np.where(
+        rng.random((models, rows)) < 0.5, reals(rng, models, rows), rng.integers(-9000, 9000) / 512
+    )
+    labels, known = (
+        rng.choice([0, 1, 0.3], (models, rows)).astype(np.float32),
+        rng.random((models, rows)) < 0.8,
+    )
+    assert_twins(lambda: logistic_errors(predictor, labels, known))
+
+
+def test_the_exponential_at_its_ends():
+    x = np.array([0.0, -0.0, 1e-320, 0.3465735902799726, 699.9, 700, 701, 1e300, np.inf])
+    assert_twins(lambda: maths.exp(np.r_[x, -x]))
+    assert np.isnan(maths.exp([np.nan])).all()
+
+
+def test_a_table_a_pair_or_a_value_out_of_range_is_refused():
+    shorts, none = np.ones(3, np.int16), np.zeros((0, 3), bool)
+    for call in (
+        lambda: look_up(shorts, shorts),
+        lambda: look_up(shorts[:0], shorts),
+        lambda: products.gram(2049 * shorts[None]),
+        lambda: products.gram(-2049 * shorts[None]),
+        lambda: products.rounded_sums(np.ones((2, 3)), np.array([[0, 2]], np.int32), none),
+        lambda: products.rounded_sums(np.ones((2, 3)), np.array([[-2, 0]], np.int32), none),
+    ):
+        with pytest.raises(IndexError):
+            call()
 
 
 @thorough

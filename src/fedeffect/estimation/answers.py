@@ -5,6 +5,7 @@ from functools import lru_cache
 from fedeffect.estimation import layout, nuisance
 from fedeffect.estimation.cohort import profile
 from fedeffect.estimation.cohort.absent import WithBlanks
+from fedeffect.estimation.cohort.common import Common
 from fedeffect.estimation.cohort.encoded import encoded_cohort
 from fedeffect.estimation.protocol import Draft, Limits, NotEstimable, Workspace
 from fedeffect.estimation.proximal import bridge_round
@@ -19,7 +20,7 @@ from fedeffect.study.table import Table
 def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
     """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
     header = header_of(request)
-    table = WithBlanks(table, header.question)
+    table = WithBlanks(table, header.question, Common.of(table, workspace))
     try:
         if header.encoding is None:
             return profile.answer(header.question, table, limits, workspace)

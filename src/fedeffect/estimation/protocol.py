@@ -46,6 +46,8 @@ class Workspace:
     threads: int = 1
     checkpoint: Callable[[], None] = lambda: None
     """Called between blocks of rows. It raises if the work is no longer wanted."""
+    common: Path | None = None
+    """Like `folder`, but for every study of the snapshot, and perhaps lent to two at once."""
 
 
 @dataclass(frozen=True)

@@ -11,12 +11,15 @@ numbers whose partial sums stay under 2**24, so that nothing rounds.
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact import native
 from fedeffect.exact.lines import BLANK
+
+Code = TypeVar("Code", np.int16, np.uint8)
 
 FULL_SCALE = 127
 """Features lie within plus or minus this."""
@@ -86,13 +89,12 @@ class FeatureMap:
         return len(self.gain)
 
 
-def take(
-    codes: NDArray[np.int16], rows: NDArray[np.intp], out: NDArray[np.int16] | None = None
-) -> NDArray[np.int16]:
+def take(codes: NDArray[Code], rows: NDArray[np.intp], out: NDArray[Code] | None = None) -> NDArray[Code]:
     """The codes of the given rows."""
-    taken = np.empty((len(codes), len(rows)), np.int16) if out is None else out
+    taken = np.empty((len(codes), len(rows)), codes.dtype) if out is None else out
     if native.kernels:
-        native.kernels.take(*native.dense(codes, rows.astype(np.int64, copy=False)), taken)
+        kernel = native.kernels.take if codes.itemsize == 2 else native.kernels.take_bytes
+        kernel(*native.dense(codes, rows.astype(np.int64, copy=False)), taken)
         return taken
     return codes.take(rows, axis=1, out=taken, mode="clip")  # the other modes copy twice
 

@@ -65,6 +65,11 @@ def _polynomial(coefficients: Sequence[float], x: Floats) -> Floats:
 
 def exp(x: ArrayLike) -> Floats:
     """Saturates outside -700..700, so that it is never zero or infinite."""
+    if native.kernels and np.ndim(x):
+        given, value = floats(x), np.empty(np.shape(x))
+        constants = floats(_EXP_SERIES), floats([_LN2_HIGH, _LN2_LOW])
+        native.kernels.exponential(*constants, *native.dense(given.ravel()), value.ravel())
+        return value
     clipped = np.clip(floats(x), -700.0, 700.0)
     twos = np.rint(clipped / (_LN2_HIGH + _LN2_LOW))
     rest = clipped - twos * _LN2_HIGH - twos * _LN2_LOW

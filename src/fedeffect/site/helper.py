@@ -50,6 +50,7 @@ class _Order(msgspec.Struct, frozen=True):
     limits: Limits
     folder: str
     threads: int
+    common: str | None
 
 
 class _Drafted(msgspec.Struct, frozen=True):
@@ -76,7 +77,8 @@ class Cores:
                 return _answer(request, site, snapshot, limits, workspace)
             finally:
                 self._here.release()
-        places = str(snapshot.folder), limits, str(workspace.folder), workspace.threads
+        common = str(workspace.common) if workspace.common else None
+        places = str(snapshot.folder), limits, str(workspace.folder), workspace.threads, common
         with self._there:
             reply = self._ask(_Order(RELEASE, request.encode(), site, *places), workspace.checkpoint)
         if isinstance(reply, str):
@@ -141,7 +143,8 @@ def _read(pipe: IO[bytes]) -> bytes:
 
 
 def _reply(order: _Order) -> _Drafted | str:
-    snapshot, workspace = Snapshot(Path(order.snapshot)), Workspace(Path(order.folder), order.threads)
+    snapshot, common = Snapshot(Path(order.snapshot)), Path(order.common) if order.common else None
+    workspace = Workspace(Path(order.folder), order.threads, common=common)
     try:
         draft = _answer(Message.decode(order.request), order.site, snapshot, order.limits, workspace)
     except NotEstimable as refusal:

@@ -12,6 +12,8 @@ from contextlib import AbstractContextManager, nullcontext
 from msgspec.structs import asdict
 
 from fedeffect import estimation
+from fedeffect.estimation.cohort.absent import WithBlanks
+from fedeffect.estimation.cohort.common import Common
 from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.site import differencing
@@ -186,6 +188,7 @@ class Responder:
     def _clear(
         self, key: str, question: Question, table: Table, release: Release, workspace: Workspace
     ) -> Clearance:
+        table = WithBlanks(table, question, Common.of(table, workspace))
         sets = row_sets(question, table, workspace.checkpoint, self._history.outcome_columns())
         control, treated, both = sets.cohort.parts
         few = f"fewer than {release.min_cell}"

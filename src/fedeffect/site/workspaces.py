@@ -15,6 +15,7 @@ from fedeffect.exact.message import sha256
 from fedeffect.site.memory import MB, private_bytes
 from fedeffect.site.policy import Resources
 
+_COMMON = "common"
 _LOOK_EVERY_S = 0.005
 """A checkpoint reads files, which takes longer than a small block of rows does."""
 
@@ -56,7 +57,7 @@ class Workspaces:
         folder = self._folder / version / _name(study)
         folder.mkdir(parents=True, exist_ok=True)
         folder.touch()
-        return Workspace(folder, threads(resources), checkpoint)
+        return Workspace(folder, threads(resources), checkpoint, folder.with_name(_COMMON))
 
     def drop(self, study: str) -> None:
         for folder in self._folder.glob(f"*/{_name(study)}"):
@@ -68,8 +69,11 @@ class Workspaces:
                 shutil.rmtree(folder)
 
     def shrink(self, limit_bytes: int, in_use: Collection[str] = ()) -> None:
-        """Delete the least recently used folders. Also leave the disk half its room."""
-        spared = {_name(study) for study in in_use}
+        """Delete the least recently used folders. Also leave the disk half its room.
+
+        One of the studies `in_use` is about to begin. Any other may be reading the common folder.
+        """
+        spared = {_name(study) for study in in_use} | ({_COMMON} if len(in_use) > 1 else set())
         sizes = {
             folder: _bytes_under(folder) for folder in self._folder.glob("*/*") if folder.name not in spared
         }

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from fedeffect.estimation.cohort.common import Common
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.random import Keys
 from fedeffect.study.model import Question
@@ -14,7 +15,8 @@ _OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
 
 
 class WithBlanks:
-    def __init__(self, table: Table, question: Question) -> None:
+    def __init__(self, table: Table, question: Question, common: Common | None = None) -> None:
+        self.common: Common | None = table.common if isinstance(table, WithBlanks) else common
         self._table, self._present = table, table.kinds
         self.rows = table.rows
         self.kinds: Mapping[str, Kind] = {

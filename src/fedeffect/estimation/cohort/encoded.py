@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort import spill
+from fedeffect.estimation.cohort.columns import Columns
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
 from fedeffect.estimation.cohort.packing import (
@@ -19,6 +20,7 @@ from fedeffect.estimation.cohort.packing import (
     LEVELS,
     MEASURES,
     NUMBERS,
+    PLACES,
     Packer,
     fields_of,
 )
@@ -38,6 +40,7 @@ from fedeffect.estimation.proximal.measures import Measures
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import hash64
+from fedeffect.exact.rows import look_up
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
@@ -92,17 +95,18 @@ class Block:
             "competing": self.ending == Ending.COMPETING,
         }
         leading = [special[model.name] for model in models if model.name in special]
-        labels = np.array([*leading, *self.controls, *np.nan_to_num(self.proxies)], float)
+        blank = np.isnan(self.proxies)
+        labels = np.array([*leading, *self.controls, *np.where(blank, 0.0, self.proxies)], float)
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
-        known[len(leading) :] = np.vstack([self.controls_known, ~np.isnan(self.proxies)])
+        known[len(leading) :] = np.vstack([self.controls_known, ~blank])
         codes = np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes
         return Rows(codes, self.treated, labels, known, self.lots, self.first)
 
 
 class _Note(msgspec.Struct, frozen=True):
     census: Census
-    odd: tuple[int, ...]
+    encoder: Encoder
 
 
 def _line(encoding: Encoding, index: int) -> Codes:
@@ -116,14 +120,15 @@ def _line(encoding: Encoding, index: int) -> Codes:
 
 class EncodedCohort:
     def __init__(
-        self, question: Question, encoding: Encoding, stored: spill.Spill, workspace: Workspace
+        self, question: Question, encoding: Encoding, stored: spill.Spill, table: Table, workspace: Workspace
     ) -> None:
         self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
         note = msgspec.msgpack.decode(stored.note, type=_Note)
         self.workspace = workspace
-        self.census, self.odd_columns, self.rows = note.census, note.odd, sum(note.census.rows)
+        self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.models = problem(question, encoding).models
         self._question, self._stored, self._fields = question, stored, np.array(fields_of(encoding), int)
+        self._columns = Columns(note.encoder, table, workspace)
         self._lines = {index: _line(encoding, index) for index in encoding.plain}
         self._places = np.zeros(len(self._fields), int)
         for field in (FLAGS, LEVELS, NUMBERS):
@@ -147,6 +152,7 @@ class EncodedCohort:
         """With `columns`, only those covariates are read, in that order."""
         stop = min(stop, self.rows)
         chosen = np.arange(len(self._fields)) if columns is None else np.array(columns, int)
+        members = {field: np.flatnonzero(self._fields[chosen] == field) for field in (FLAGS, LEVELS, NUMBERS)}
         groups, controls = len(self._question.subgroups), len(self._question.negative_controls)
         codes = np.empty((len(chosen), stop - start), np.int16)
         facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
@@ -156,17 +162,20 @@ class EncodedCohort:
             outcome[rows] = (
                 facts[3, rows] if self._question.outcome_type == "binary" else piece.values(MEASURES)[0]
             )
-            for field, read in ((FLAGS, piece.bits), (LEVELS, piece.values), (NUMBERS, piece.values)):
-                here = self._fields[chosen] == field
-                codes[here, rows] = read(
-                    field, slice(None) if columns is None else self._places[chosen[here]].tolist()
-                )
+            places = piece.values(PLACES)[0]
+            for field, here in members.items():
+                if field == NUMBERS and len(places):
+                    kept, outputs = (places - places[0]).astype(np.intp), [codes[at, rows] for at in here]
+                    self._columns.fill(outputs, chosen[here].tolist(), int(places[0]), kept)
+                elif len(here):
+                    wanted = slice(None) if columns is None else self._places[chosen[here]].tolist()
+                    codes[here, rows] = (piece.bits if field == FLAGS else piece.values)(field, wanted)
         subgroups, holds, known = np.split(facts[4:], [groups, groups + controls])
         proxies, plain = np.empty((0, stop - start)), codes[:0]
         if columns is None:
             codes, proxy_codes = np.split(codes, [len(self._question.covariates)])
             proxies = self._measures.labels(proxy_codes)
-            plain = np.array([line.take(codes[index]) for index, line in self._lines.items()], np.int16)
+            plain = np.array([look_up(line, codes[index]) for index, line in self._lines.items()], np.int16)
         return Block(
             codes,
             facts[0],
@@ -193,8 +202,9 @@ def encoded_cohort(
     if not path.exists():
         census = take_census(question, table, workspace)
         census.check(limits)
-        packer = Packer(question, Encoder.of(encoding, Sample.of(question, table), limits), table)
+        encoder = Encoder.of(encoding, Sample.of(question, table), limits)
+        packer = Packer.of(question, encoder, table, sum(census.rows), workspace)
         chunks = blocks.each_block(packer.chunk, spans(table, packer.chunk_rows), workspace)
-        spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, packer.encoder.odd)))
+        spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, encoder)))
     with closing(spill.Spill(path)) as stored:
-        yield EncodedCohort(question, encoding, stored, workspace)
+        yield EncodedCohort(question, encoding, stored, table, workspace)

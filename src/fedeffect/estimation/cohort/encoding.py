@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, Covariate
 from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.rows import look_up
 from fedeffect.study.table import Labels, Values
 
 Codes = NDArray[np.int16]
@@ -87,12 +88,16 @@ class Category(Struct, frozen=True, tag=True):
         """Among `levels`; one past them for another value, and two past for a blank."""
         other = len(self.levels)
         if isinstance(values, Labels):
-            table = np.full(len(values.levels) + 1, other, np.int16)
+            table = np.full(1 << len(values.levels).bit_length(), other, np.int16)
             table[-1] += 1
             for position, level in enumerate(self.levels):
                 if values.levels[(at := bisect_left(values.levels, level)) : at + 1] == (level,):
                     table[at] = position
-            return table[values.codes]
+            return (
+                look_up(table, values.codes.astype(np.int16))
+                if len(table) <= 1 << 16
+                else table[values.codes]
+            )
         positions = np.isnan(values) + np.int16(other)
         for position, level in enumerate(self.levels):
             positions[values == _as_number(level)] = position
@@ -102,8 +107,9 @@ class Category(Struct, frozen=True, tag=True):
         if self.levels == ("0", "1") and self.size == 2 and not isinstance(values, Labels):
             return (values == 1).astype(np.int16)
         other = len(self.levels)
-        table = [*range(other), other * self.other, (other + self.other) * self.blanks]
-        return np.array(table, np.int16)[self.positions(values)]
+        table = np.zeros(1 << (other + 1).bit_length(), np.int16)
+        table[: other + 2] = *range(other), other * self.other, (other + self.other) * self.blanks
+        return look_up(table, self.positions(values))
 
 
 def _as_number(level: str) -> float:

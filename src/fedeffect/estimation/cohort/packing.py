@@ -2,29 +2,36 @@
 
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
+from fedeffect.estimation.cohort.columns import Columns, prepare_numbers
 from fedeffect.estimation.cohort.encoder import Encoder
-from fedeffect.estimation.cohort.encoding import Encoding
+from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding
+from fedeffect.estimation.cohort.flags import Flags
 from fedeffect.estimation.cohort.selection import first_rows, select, truth
 from fedeffect.estimation.cohort.spill import Fields
 from fedeffect.estimation.nuisance.inputs import LOTS
+from fedeffect.estimation.nuisance.plan import FIT_ROWS
+from fedeffect.estimation.protocol import Workspace
+from fedeffect.exact.features import take
 from fedeffect.exact.random import hash64, mix
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-BYTES, FACTS, MEASURES, FLAGS, LEVELS, NUMBERS = range(6)
+BYTES, FACTS, MEASURES, FLAGS, LEVELS, NUMBERS, PLACES = range(7)
 """A chunk's fields. BYTES has the lot and how follow-up ended; MEASURES, an outcome that is not binary.
 FACTS has bits: treated, first row, outcome known, event, each subgroup, each control, each control known.
-The rest hold the covariates, at a bit for a flag, a byte for a level and two bytes for a number."""
+The rest hold the covariates, at a bit for a flag, a byte for a level and two bytes for a number.
+
+Rows beyond those that models are fitted on are read only once, to be scored. Storing their numbers would take
+longer than encoding them then, so those chunks have no NUMBERS, but each row's place in the table."""
 
 _CHUNK_BYTES = 1 << 24
 
-Kept = slice | NDArray[np.intp]
+_MOST_DEFERRED = 128  # numbers. A wider study is read in short blocks, and would spend its time opening files
 
 
 def fields_of(encoding: Encoding) -> list[int]:
@@ -37,6 +44,22 @@ class Packer:
     question: Question
     encoder: Encoder
     table: Table
+    flags: Flags
+    columns: Columns
+    stored_rows: int  # of the table; chunks that start beyond them get PLACES
+
+    @classmethod
+    def of(
+        cls, question: Question, encoder: Encoder, table: Table, rows: int, workspace: Workspace
+    ) -> "Packer":
+        """`rows` is the size of the cohort."""
+        described, stored_rows = encoder.encoding.described, table.rows
+        flags = [column for column in described if isinstance(column, Category) and column.size == 2]
+        if fields_of(encoder.encoding).count(NUMBERS) <= _MOST_DEFERRED:
+            prepare_numbers(encoder.encoding, table, workspace)
+            stored_rows = int(1.02 * FIT_ROWS * table.rows / rows) if table.rows < 2**32 else table.rows
+        columns = Columns(encoder, table, workspace)
+        return cls(question, encoder, table, Flags.of(flags, table, workspace), columns, stored_rows)
 
     @cached_property
     def _fields(self) -> list[int]:
@@ -50,32 +73,37 @@ class Packer:
     def chunk(self, start: int, stop: int) -> Fields:
         question, table, scaling = self.question, self.table, self.encoder.encoding.outcome
         selection = select(question, table, start, stop)
-        kept = slice(None) if selection.kept.all() else np.flatnonzero(selection.kept)
-        keys, outcome = table.keys(start, stop)[kept], selection.outcome[kept]
-        known, rows = ~np.isnan(outcome), len(keys)
+        kept = np.flatnonzero(selection.kept)
+        keys, rows = table.keys(start, stop).take(kept), len(kept)
         groups = [truth(text, table, start, stop) for _, text in sorted(question.subgroups.items())]
         controls = [truth(text, table, start, stop) for text in question.negative_controls]
-        facts = [selection.treated[kept], first_rows(keys), known, outcome == 1]
-        facts += [each.holds[kept] for each in groups + controls] + [each.known[kept] for each in controls]
+        facts = [selection.treated, selection.kept, ~np.isnan(selection.outcome), selection.outcome == 1]
+        facts += [each.holds for each in groups + controls] + [each.known for each in controls]
+        bits = take(np.array(facts).view(np.uint8), kept)
+        bits[1] = first_rows(keys)
         small, salt = np.zeros((2, rows), np.uint8), hash64(question.seed, "lots")
         small[0] = (mix(keys, salt) >> np.uint64(32)) * np.uint64(LOTS) >> np.uint64(32)
         small[1] = 0 if selection.ending is None else selection.ending[kept]
         measures = np.empty((0, rows))
-        if question.outcome_type == "continuous":
-            outcome = self.encoder.fence.blur(outcome, keys)
         if question.outcome_type != "binary":
-            measures = np.where(known, (outcome[None] - scaling.centre) / scaling.scale, 0.0)
-        covariates = [
-            self._covariates(field, (start, stop), kept, rows) for field in (FLAGS, LEVELS, NUMBERS)
+            outcome = selection.outcome.take(kept)
+            if question.outcome_type == "continuous":
+                outcome = self.encoder.fence.blur(outcome, keys)
+            measures = np.where(bits[2], (outcome[None] - scaling.centre) / scaling.scale, 0.0)
+        stored, deferred = (kept, kept[:0]) if start < self.stored_rows else (kept[:0], kept)
+        return [
+            small,
+            np.packbits(bits, axis=1),
+            measures,
+            self.flags.packed(start, stop, kept),
+            self._codes(LEVELS, start, kept).astype(np.uint8),
+            self._codes(NUMBERS, start, stored),
+            (start + deferred[None]).astype(np.uint32),
         ]
-        return [small, np.packbits(facts, axis=1), measures, *covariates]
 
-    def _covariates(self, field: int, span: blocks.Span, kept: Kept, rows: int) -> NDArray[Any]:
+    def _codes(self, field: int, start: int, kept: NDArray[np.intp]) -> Codes:
         members = [index for index, each in enumerate(self._fields) if each == field]
-        width, dtype = (rows + 7) // 8 if field == FLAGS else rows, "int16" if field == NUMBERS else "uint8"
-        stored = np.empty((len(members), width), dtype)
-        for row, index in zip(stored, members, strict=True):
-            values = self.table.read(self.encoder.encoding.described[index].name, *span)
-            codes = self.encoder.encode(index, values)
-            row[:] = np.packbits(codes.astype(bool)[kept]) if field == FLAGS else codes[kept]
-        return stored
+        codes = np.empty((len(members), len(kept)), np.int16)
+        if len(kept):
+            self.columns.fill(list(codes), members, start, kept)
+        return codes

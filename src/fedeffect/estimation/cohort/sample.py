@@ -50,7 +50,11 @@ class Sample:
 
 def in_order(values: Floats) -> Floats:
     """Sorted and without blanks. Absurd sizes are cut down so that their squares stay finite."""
-    return np.sort(np.clip(values[~np.isnan(values)], -1e100, 1e100)) + 0.0
+    with np.errstate(over="ignore"):
+        single = values.astype(np.float32)
+    filled = len(values) - np.count_nonzero(np.isnan(single))
+    ordered = np.sort(single if np.count_nonzero(single == values) == filled else values)  # half the time
+    return np.clip(ordered[:filled].astype(np.float64, copy=False), -1e100, 1e100) + 0.0
 
 
 def rough_spread(ordered: Floats) -> float:

@@ -9,6 +9,8 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
+from fedeffect.estimation.cohort.absent import WithBlanks
+from fedeffect.estimation.cohort.common import read_into
 from fedeffect.estimation.disclosure import MASKED, is_small, rounded
 from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.exact.maths import Floats
@@ -82,6 +84,18 @@ def _too_few(limits: Limits) -> str:
 
 
 def truth(text: str, table: Table, start: int, stop: int) -> Truth:
+    """Studies repeat one another's conditions, and read their own several times, so they are kept as bits."""
+    if not (common := isinstance(table, WithBlanks) and table.common):
+        return _evaluate(text, table, start, stop)
+    if not (path := common.path("condition", text)).exists():
+        common.write(path, lambda *span: np.packbits(_evaluate(text, table, *span), axis=1).T)
+    stop = min(stop, table.rows)
+    read_into(packed := np.empty(((stop + 7) // 8 - start // 8, 2), np.uint8), path, 2 * (start // 8))
+    bits = np.unpackbits(np.ascontiguousarray(packed.T), axis=1).view(bool)
+    return Truth(*bits[:, start % 8 : start % 8 + stop - start])
+
+
+def _evaluate(text: str, table: Table, start: int, stop: int) -> Truth:
     condition = parse_condition(text)
     return condition.evaluate(read_columns(table, condition.columns(), start, stop))
 
@@ -108,7 +122,10 @@ def select(question: Question, table: Table, start: int, stop: int) -> Selection
         values = numbers(table, question.outcome, start, stop)
         return Selection(passed, treated, np.where(np.abs(values) < LARGEST_OUTCOME, values, np.nan))
     event = truth(question.outcome, table, start, stop)
-    selection = Selection(passed, treated, np.where(event.known, event.holds, np.nan))
+    outcome = event.holds.astype(np.float64)
+    if not event.known.all():
+        outcome[~event.known] = np.nan
+    selection = Selection(passed, treated, outcome)
     if question.follow_up:
         return _followed_up(selection, event, question.follow_up, table, (start, stop))
     return selection

@@ -19,12 +19,14 @@ from fedeffect.estimation.nuisance.terms import REACH, Columns, Term
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import Shape
+from fedeffect.exact.rows import look_up
 
 Counts = NDArray[np.int64]
 
 WITHHELD = -1
 
 _COUNTED_ROWS = 65536
+_MOST_LEVELS = 256  # a level is stored in a byte
 
 
 @dataclass(frozen=True)
@@ -56,7 +58,7 @@ class _Recoded:
         rows = self.cohort.read(start, stop)
         codes = rows.codes.copy()
         for covariate, table in self.levels.items():
-            codes[covariate] = table[codes[covariate]]
+            look_up(table, rows.codes[covariate], codes[covariate])
         return replace(rows, codes=codes)
 
 
@@ -73,7 +75,9 @@ def without_rare_levels(
                 counts[j][at] += np.bincount(block.codes[j, counted], minlength=size)
     fewest = {j: count.min(axis=0) for j, count in counts.items()}
     levels = {
-        j: np.where(count < least, count.argmax(), np.arange(len(count))).astype(np.int16)
+        j: np.resize(np.where(count < least, count.argmax(), np.arange(len(count))), _MOST_LEVELS).astype(
+            np.int16
+        )
         for j, count in fewest.items()
         if count.min() < least
     }

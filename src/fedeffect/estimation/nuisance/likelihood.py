@@ -15,15 +15,13 @@ from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Map
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE
-from fedeffect.exact.maths import Floats, exp, expit, log, total
+from fedeffect.exact.logistic import logistic_errors
+from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 Index = NDArray[np.intp]
 Features = NDArray[np.int8]
 
-_STEPS = 256  # of the link's tables, to a logit
-_LOGITS = np.arange(-16 * _STEPS, 16 * _STEPS + 1) / _STEPS
-_RISK, _SOFT_PART = expit(_LOGITS), log(1 + exp(-np.abs(_LOGITS)))
 _WORST_ERROR = 30.0
 _CLEARLY_BETTER = 4.0
 LOSS_UNIT = 2**14
@@ -67,22 +65,19 @@ class Likelihood:
     def __init__(self, sample: Sample, models: Sequence[Model], fmap: Map) -> None:
         self.sample, self.models, self.fmap = sample, models, fmap
         self.logistic = np.array([model.link == "logistic" for model in models])
+        self._plain = np.flatnonzero(~self.logistic).tolist()
         self._residual_unit = np.where(self.logistic, 32767.0, 1024.0)[:, None]
 
     def first(self, rows: int) -> "Likelihood":
         return Likelihood(self.sample.first(rows), self.models, self.fmap)
 
     def errors(self, predictor: Floats, labels: NDArray[np.float32], known: NDArray[np.bool_]) -> Errors:
-        at = (np.rint(predictor * _STEPS).clip(-16 * _STEPS, 16 * _STEPS) + 16 * _STEPS).astype(np.intp)
-        risk = _RISK[at]
-        loss = np.maximum(predictor, 0) - labels * predictor + _SOFT_PART[at]
-        residual, weight = labels - risk, risk * (1 - risk)
-        if not self.logistic.all():
-            plain = ~self.logistic
-            error = labels[plain] - predictor[plain]
-            residual[plain], weight[plain] = error.clip(-_WORST_ERROR, _WORST_ERROR), 1.0
-            loss[plain] = residual[plain] * (error - residual[plain] / 2)
-        return Errors(loss * known, residual * known, weight * known)
+        loss, residual, weight = logistic_errors(predictor, labels, known)
+        for m in self._plain:
+            error = labels[m] - predictor[m]
+            held = error.clip(-_WORST_ERROR, _WORST_ERROR)
+            loss[m], residual[m], weight[m] = held * (error - held / 2) * known[m], held * known[m], known[m]
+        return Errors(loss, residual, weight)
 
     def each(
         self, coefficients: Floats, work: Callable[[Block, Features, Errors], Result]

@@ -12,6 +12,7 @@ from fedeffect.estimation.cohort.selection import truth
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.score.basis_plan import MOST_LEVELS, TURN_BITS, BasisPlan, Term
 from fedeffect.exact.maths import Floats, cos
+from fedeffect.exact.rows import Shorts, look_up
 from fedeffect.study.conditions import Mask
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -23,7 +24,7 @@ UNIT = 256
 _REACH = 6.0
 LARGEST = _REACH * UNIT
 _TABLE_BITS = 10
-_COSINE = np.rint(UNIT * cos(2 * math.pi * np.arange(1 << _TABLE_BITS) / (1 << _TABLE_BITS)))
+_COSINE = np.rint(UNIT * cos(2 * math.pi * np.arange(1 << _TABLE_BITS) / (1 << _TABLE_BITS))).astype(np.int16)
 
 
 class Basis:
@@ -62,10 +63,12 @@ class Basis:
         return 1 + self._subgroups.index(name)
 
     @cached_property
-    def _lines(self) -> dict[int, Floats]:
-        """Each numeric modifier's standardised value, by code."""
+    def _lines(self) -> dict[int, Shorts]:
+        """Each numeric modifier's standardised value, by its code plus CODE_LIMIT."""
         return {
-            index: np.rint(UNIT * np.clip(column.standard_values(), -_REACH, _REACH))
+            index: np.rint(UNIT * np.clip(np.r_[column.standard_values(), 0], -_REACH, _REACH)).astype(
+                np.int16
+            )
             for index in self.covariates
             if isinstance(column := self._columns[index], Number)
         }
@@ -77,21 +80,24 @@ class Basis:
         return codes[term.source] == (BLANK if term.kind == "blank" else term.level)
 
     def units(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Floats:
+        return self.shorts(codes, subgroups, levelled).astype(np.float64)
+
+    def shorts(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Shorts:
         """UNIT x psi, as (size, rows). `levelled` columns take the given constant, and leave the waves."""
-        psi = np.empty((self.size, subgroups.shape[1]))
+        psi = np.empty((self.size, subgroups.shape[1]), np.int16)
         psi[0], scores = UNIT, {}
         for column, term in enumerate(self.terms, 1):
             if column in levelled:
                 psi[column] = round(UNIT * levelled[column])
             elif term.kind == "number":
-                code = scores[term.source] = np.where(
-                    codes[term.source] == BLANK, 0, codes[term.source]
-                ).astype(np.int32)
-                self._lines[term.source].take(code + CODE_LIMIT, out=psi[column], mode="clip")
+                code = codes[term.source] * (codes[term.source] != BLANK)
+                scores[term.source] = code.astype(np.int32)
+                look_up(self._lines[term.source], code + np.int16(CODE_LIMIT), psi[column])
             else:
-                np.multiply(self.flag(column, codes, subgroups), float(UNIT), out=psi[column])
+                np.multiply(self.flag(column, codes, subgroups), np.int16(UNIT), out=psi[column])
         for column, (left, right) in enumerate(self.products, 1 + len(self.terms)):
-            np.rint(np.clip(psi[left] * psi[right] / UNIT, -LARGEST, LARGEST), out=psi[column])
+            exact = np.multiply(psi[left], psi[right], dtype=np.float32) / UNIT  # LARGEST^2 < 2^24
+            psi[column] = np.rint(np.clip(exact, -LARGEST, LARGEST))
         for column, wave in enumerate(self.waves, self.size - len(self.waves)):
             phase = np.full(psi.shape[1], wave.phase, np.int32)
             for covariate, frequency in zip(wave.covariates, wave.frequencies, strict=True):
@@ -99,8 +105,7 @@ class Basis:
             if wave.flag and wave.flag not in levelled:
                 phase += np.int32(wave.shift) * self.flag(wave.flag, codes, subgroups)
             phase >>= TURN_BITS - _TABLE_BITS
-            phase &= len(_COSINE) - 1
-            _COSINE.take(phase, out=psi[column], mode="clip")
+            look_up(_COSINE, phase.astype(np.int16), psi[column])
         return psi
 
     def evaluate(self, profiles: Table) -> Floats:

@@ -14,7 +14,7 @@ from fedeffect.estimation.disclosure import rounded
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT
 from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.score.barred import barred, code_counts
-from fedeffect.estimation.score.fixed import ONE, Integers, fixed, product, totals
+from fedeffect.estimation.score.fixed import ALONE, ONE, Integers, product, product_totals
 from fedeffect.estimation.score.scores import Scores, in_own_arm, least_propensities
 from fedeffect.exact.maths import Floats
 
@@ -72,6 +72,7 @@ def support_sums(block: Block, scores: Scores, census: Census, survival: bool) -
         1 - e < _UNLIKELY * min(2 - 2 * share, 1),
         (1 - e < least[0]) | (e < least[1]),
     ]
+    arms = np.array([~treated, treated])
     events = block.ending == Ending.EVENT if survival else block.outcome == 1
     bins = np.minimum((e * BINS).astype(np.intp), BINS - 1) + BINS * treated
     weight, outcome = in_own_arm(scores.inverse, treated), scores.regression or scores.outcome
@@ -80,9 +81,9 @@ def support_sums(block: Block, scores: Scores, census: Census, survival: bool) -
     terms.append(mean * (mean + 2 * outcome.residual))  # with `squared`, this makes the outcome's square
     return {
         "groups": np.array([np.count_nonzero(group) for group in groups]),
-        "events": np.array([np.count_nonzero(events & arm) for arm in (~treated, treated)]),
+        "events": np.array([np.count_nonzero(events & arm) for arm in arms]),
         "histogram": np.bincount(bins, minlength=2 * BINS).reshape(2, BINS),
-        "arms": product(np.array([~treated, treated], float), fixed(np.array(terms))),
+        "arms": product_totals(np.array(terms), [(at, ALONE) for at in range(len(terms))], arms)[1:],
     }
 
 
@@ -112,17 +113,22 @@ def balance_sums(block: Block, scores: Scores, encoding: Encoding, start: int) -
     """By arm: sums over patients, over rows, and over weighted rows, of 1 and each term. Then the squares."""
     rows, terms = slice(0, BALANCE_ROWS - start), balance_terms(encoding)
     treated = block.treated[rows]
-    values = np.ones((1 + len(terms), len(treated)))
+    values, squares = np.ones((1 + len(terms), len(treated)), np.int16), [len(treated)]
     for row, term in zip(values[1:], terms, strict=True):
         codes = block.codes[term.column, rows]
-        row[:] = np.where(codes == BLANK, 0, codes) if term.code is None else codes == term.code
+        if term.code is None:
+            np.multiply(codes, codes != BLANK, out=row)
+            squares.append(int(np.square(row, dtype=np.int32).sum(dtype=np.int64)))
+        else:
+            row[:] = holds = codes == term.code
+            squares.append(int(np.count_nonzero(holds)))
     weight = np.rint(256 * in_own_arm(scores.inverse[:, rows], treated))
     weights = np.array(
         [arm * each for each in (block.first[rows], 1.0, weight) for arm in (~treated, treated)]
     )
     sums = product(values, weights, CODE_LIMIT).T
     return {
-        "balance": np.vstack([sums, totals(np.square(values, out=values))]),
+        "balance": np.vstack([sums, np.array(squares, object)]),
         "codes": code_counts(encoding, block.codes[:, rows], treated),
     }
 

@@ -1,15 +1,18 @@
 """From one block's scores to its sums for every estimand."""
 
 from dataclasses import dataclass
+from itertools import combinations_with_replacement
 
 import numpy as np
 
 from fedeffect.estimation.cohort.encoded import Block
 from fedeffect.estimation.score.basis import LARGEST, UNIT, Basis
-from fedeffect.estimation.score.fixed import Integers, fixed, gram, product, totals
+from fedeffect.estimation.score.fixed import ALONE, Integers, fixed, product, product_totals, totals
 from fedeffect.estimation.score.scores import Response, Scores, in_own_arm
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.rows import Shorts
+from fedeffect.exact.whole import gram
 from fedeffect.study.conditions import Mask
 
 # An effect's sums, in order. Pairs run (control, treated).
@@ -52,11 +55,9 @@ def _by_patient(rows: Floats, first: Mask) -> Floats:
     return np.array([np.bincount(patient, row) for row in rows])
 
 
-def _with_products(linear: Floats, out: Floats) -> None:
-    """Fills `out` with the rows of `linear`, then the upper triangle of their products."""
-    out[: len(linear)] = linear
-    for place, (i, j) in enumerate(zip(*np.triu_indices(len(linear)), strict=True), len(linear)):
-        np.multiply(linear[i], linear[j], out=out[place])
+def _with_products(count: int) -> list[tuple[int, int]]:
+    """The first so many terms, then the upper triangle of their products."""
+    return [*((term, ALONE) for term in range(count)), *combinations_with_replacement(range(count), 2)]
 
 
 def _row_terms(response: Response, population: Population, treated: Mask) -> Floats:
@@ -74,30 +75,29 @@ def _row_terms(response: Response, population: Population, treated: Mask) -> Flo
     return terms
 
 
-def _patient_terms(row_terms: Floats, first: Mask) -> Floats:
-    summed = _by_patient(row_terms, first)
-    terms = np.empty((len(summed) + 6, summed.shape[1]))
-    _with_products(summed[:3], terms)
-    np.square(np.square(summed[3]), out=terms[FOURTH])
-    terms[FOURTH + 1 :] = summed[4:]
-    return fixed(terms)
+def _summed(row_terms: Floats, first: Mask, groups: Mask | None = None) -> Integers:
+    """An effect's sums over all patients, then over each group's. May overwrite the weighted residual."""
+    terms = _by_patient(row_terms, first)
+    np.square(terms[3], out=terms[3])
+    pairs = [*_with_products(3), (3, 3), *((term, ALONE) for term in range(4, len(terms)))]
+    return product_totals(terms, pairs, groups)
 
 
 def effect_sums(block: Block, scores: Scores, survey: Survey) -> dict[str, Integers]:
     groups = populations(scores, block.treated)
     rows = _row_terms(scores.outcome, groups["everyone"], block.treated)
-    everyone = _patient_terms(rows, block.first)
-    sums = {"everyone": totals(everyone), "sensitivity": _sensitivity(block, scores, rows[2] - rows[1])}
+    sums = {"sensitivity": _sensitivity(block, scores, rows[2] - rows[1])}
     released = np.flatnonzero(survey.subgroups)
     if block.first.all():
-        subgroups = list(product(block.subgroups[released].astype(float), everyone))
+        sums["everyone"], *subgroups = _summed(rows, block.first, block.subgroups[released])
     else:  # a patient may be inside a subgroup at one admission and outside it at the next
-        subgroups = [totals(_patient_terms(rows * flag, block.first)) for flag in block.subgroups[released]]
+        subgroups = [_summed(rows * flag, block.first)[0] for flag in block.subgroups[released]]
+        sums["everyone"] = _summed(rows, block.first)[0]
     sums |= {f"subgroup {index}": part for index, part in zip(released, subgroups, strict=True)}
     comparisons = [(name, scores.outcome, groups[name]) for name in ("treated", "overlap")]
     comparisons += [(name, response, groups["everyone"]) for name, response in scores.others.items()]
     for name, response, population in comparisons:
-        sums[name] = totals(_patient_terms(_row_terms(response, population, block.treated), block.first))
+        sums[name] = _summed(_row_terms(response, population, block.treated), block.first)[0]
     return sums
 
 
@@ -109,20 +109,18 @@ def _sensitivity(block: Block, scores: Scores, effect: Floats) -> Integers:
     weight = in_own_arm(scores.inverse, block.treated)
     nu = 2 * (scores.inverse[0] + scores.inverse[1]) - weight * weight
     linear = _by_patient(np.array([np.ones_like(effect), effect, scores.outcome.squared, nu]), block.first)
-    terms = np.empty((14, linear.shape[1]))
-    _with_products(linear, terms)
-    return totals(fixed(terms))
+    return product_totals(linear, _with_products(4))[0]
 
 
 def basis_sums(block: Block, scores: Scores, basis: Basis, survey: Survey, start: int) -> dict[str, Integers]:
-    psi = basis.units(
+    psi = basis.shorts(
         {index: block.codes[index] for index in basis.covariates}, block.subgroups, survey.levelled
     )
     outcome = scores.outcome
-    signed = np.where(block.treated, scores.inverse[1], -scores.inverse[0])
+    signed = in_own_arm(scores.inverse * [[-1.0], [1.0]], block.treated)
     effect = outcome.means[1] - outcome.means[0] + signed * outcome.residual
     sums = {"vectors": product(psi, fixed(np.array([effect, *outcome.bias])), LARGEST).T}
-    sums["gram"] = gram(psi)
+    sums["gram"] = gram(psi).astype(object)
     if basis.by_arm:
         sums["regressions"] = np.array(
             [_regression(psi, block, arm) for arm in (~block.treated, block.treated)]
@@ -134,7 +132,7 @@ def basis_sums(block: Block, scores: Scores, basis: Basis, survey: Survey, start
     return sums
 
 
-def _regression(psi: Floats, block: Block, arm: Mask) -> Integers:
+def _regression(psi: Shorts, block: Block, arm: Mask) -> Integers:
     """Sum of z z' over an arm, with z = (psi, Y), in units of 1 / (UNIT ONE)."""
     psi, outcome = psi[:, arm & block.known], block.outcome[arm & block.known]
     upper = product(psi, fixed(np.vstack([psi / UNIT, outcome])), LARGEST)

@@ -1,20 +1,21 @@
 """Exact sums over rows. Nothing is clipped, and nothing can overflow or depend on the order of the rows."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact.features import curvature
+from fedeffect.exact import whole
 from fedeffect.exact.maths import Floats
+from fedeffect.study.conditions import Mask
 
 Integers = NDArray[Any]
 """Python integers, which have no largest value."""
 
 ONE = float(1 << 26)
-_STRETCH = 512
+ALONE = -1
 
 
 def fixed(values: Floats) -> Floats:
@@ -23,7 +24,7 @@ def fixed(values: Floats) -> Floats:
     return np.rint(values, out=values)
 
 
-def product(left: Floats, right: Floats, largest_left: float = 1.0) -> Integers:
+def product(left: Floats | NDArray[np.int16], right: Floats, largest_left: float = 1.0) -> Integers:
     """left @ right' for whole numbers, (k, rows) and (m, rows).
 
     BLAS cannot round while every partial sum stays under 2^53. A row of `right` that is too large for
@@ -34,34 +35,31 @@ def product(left: Floats, right: Floats, largest_left: float = 1.0) -> Integers:
     if not np.isfinite(sizes).all() or digit < 2:
         raise OverflowError("a score is too large to be summed")
     large = sizes > digit
-    sums = _multiply(left, right)
+    sums = whole.multiply(left, right)
     if not large.any():
         return sums.astype(np.int64).astype(object)
     high = np.rint(right[large] / digit)
-    sums[:, large] = _multiply(left, right[large] - high * digit)
+    sums[:, large] = whole.multiply(left, right[large] - high * digit)
     exact = sums.astype(np.int64).astype(object)
     exact[:, large] += int(digit) * product(left, high, largest_left)
     return exact
 
 
-def _multiply(left: Floats, right: Floats) -> Floats:
-    """In short stretches, for which BLAS has kernels that skip the packing: three times quicker when thin."""
-    whole = left.shape[1] - left.shape[1] % _STRETCH
-    if len(left) == 1 or left is right or not (whole and len(left) and len(right)):
-        return np.dot(left, right.T)  # which, unlike @, lets other threads run however small its result
-    lefts, rights = (side[:, :whole].reshape(len(side), -1, _STRETCH) for side in (left, right))
-    stretches = lefts.transpose(1, 0, 2) @ rights.transpose(1, 2, 0)
-    return stretches.sum(0) + left[:, whole:] @ right[:, whole:].T
+def product_totals(terms: Floats, pairs: Sequence[tuple[int, int]], groups: Mask | None = None) -> Integers:
+    """(1 + groups, pairs): sums of `fixed(terms[i] * terms[j])` over all rows, then over each group's.
 
-
-def gram(values: Floats) -> Integers:
-    """values @ values' for whole numbers under 2^13, as two digits of a byte each, for the integer kernel."""
-    short, count = values.astype(np.int16), len(values)
-    digits, sums = np.empty((2 * count, values.shape[1]), np.int8), np.zeros((2 * count, 2 * count), np.int64)
-    digits[:count], digits[count:] = short >> 6, short & 63
-    curvature(digits, digits, sums)
-    rows = 64 * sums[:count] + sums[count:]
-    return (64 * rows[:, :count] + rows[:, count:]).astype(object)
+    An index of ALONE stands for a factor of 1.
+    """
+    factors = np.array(pairs, np.int32)
+    members = np.empty((0, terms.shape[1]), bool) if groups is None else groups
+    sums, undone = whole.rounded_sums(terms, factors, members)
+    exact = sums.astype(object)
+    if len(undone):
+        values = np.empty((len(undone), terms.shape[1]))
+        for row, (i, j) in zip(values, factors[undone], strict=True):
+            np.multiply(1.0 if i == ALONE else terms[i], 1.0 if j == ALONE else terms[j], out=row)
+        exact[:, undone] = product(np.vstack([np.ones(terms.shape[1]), members], dtype=float), fixed(values))
+    return exact
 
 
 def totals(values: Floats) -> Integers:

@@ -16,6 +16,7 @@ from fedeffect.estimation.cohort.selection import Census
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats, log
+from fedeffect.exact.rows import choose
 from fedeffect.study.conditions import Mask
 
 
@@ -45,7 +46,7 @@ Scorer = Callable[[Block], Scores]
 
 
 def in_own_arm(pair: Floats, treated: Mask) -> Floats:
-    return np.where(treated, pair[1], pair[0])
+    return choose(pair, treated)
 
 
 def least_chance(rows: int) -> float:

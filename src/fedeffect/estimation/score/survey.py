@@ -89,12 +89,18 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
 
 
 def _atoms(block: Block, flags: Mask) -> _Atoms:
-    """Up to 16 flags are their own hash, which sorts in linear time."""
+    """Up to 16 flags are their own hash, and are then counted with no sorting."""
     count, known = len(flags), slice(None) if block.known.all() else block.known
     salts = 1 << np.arange(count, dtype=np.uint16) if count <= 16 else Stream("atoms").bits(count)
     hashes = np.zeros(flags.shape[1], salts.dtype)
     for flag, salt in zip(flags, salts, strict=True):
         hashes += flag * salt
+    if count <= 16:
+        hashes, first = hashes[known].astype(np.intp), block.first[known]
+        rows = np.bincount(hashes, minlength=1 << count)
+        patients = rows if first.all() else np.bincount(hashes[first], minlength=1 << count)
+        seen = np.flatnonzero(rows).astype(np.uint16)
+        return _Atoms(seen, seen & salts[:, None] != 0, patients[seen])
     return _Atoms(hashes[known], flags[:, known], block.first[known].astype(np.int64))
 
 
@@ -114,11 +120,16 @@ def _tally(request: ScoreRequest, block: Block, flags: Mask) -> dict[str, Counts
     arms = (~block.treated, block.treated)
     counted = [arm & block.first & block.known for arm in arms]
     words = _words(np.vstack([np.ones_like(block.first), flags[1:]]))
+    by_arm = np.array([_crossed(words, arm) for arm in arms])
+
+    def among(rows: Mask) -> Counts:
+        return by_arm if rows.all() else np.array([_crossed(words, arm & rows) for arm in arms])
+
     tally = {
-        "patients": _crossed(words, block.first),
-        "arms": np.array([_crossed(words, arm) for arm in arms]),
-        "recorded": np.array([_crossed(words, arm & block.known) for arm in arms]),
-        "counted": np.array([_crossed(words, arm) for arm in counted]),
+        "patients": among(block.first).sum(0),
+        "arms": by_arm,
+        "recorded": among(block.known),
+        "counted": among(block.first & block.known),
         "control rows": np.array([_counts(block.controls_known, arm) for arm in arms]),
         "control patients": np.array([_counts(block.controls_known, arm & block.first) for arm in arms]),
     }

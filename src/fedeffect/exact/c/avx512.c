@@ -45,5 +45,8 @@ INLINE Four lane_sums(const Ints sums[4]) {
     return (Four)_mm_add_epi32(_mm256_castsi256_si128(half), _mm256_extracti128_si256(half, 1));
 }
 
+#define shuffle_window(from, order, to)                                                                       \
+    _mm_storeu_si128((void *)(to), _mm_shuffle_epi8(_mm_loadu_si128((void *)(from)), _mm_loadu_si128((void *)(order))))
+
 #include "table.h"
 #endif

@@ -1,61 +1,7 @@
-/* Features, a tile of rows at a time. A feature's first atom stays in registers if no other feature has it.
- * The columns, the directions and the other atoms are stored for the tile. */
+/* Features, a tile of rows at a time. A base's first atom stays in registers if no other base has it.
+ * The columns, the directions, the gates and the other atoms are stored for the tile. */
 
-enum {
-    DEPTH = 8, /* vectors in a tile */
-    TILE = DEPTH * LANES,
-    BATCH = 64, /* features that `predict_codes` makes before it uses them */
-};
-
-typedef struct {
-    Floats part[DEPTH];
-} Tile;
-
-typedef struct {
-    int32_t column;
-    float weight;
-} Term;
-
-typedef struct {
-    const FeatureMap *map;
-    Tile *sources;   /* the columns, the directions, then the stored atoms */
-    int32_t *stored; /* for each atom, its place in `sources`, or -1 */
-    Term *terms;     /* the directions' weights that are not zero */
-    Size *ends;      /* where each direction's terms end */
-    int32_t *wanted; /* features */
-    Size count;      /* of those */
-} Work;
-
-KERNEL void release(Work *work) {
-    free(work->sources), free(work->stored), free(work->terms), free(work->ends), free(work->wanted);
-}
-
-/* With `coefficients`, a feature that has only zeros among them is not wanted, nor its atoms. */
-KERNEL Status prepare(Work *work, const FeatureMap *map, const int16_t *coefficients, Size models) {
-    *work = (Work){
-        .map = map,
-        .stored = zeros((map->atoms + 1) * sizeof(int32_t)),
-        .terms = scratch((map->directions * map->mixes + 1) * sizeof(Term)),
-        .ends = scratch(map->directions * sizeof(Size)),
-        .wanted = scratch(map->features * sizeof(int32_t)),
-    };
-    if (!work->stored || !work->terms || !work->ends || !work->wanted) return NO_MEMORY;
-    for (Size f = 0; f < map->features; f++) {
-        int wanted = !coefficients;
-        for (Size m = 0; m < models; m++) wanted |= coefficients[m * map->features + f] != 0;
-        if (wanted) work->wanted[work->count++] = (int32_t)f;
-        EACH(k, 3) work->stored[map->factors[3 * f + k]] += wanted * (k ? 2 : 1);
-    }
-    Size places = map->columns + map->directions, end = 0;
-    for (Size atom = 1; atom <= map->atoms; atom++) work->stored[atom] = work->stored[atom] > 1 ? places++ : -1;
-    for (Size d = 0; d < map->directions; work->ends[d++] = end)
-        for (Size j = 0; j < map->mixes; j++) {
-            int weight = map->weights[d * map->mixes + j];
-            work->terms[end] = (Term){map->mixed[j], (float)weight / WEIGHT_UNIT};
-            end += weight != 0;
-        }
-    return (work->sources = scratch(places * sizeof(Tile))) ? DONE : NO_MEMORY;
-}
+enum { BATCH = 64 }; /* features that `predict_codes` makes before it uses them */
 
 INLINE void atom_values(const Work *work, Size atom, Floats t[DEPTH]) {
     const FeatureMap *map = work->map;
@@ -75,13 +21,26 @@ INLINE void atom_values(const Work *work, Size atom, Floats t[DEPTH]) {
     } else EACH(j, DEPTH) t[j] = lesser(greater(t[j], all(shape == LINE ? -1 : 0)), all(1));
 }
 
-/* Fill `sources` from `count` rows of the codes, whose covariates are `rows` apart. */
+INLINE const int16_t *whole_tile(const int16_t *code, Size count, int16_t padded[TILE]) {
+    return count < TILE ? memcpy(memset(padded, 0, TILE * sizeof *code), code, count * sizeof *code) : code;
+}
+
+INLINE void mark(const Gate gate, const int16_t *restrict code, int8_t *restrict marks) {
+    for (int i = 0; i < TILE; i++) {
+        const int16_t value = code[i] == BLANK ? gate.blank : code[i];
+        marks[i] = (int8_t)-((uint16_t)(value - gate.low) <= gate.span) ^ gate.flip;
+    }
+}
+
+/* Fill `sources` and the gates' marks from `count` rows of the codes, whose covariates are `rows` apart. */
 KERNEL void read_tile(const Work *work, const int16_t *codes, Size rows, Size count) {
     const FeatureMap *map = work->map;
+    int16_t padded[TILE];
+    for (const Gate *gate = work->gates; gate < work->gates + work->gate_count; gate++)
+        mark(*gate, whole_tile(codes + gate->covariate * rows, count, padded), (int8_t *)(work->marks + gate->place));
     for (Size c = 0; c < map->columns; c++) {
-        const int16_t *code = codes + map->covariate[c] * rows;
-        int16_t padded[TILE];
-        if (count < TILE) code = memcpy(memset(padded, 0, sizeof padded), code, count * sizeof *code);
+        if (!work->is_read[c]) continue;
+        const int16_t *code = whole_tile(codes + map->covariate[c] * rows, count, padded);
         float *column = (float *)(work->sources + c);
         const int16_t level = (int16_t)map->level[c];
         if (map->level[c] == NUMBER)
@@ -105,16 +64,28 @@ KERNEL void read_tile(const Work *work, const int16_t *codes, Size rows, Size co
         }
 }
 
-/* One feature's values in the tile that was read last. */
-INLINE void write_feature(const Work *work, Size feature, int8_t values[TILE]) {
-    const int32_t *atoms = work->map->factors + 3 * feature;
-    Floats product[DEPTH];
-    if (atoms[0] == 0) EACH(j, DEPTH) product[j] = all(1);
-    else if (work->stored[atoms[0]] < 0) atom_values(work, atoms[0], product);
-    else EACH(j, DEPTH) product[j] = work->sources[work->stored[atoms[0]]].part[j];
-    EACH(k, 2) if (atoms[k + 1]) EACH(j, DEPTH) product[j] *= work->sources[work->stored[atoms[k + 1]]].part[j];
-    EACH(j, DEPTH) product[j] *= work->map->gain[feature];
-    EACH(j, DEPTH / 4) ((Bytes *)values)[j] = rounded(product + 4 * j);
+/* One feature's values in the tile that was read last. Features must be taken in order. */
+INLINE void write_feature(const Work *work, const Recipe *recipe, int8_t values[TILE]) {
+    Bytes bytes[DEPTH / 4];
+    Marks *marks = work->marks;
+    if (recipe->is_made) EACH(j, DEPTH / 4) bytes[j] = marks[recipe->base].part[j];
+    else {
+        const int32_t *atoms = recipe->atoms;
+        Floats product[DEPTH];
+        if (atoms[0] == 0) EACH(j, DEPTH) product[j] = all(1);
+        else if (work->stored[atoms[0]] < 0) atom_values(work, atoms[0], product);
+        else EACH(j, DEPTH) product[j] = work->sources[work->stored[atoms[0]]].part[j];
+        EACH(k, 2) if (atoms[k + 1]) EACH(j, DEPTH) product[j] *= work->sources[work->stored[atoms[k + 1]]].part[j];
+        EACH(j, DEPTH) product[j] *= recipe->gain;
+        EACH(j, DEPTH / 4) bytes[j] = rounded(product + 4 * j);
+        if (recipe->base) EACH(j, DEPTH / 4) marks[recipe->base].part[j] = bytes[j];
+    }
+    if (recipe->is_gated) EACH(j, DEPTH / 4) {
+        const Bytes sign = marks[recipe->sign].part[j];
+        EACH(k, 3) bytes[j] &= marks[recipe->masks[k]].part[j];
+        bytes[j] = (bytes[j] ^ sign) - sign;
+    }
+    EACH(j, DEPTH / 4) ((Bytes *)values)[j] = bytes[j];
 }
 
 KERNEL Status features(const FeatureMap *map, const int16_t *codes, Size rows, int8_t *block) {
@@ -125,7 +96,7 @@ KERNEL Status features(const FeatureMap *map, const int16_t *codes, Size rows, i
         read_tile(&work, codes + row, rows, count);
         for (Size f = 0; f < map->features; f++) {
             int8_t last[TILE], *values = block + f * rows + row;
-            write_feature(&work, f, count == TILE ? values : last);
+            write_feature(&work, work.recipes + f, count == TILE ? values : last);
             if (count < TILE) memcpy(values, last, count);
         }
     }
@@ -146,7 +117,7 @@ KERNEL Status predict_codes(const FeatureMap *map, const int16_t *codes, Size ro
         for (Size at = 0; at < work.count; at += BATCH) {
             _Alignas(64) int8_t batch[BATCH * TILE];
             const Size some = least(BATCH, work.count - at);
-            for (Size f = 0; f < some; f++) write_feature(&work, work.wanted[at + f], batch + f * TILE);
+            for (Size f = 0; f < some; f++) write_feature(&work, work.recipes + at + f, batch + f * TILE);
             predict_strips(batch, some, TILE, strips + at / (2 * PAIRS) * models, models, sums);
             if ((at + some) % SAFE_TERMS == 0 || at + some == work.count) flush(sums, count, models, total + row, rows);
         }

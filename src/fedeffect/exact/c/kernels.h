@@ -45,7 +45,18 @@ typedef struct {
     void (*solve_lower)(Strided lower, Size n, Size m, double *x);
     Status (*total)(const double *x, const double *factors, Size outer, Size count, Size inner, double *sums);
     void (*polynomial)(const double *coefficients, Size terms, const double *x, Size count, double *values);
+    void (*exponential)(const double *series, Size terms, const double ln2[2], const double *x, Size count,
+                        double *values);
+    void (*logistic_errors)(const double (*table)[2], Size size, const double *predictor, const float *labels,
+                            const uint8_t *known, Size count, double *errors);
     void (*encode)(const double (*lines)[3], Size pieces, const double *x, Size count, int16_t *codes);
+    void (*take)(const char *values, Size columns, Size rows, const int64_t *chosen, Size count, char *taken, int size);
+    void (*look_up)(const int16_t *table, Size size, const int16_t *codes, Size count, int16_t *found);
+    void (*choose)(const double *pair, const uint8_t *second, Size count, double *chosen);
+    Status (*rounded_sums)(const double *terms, Size rows, const int32_t (*factors)[2], Size pairs,
+                           const uint8_t *members, Size groups, uint64_t *sums, uint64_t *large);
+    Status (*short_product)(const int16_t *left, Size lefts, const double *right, Size rights, Size rows, double *sums);
+    Status (*short_gram)(const int16_t *values, Size count, Size rows, int64_t *sums);
 } Kernels;
 
 extern const Kernels avx512_kernels, avx2_kernels, portable_kernels;

@@ -29,15 +29,71 @@ INLINE void load_run(const double *x, Size count, Doubles run[8]) {
     EACH(j, 8) run[j] = ((const Doubles *)x)[j];
 }
 
+INLINE void store_run(const Doubles run[8], Size count, double *values) {
+    double found[RUN];
+    EACH(j, 8) ((Doubles *)(count < RUN ? found : values))[j] = run[j];
+    if (count < RUN) memcpy(values, found, count * sizeof *values);
+}
+
+INLINE void horner(const double *coefficients, Size terms, const Doubles run[8], Doubles value[8]) {
+    EACH(j, 8) value[j] = coefficients[terms - 1] - (Doubles){0};
+    for (Size k = terms - 2; k >= 0; k--) EACH(j, 8) value[j] = value[j] * run[j] + coefficients[k];
+}
+
 KERNEL void polynomial(const double *coefficients, Size terms, const double *x, Size count, double *values) {
     for (Size at = 0; at < count; at += RUN) {
         Doubles run[8], value[8];
-        double found[RUN];
         load_run(x + at, count - at, run);
-        EACH(j, 8) value[j] = coefficients[terms - 1] - (Doubles){0};
-        for (Size k = terms - 2; k >= 0; k--) EACH(j, 8) value[j] = value[j] * run[j] + coefficients[k];
-        EACH(j, 8) ((Doubles *)found)[j] = value[j];
-        for (Size i = 0; i < least(RUN, count - at); i++) values[at + i] = found[i];
+        horner(coefficients, terms, run, value);
+        store_run(value, count - at, values + at);
+    }
+}
+
+#define WHOLE 0x1.8p52 /* adding it rounds to even, into the lowest bits */
+
+/* NaN stays NaN. */
+INLINE Doubles held_within(Doubles x, double limit) {
+    const Longs beyond = (Doubles)((Longs)x & INT64_MAX) > limit;
+    const Longs end = ((Longs)x & INT64_MIN) | (Longs)(limit - (Doubles){0});
+    return (Doubles)((beyond & end) | (~beyond & (Longs)x));
+}
+
+KERNEL void exponential(const double *series, Size terms, const double ln2[2], const double *x, Size count,
+                        double *values) {
+    typedef uint64_t Bits __attribute__((vector_size(WIDTH)));
+    for (Size at = 0; at < count; at += RUN) {
+        Doubles run[8], value[8], power[8];
+        load_run(x + at, count - at, run);
+        EACH(j, 8) {
+            const Doubles held = held_within(run[j], 700), raised = held / (ln2[0] + ln2[1]) + WHOLE;
+            run[j] = held - (raised - WHOLE) * ln2[0] - (raised - WHOLE) * ln2[1];
+            power[j] = (Doubles)(((Bits)raised + 1023) << 52);
+        }
+        horner(series, terms, run, value);
+        EACH(j, 8) value[j] *= power[j];
+        store_run(value, count - at, values + at);
+    }
+}
+
+/* `table` has the risk and the loss's smooth part, at 256 steps to a logit either side of its middle. */
+KERNEL void logistic_errors(const double (*table)[2], Size size, const double *predictor, const float *labels,
+                            const uint8_t *known, Size count, double *errors) {
+    const double end = (double)((size - 1) / 2);
+    for (Size at = 0; at < count; at += RUN) {
+        const Size some = least(RUN, count - at);
+        int32_t place[RUN];
+        double found[RUN][2];
+        for (Size i = 0; i < some; i++) {
+            const double steps = predictor[at + i] * 256, raised = steps > -end ? steps : -end;
+            place[i] = (int32_t)((raised < end ? raised : end) + WHOLE - WHOLE + end);
+        }
+        for (Size i = 0; i < some; i++) memcpy(found[i], table[place[i]], sizeof *found);
+        _Pragma("GCC ivdep") for (Size i = 0; i < some; i++) {
+            const double z = predictor[at + i], label = labels[at + i], risk = found[i][0], counts = known[at + i];
+            errors[at + i] = ((z > 0 ? z : 0) - label * z + found[i][1]) * counts;
+            errors[count + at + i] = (label - risk) * counts;
+            errors[2 * count + at + i] = risk * (1 - risk) * counts;
+        }
     }
 }
 
@@ -59,7 +115,7 @@ KERNEL void encode(const double (*lines)[3], Size pieces, const double *x, Size 
         for (Size i = 0; i < some; i++) {
             double held = height[i] < -CODE_LIMIT ? -CODE_LIMIT : height[i];
             held = held > CODE_LIMIT ? CODE_LIMIT : held;
-            held = (held == held ? held : BLANK) + 0x1.8p52; /* rounds to even, into the lowest bits */
+            held = (held == held ? held : BLANK) + WHOLE;
             int64_t bits;
             memcpy(&bits, &held, sizeof bits);
             codes[at + i] = (int16_t)bits;

@@ -6,7 +6,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 4, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 5, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -130,22 +130,43 @@ FUNCTION(histogram, "hvr if bfr hmr hmr qfb2m!") {
     return status;
 }
 
-/* Four covariates at a time share each index. Vectors do not help, so no path has its own. */
-FUNCTION(take, "hvr qk hvk!") {
+static Status take_any(Call *call) {
     const int64_t *chosen = ARRAY(1);
-    const Size covariates = SIZE('v'), rows = SIZE('r'), count = SIZE('k');
-    for (Size i = 0; i < count; i++)
-        if (chosen[i] < 0 || chosen[i] >= rows) return OUT_OF_RANGE;
-    const int16_t *codes = ARRAY(0);
-    int16_t *taken = ARRAY(2);
-    Size v = 0;
-    for (; v + 4 <= covariates; v += 4)
-        for (Size i = 0; i < count; i++)
-            for (Size j = v, row = chosen[i]; j < v + 4; j++) taken[j * count + i] = codes[j * rows + row];
-    for (; v < covariates; v++)
-        for (Size i = 0; i < count; i++) taken[v * count + i] = codes[v * rows + chosen[i]];
+    int sound = 1;
+    for (Size i = 0; i < SIZE('k'); i++) sound &= (uint64_t)chosen[i] < (uint64_t)SIZE('r');
+    if (!sound) return OUT_OF_RANGE;
+    kernels->take(ARRAY(0), SIZE('v'), SIZE('r'), chosen, SIZE('k'), ARRAY(2), (int)call->array->itemsize);
     return DONE;
 }
+
+FUNCTION(take, "hvr qk hvk!") { return take_any(call); }
+
+FUNCTION(take_bytes, "Bvr qk Bvk!") { return take_any(call); }
+
+FUNCTION(look_up, "ht hn hn!") {
+    if (!SIZE('t') || SIZE('t') > 1 << 16 || SIZE('t') & (SIZE('t') - 1)) return OUT_OF_RANGE;
+    kernels->look_up(ARRAY(0), SIZE('t'), ARRAY(1), SIZE('n'), ARRAY(2));
+    return DONE;
+}
+
+FUNCTION(choose, "d2n ?n dn!") {
+    kernels->choose(ARRAY(0), ARRAY(1), SIZE('n'), ARRAY(2));
+    return DONE;
+}
+
+FUNCTION(rounded_sums, "dtr ip2 ?gr qsp! qp!") {
+    const int32_t *factors = ARRAY(1);
+    for (Size i = 0; i < 2 * SIZE('p'); i++)
+        if (factors[i] < -1 || factors[i] >= SIZE('t')) return OUT_OF_RANGE;
+    if (SIZE('s') != 1 + SIZE('g')) return OUT_OF_RANGE;
+    return kernels->rounded_sums(ARRAY(0), SIZE('r'), ARRAY(1), SIZE('p'), ARRAY(2), SIZE('g'), ARRAY(3), ARRAY(4));
+}
+
+FUNCTION(short_product, "hfr dmr dfm!") {
+    return kernels->short_product(ARRAY(0), SIZE('f'), ARRAY(1), SIZE('m'), SIZE('r'), ARRAY(2));
+}
+
+FUNCTION(short_gram, "hfr qff!") { return kernels->short_gram(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1)); }
 
 /* One matrix of a stack. */
 static double *layer(const Py_buffer *stack, Size at) { return (void *)((char *)stack->buf + at * stack->strides[0]); }
@@ -186,6 +207,18 @@ FUNCTION(polynomial, "dk dn dn!") {
     return DONE;
 }
 
+FUNCTION(exponential, "dk d2 dn dn!") {
+    if (!SIZE('k')) return OUT_OF_RANGE;
+    kernels->exponential(ARRAY(0), SIZE('k'), ARRAY(1), ARRAY(2), SIZE('n'), ARRAY(3));
+    return DONE;
+}
+
+FUNCTION(logistic_errors, "dt2 dmn fmn ?mn d3mn!") {
+    if (!SIZE('t') || SIZE('t') > INT32_MAX) return OUT_OF_RANGE;
+    kernels->logistic_errors(ARRAY(0), SIZE('t'), ARRAY(1), ARRAY(2), ARRAY(3), SIZE('m') * SIZE('n'), ARRAY(4));
+    return DONE;
+}
+
 FUNCTION(encode, "dk3 dn hn!") {
     if (!SIZE('k')) return OUT_OF_RANGE;
     kernels->encode(ARRAY(0), SIZE('k'), ARRAY(1), SIZE('n'), ARRAY(2));
@@ -217,7 +250,8 @@ static PyMethodDef methods[] = {
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
-    METHOD(take),      {NULL},
+    METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
+    METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logistic_errors), {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -2,11 +2,16 @@
 #include "sums.h"
 
 #include "curvature.h"
+#include "recipes.h"
+
 #include "feature_map.h"
 #include "linalg.h"
 #include "maths.h"
+#include "rows.h"
+#include "whole.h"
 
 const Kernels KERNELS = {
     features, predict_codes, predict, accumulate, curvature, weigh, histogram,
-    matmul, cholesky, solve_lower, total, polynomial, encode,
+    matmul, cholesky, solve_lower, total, polynomial, exponential, logistic_errors, encode,
+    take, look_up, choose, rounded_sums, short_product, short_gram,
 };

@@ -6,6 +6,7 @@
  *   rounded             four vectors of floats as one of bytes: to even, and within FULL_SCALE
  *   add_pairs           adds to each 32-bit lane the products of its two 16-bit halves
  *   add_quads           likewise for its four bytes, the first operand's being unsigned (optional)
+ *   shuffle_window      copies 16 bytes in the given order (optional)
  *   widened             bytes read as shorts
  *   lane_sums           the sum of the lanes of each of four vectors
  */

@@ -1,0 +1,124 @@
+/* Twins of whole.py: sums of whole numbers, which are exact, so that their order is free. */
+
+enum { STRETCH = 256 }; /* rows at a time */
+
+/* A double of this size has steps of 2**-26. So adding it rounds to those, and leaves their count in the low bits. */
+#define ROUNDER 0x1.8p26
+
+INLINE int64_t bits_of(double x) {
+    int64_t bits;
+    memcpy(&bits, &x, sizeof bits);
+    return bits;
+}
+
+/* Round a stretch of products into `steps`, and return their sum. `beyond` gathers the bits of steps + limit. */
+INLINE uint64_t round_stretch(const double *a, const double *b, Size count, uint64_t limit, uint64_t *restrict steps,
+                              uint64_t *beyond) {
+    uint64_t sum = 0, seen = 0;
+    for (Size i = 0; i < count; i++) {
+        steps[i] = (uint64_t)bits_of(a[i] * b[i] + ROUNDER) - (uint64_t)bits_of(ROUNDER);
+        sum += steps[i], seen |= steps[i] + limit;
+    }
+    *beyond |= seen;
+    return sum;
+}
+
+/* `sums` is (1 + groups, pairs), and starts at zero. A pair is marked `large`, and its sums mean nothing, if they
+ * might not fit. */
+KERNEL Status rounded_sums(const double *terms, Size rows, const int32_t (*factors)[2], Size pairs,
+                           const uint8_t *members, Size groups, uint64_t *sums, uint64_t *large) {
+    uint64_t(*masks)[STRETCH] = zeros(round_up(groups, 4) * sizeof *masks), limit = UINT64_C(1) << 50;
+    if (!masks) return NO_MEMORY;
+    while (limit > (UINT64_C(1) << 62) / (rows + 1)) limit /= 2;
+    _Alignas(64) double ones[STRETCH];
+    _Alignas(64) uint64_t steps[STRETCH];
+    for (int i = 0; i < STRETCH; i++) ones[i] = 1;
+    for (Size row = 0; row < rows; row += STRETCH) {
+        const Size count = least(STRETCH, rows - row);
+        for (Size g = 0; g < groups; g++)
+            for (Size i = 0; i < count; i++) masks[g][i] = -(uint64_t)(members[g * rows + row + i] != 0);
+        for (Size p = 0; p < pairs; p++) {
+            const double *side[2];
+            EACH(k, 2) side[k] = factors[p][k] < 0 ? ones : terms + factors[p][k] * rows + row;
+            sums[p] += round_stretch(side[0], side[1], count, limit, steps, large + p);
+            for (Size g = 0; g < groups; g += 4) {
+                uint64_t within[4] = {0};
+                for (Size i = 0; i < count; i++) EACH(k, 4) within[k] += steps[i] & masks[g + k][i];
+                EACH(k, 4) if (g + k < groups) sums[(1 + g + k) * pairs + p] += within[k];
+            }
+        }
+    }
+    for (Size p = 0; p < pairs; p++) large[p] = large[p] >= 2 * limit;
+    free(masks);
+    return DONE;
+}
+
+/* Add a stretch of four staged rows times `count` (at most three) rows of `right` to vectors of partial sums. */
+INLINE void multiply_stretch(const double (*left)[STRETCH], const double *right, Size rows, Size length,
+                             const int count, Doubles (*partial)[4]) {
+    Doubles sums[3][4];
+    EACH(m, count) EACH(f, 4) sums[m][f] = partial[m][f];
+    for (Size i = 0; i < length; i += DOUBLES) EACH(m, count) EACH(f, 4)
+        sums[m][f] += *(const Doubles *)(left[f] + i) * *(const Doubles *)(right + m * rows + i);
+    EACH(m, count) EACH(f, 4) partial[m][f] = sums[m][f];
+}
+
+KERNEL Status short_product(const int16_t *left, Size lefts, const double *right, Size rights, Size rows, double *sums) {
+    const Size tiles = round_up(lefts, 4) / 4, whole = rows - rows % DOUBLES;
+    Doubles(*partial)[4] = zeros(tiles * rights * sizeof *partial);
+    if (!partial) return NO_MEMORY;
+    _Alignas(64) double staged[4][STRETCH];
+    for (Size row = 0; row < whole; row += STRETCH)
+        for (Size tile = 0, length = least(STRETCH, whole - row); tile < tiles; tile++) {
+            EACH(f, 4) {
+                const int16_t *values = left + least(4 * tile + f, lefts - 1) * rows + row;
+                for (Size i = 0; i < length; i++) staged[f][i] = values[i];
+            }
+            for (Size m = 0; m < rights; m += 3) EACH(more, 3) if (least(rights - m, 3) == more + 1)
+                multiply_stretch(staged, right + m * rows + row, rows, length, more + 1, partial + tile * rights + m);
+        }
+    for (Size f = 0; f < lefts; f++)
+        for (Size m = 0; m < rights; m++) {
+            double sum = 0;
+            EACH(i, DOUBLES) sum += partial[f / 4 * rights + m][f % 4][i];
+            for (Size row = whole; row < rows; row++) sum += left[f * rows + row] * right[m * rows + row];
+            sums[f * rights + m] = sum;
+        }
+    free(partial);
+    return DONE;
+}
+
+enum { GRAM_LIMIT = 2048, GRAM_ROWS = 256 }; /* 256 products of two such numbers fit in 32 bits */
+
+/* The lower triangle, by tiles of four rows. */
+KERNEL Status short_gram(const int16_t *values, Size count, Size rows, int64_t *sums) {
+    const Size tall = round_up(count, 4);
+    int16_t(*staged)[GRAM_ROWS] = zeros(tall * sizeof *staged);
+    if (!staged) return NO_MEMORY;
+    uint16_t highest = 0;
+    for (Size row = 0; row < rows; row += GRAM_ROWS) {
+        const Size some = least(GRAM_ROWS, rows - row);
+        for (Size f = 0; f < count; f++) {
+            for (Size i = 0; i < some; i++) {
+                const uint16_t raised = (uint16_t)((staged[f][i] = values[f * rows + row + i]) + GRAM_LIMIT);
+                highest = raised > highest ? raised : highest;
+            }
+            memset(staged[f] + some, 0, (GRAM_ROWS - some) * sizeof **staged);
+        }
+        if (highest > 2 * GRAM_LIMIT) break;
+        for (Size top = 0; top < count; top += ACROSS)
+            for (Size start = 0; start < top + ACROSS; start += 4) {
+                Ints lanes[ACROSS][4] = {0};
+                for (int i = 0; i < GRAM_ROWS; i += WIDTH / 2) EACH(j, ACROSS) EACH(k, 4) lanes[j][k] =
+                    add_pairs(lanes[j][k], *(Shorts *)(staged[top + j] + i), *(Shorts *)(staged[start + k] + i));
+                EACH(j, ACROSS) {
+                    const Four found = lane_sums(lanes[j]);
+                    EACH(k, 4) if (top + j < count && start + k < count) sums[(top + j) * count + start + k] += found[k];
+                }
+            }
+    }
+    for (Size f = 0; f < count; f++)
+        for (Size g = 0; g < f; g++) sums[g * count + f] = sums[f * count + g];
+    free(staged);
+    return highest > 2 * GRAM_LIMIT ? OUT_OF_RANGE : DONE;
+}

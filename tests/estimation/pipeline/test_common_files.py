@@ -1,0 +1,71 @@
+"""What a site keeps between studies, and what it puts off encoding, never changes a byte of an answer."""
+
+import numpy as np
+import pytest
+
+from fedeffect import estimation
+from fedeffect.estimation import blocks
+from fedeffect.estimation.cohort import common, distinct, packing
+from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.model import Question
+
+ROWS = 2503
+COVARIATES = ("age", "lab", "score", "ward", "smoker", "sex", "absent")
+
+
+def hospital(seed, units=1.0):
+    """Patients with several rows, so that chunks do not start on whole bytes of bits."""
+    rng = np.random.default_rng(seed)
+    age = np.sort(rng.integers(10, 95, ROWS)).astype(float)
+    columns = {
+        "patient_id": rng.integers(0, 2000, ROWS),
+        "age": age,
+        "lab": np.where(rng.random(ROWS) < 0.1, np.nan, units * np.round(rng.normal(9, 1, ROWS), 1)),
+        "score": rng.normal(size=ROWS),
+        "ward": rng.choice(["north", "south", "east"], ROWS).astype(object),
+        "smoker": rng.integers(2, size=ROWS),
+        "sex": rng.choice(["f", "m"], ROWS).astype(object),
+        "drug": np.where(rng.random(ROWS) < 0.05, np.nan, rng.integers(2, size=ROWS)),
+        "died": np.where(rng.random(ROWS) < 0.05, np.nan, rng.random(ROWS) < age / 200),
+        "days": rng.normal(age, 9),
+    }
+    return MemoryTable.of(columns | ({} if units != 1 else {"absent": rng.integers(9, size=ROWS)}))
+
+
+def question(cohort, outcome, outcome_type):
+    parts = {"covariates": COVARIATES, "modifiers": ("age", "lab", "sex"), "subgroups": {"old": "age > 60"}}
+    return Question(treatment="drug", outcome=outcome, outcome_type=outcome_type, cohort=cohort, **parts)
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monkeypatch, threads):
+    tables, shared = {"a": hospital(0), "b": hospital(1), "odd": hospital(2, units=88.4)}, tmp_path / "common"
+    studies = [
+        ("age >= 18", "died", "binary"),
+        ("age > 40", "days", "continuous"),
+        ("age >= 18", "died", "binary"),
+    ]
+    for number, study in enumerate(studies):
+        step = estimation.first_step(question(*study))
+        while True:
+            folder = tmp_path / str(number)
+            afresh = {
+                site: estimation.answer(step.request, site, table, Limits(), Workspace(folder / site)).summary
+                for site, table in tables.items()
+            }
+            with monkeypatch.context() as patch:
+                patch.setattr(common, "LEAST_ROWS", 0)
+                patch.setattr(common, "_ROWS", 1000)
+                patch.setattr(distinct, "MOST_VALUES", 512)
+                patch.setattr(packing, "FIT_ROWS", 500)
+                patch.setattr(blocks, "BLOCK_ROWS", 101)
+                workspace = Workspace(folder / "reusing", threads, common=shared)
+                reusing = estimation.answer(step.request, "odd", tables["odd"], Limits(), workspace).summary
+            assert reusing.encode() == afresh["odd"].encode(), (number, step.name)
+            if step.final:
+                break
+            step = estimation.next_step(step, {site: afresh[site] for site in step.asked or tables})
+    kinds = [path.name.partition("-")[0] for path in shared.iterdir()]
+    assert {"flag", "condition"} < set(kinds)
+    assert (kinds.count("values"), kinds.count("places")) == (4, 3), "`score` has too many values to list"
