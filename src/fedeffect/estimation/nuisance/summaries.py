@@ -13,7 +13,8 @@ from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_ra
 from fedeffect.estimation.nuisance.design import Design, Header
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Index, Likelihood
-from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, factorise, fit
+from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, fit
+from fedeffect.estimation.nuisance.pairs import crossings, safe_factor
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
 from fedeffect.estimation.nuisance.search.grow import grow
@@ -160,8 +161,9 @@ def _expand(
     average = total([result.coefficients for result in fits], axis=0) / len(fits)
     curvatures = Likelihood(whole, likelihoods[0].models, likelihoods[0].fmap).curvature(average, used, rows)
     ends = np.cumsum([0, *(triangle.entries(len(index)) for index in design.pooled)])
+    overlaps = crossings(whole.first(rows), design.columns, terms, used)
     for at, (m, index) in enumerate(zip(sent, used, strict=True)):
-        factor = factorise(curvatures[at] * (1 - 1 / len(fits)), np.full(len(index), 1e-6))
+        factor = safe_factor(curvatures[at] * (1 - 1 / len(fits)), next(overlaps), limits.min_cell)
         place, part = _places(allowed, index, design.pooled[m]), design.parts[m]
         lower = np.zeros((len(place), len(place)))
         lower[:, : len(index) - 1] = factor[place, 1:]
