@@ -94,8 +94,9 @@ def measure(fleet: Fleet, machine: Machine, trial: Trial, path: Path) -> Record:
     before = machine.cpu_s()
     record = uvloop.run(trial.run(fleet, path, machine))
     used = {name: (s - before[name]) / len(record.outcomes) for name, s in machine.cpu_s().items()}
+    peaks = machine.peak_mib()
     for role, names in (("site", machine.sites), ("coordinator", machine.coordinators)):
-        each, peak = [used[name] for name in names], max(map(machine.peak_mib, names))
+        each, peak = [used[name] for name in names], max(peaks[name] for name in names)
         cpu = f"{sum(each):.1f} in all, median {median(each):.1f}, most {max(each):.1f}"
         print(f"{len(names)} {role}s' CPU-s a study: {cpu}; peak {peak:.0f} MiB")
     os.sched_setaffinity(0, machine.cores.sites)

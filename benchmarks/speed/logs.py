@@ -54,7 +54,7 @@ def report_rounds(logs: Iterable[Path]) -> None:
         elif event["event"] == "summary":
             sizes[event["round"]].append(event["bytes"] / 1e3)
             sent[event["study"], event["site"]] += event["bytes"]
-        elif event["level"] != "INFO":
+        elif event["level"] != "INFO" or event["event"] == "straggler":
             complaints[event["event"]] += 1
     _print_rounds(stages.values())
     if sent:

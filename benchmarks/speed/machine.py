@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from benchmarks.fleet import Fleet
 from benchmarks.speed.links import relay
+from benchmarks.speed.trouble import families
 from fedeffect import coordinator, site
 from fedeffect.client import Client
 from fedeffect.local.network import SITES_PER_CORE, _prepare_to_fork
@@ -65,17 +66,16 @@ class Machine:
         os.kill(self.coordinators.popitem()[1], signal.SIGKILL)
 
     def cpu_s(self) -> dict[str, float]:
-        """With each node's workers, and a coordinator's etcd."""
-        nodes = self.sites | self.coordinators
-        return {name: sum(sum(p.cpu_times()[:2]) for p in self._family(name)) for name in nodes}
+        """With each node's workers, living or ended, and a coordinator's etcd."""
+        nodes = families(self.sites | self.coordinators)
+        return {name: sum(sum(p.cpu_times()[:4]) for p in family) for name, family in nodes.items()}
 
-    def peak_mib(self, name: str) -> float:
-        statuses = (Path(f"/proc/{process.pid}/status").read_text() for process in self._family(name))
-        return sum(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) / 1024
+    def peak_mib(self) -> dict[str, float]:
+        def peak_kib(process: psutil.Process) -> int:
+            return int(Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split()[0])
 
-    def _family(self, name: str) -> list[psutil.Process]:
-        node = psutil.Process(self.sites.get(name) or self.coordinators[name])
-        return [node, *node.children(recursive=True)]
+        nodes = families(self.sites | self.coordinators)
+        return {name: sum(map(peak_kib, family)) / 1024 for name, family in nodes.items()}
 
 
 def _pinned(cores: list[int], serve: Callable[[Path], object], home: Path) -> None:

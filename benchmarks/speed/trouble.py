@@ -45,33 +45,35 @@ class Schedule(Struct, frozen=True):
             at_s += SPELL_S
 
 
-def _signal(family: Iterable[psutil.Process], number: signal.Signals) -> None:
-    for process in family:
+def families(pids: Mapping[str, int]) -> dict[str, list[psutil.Process]]:
+    """Each node with its children. One pass over the machine's processes serves a thousand nodes."""
+    names = {pid: name for name, pid in pids.items()}
+    found: dict[str, list[psutil.Process]] = {name: [] for name in pids}
+    for process in psutil.process_iter(["ppid"]) if pids else ():
+        if name := names.get(process.pid) or names.get(process.info["ppid"]):
+            found[name].append(process)
+    return found
+
+
+def _signal(victims: Mapping[str, list[psutil.Process]], names: Iterable[str], number: int) -> None:
+    for process in (process for name in names for process in victims.get(name, ())):
         with suppress(psutil.NoSuchProcess):
             process.send_signal(number)
 
 
-def _families(pids: Mapping[str, int], names: list[str]) -> list[psutil.Process]:
-    found = []
-    for name in pids.keys() & names:
-        with suppress(psutil.NoSuchProcess):
-            node = psutil.Process(pids[name])
-            found += [node, *node.children(recursive=True)]
-    return found
-
-
 async def afflict(schedule: Schedule, pids: Mapping[str, int], start: float) -> None:
-    for at_s, frozen_names, slow_names in schedule.spells():
+    for at_s, frozen, slow in schedule.spells():
         await asyncio.sleep(start + at_s - time.time())
-        frozen, slow = _families(pids, frozen_names), _families(pids, slow_names)
+        here, victims = {name: pids[name] for name in frozen + slow if name in pids}, {}
         try:
             for second in range(max(at_s, int(time.time() - start)), at_s + SPELL_S):
-                _signal(frozen + slow, signal.SIGSTOP)
-                await asyncio.sleep(start + second + 1 - SLOW_SHARE - time.time())
-                _signal(slow, signal.SIGCONT)
+                victims = await asyncio.to_thread(families, here)
+                _signal(victims, here, signal.SIGSTOP)
+                await asyncio.sleep(1 - SLOW_SHARE)
+                _signal(victims, slow, signal.SIGCONT)
                 await asyncio.sleep(start + second + 1 - time.time())
         finally:
-            _signal(frozen + slow, signal.SIGCONT)
+            _signal(victims, here, signal.SIGCONT)
 
 
 @click.command(help=__doc__)

@@ -104,6 +104,24 @@ def test_a_slow_site_costs_one_grace_period_and_not_one_a_round(simulated):
         await net.analyst.until(study, lambda status: status.versions == 2)
 
 
+def test_a_few_fast_machines_do_not_make_stragglers_of_the_rest(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start({f"s{n:02}": {"rows": 1000 + n, "took_s": 6 if n % 3 else 1} for n in range(40)})
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.3, "wait_s": 0})
+        assert (await net.analyst.until(study)).closed
+        assert all(len(site.answered) >= 3 for site in net.sites.values())
+
+
+def test_sites_that_hang_are_stragglers_even_if_most_do(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(FIVE | {name: {"rows": 1000, "took_s": 1e6} for name in ("s2", "s3", "s4", "s5")})
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.1, "wait_s": 0})
+        await net.analyst.until(study, within_s=10)
+        assert absent(await net.analyst.result(study)) == ["s2", "s3", "s4", "s5"]
+
+
 def test_no_round_waits_behind_a_slow_sites_late_work(simulated):
     @simulated(replicas=1)
     async def _(net):

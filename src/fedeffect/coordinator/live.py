@@ -24,15 +24,14 @@ class Live:
         self.seen = now
         self.published = stage.state == "published"
         self.answers: dict[str, Answer] = {}
-        self.silent: set[str] = set()
         self.first_late_answer = math.inf
-        self.pace = Pace(
-            task_name(id, stage.round.number if stage.round else 0), seats, self.rule.wait_s, now
-        )
         if self.published:
             self.answers = {site: seat.answer for site, seat in seats.items() if seat.answer is not None}
-        if stage.round is not None:
-            self.silent = {site for site in rounds.asked(stage.round, seats) if site not in self.answers}
+        asked = {site: seats[site].rows for site in rounds.asked(stage.round, seats)} if stage.round else {}
+        self.silent = {site for site in asked if site not in self.answers}
+        self.pace = Pace(
+            task_name(id, stage.round.number if stage.round else 0), asked, self.rule.wait_s, now
+        )
         self._counted = frozenset(self.answers)
         self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 

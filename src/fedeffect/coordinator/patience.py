@@ -1,19 +1,27 @@
 """Tells a straggler from a healthy site that has more to do.
 
-One timeout cannot serve sites that differ 400-fold in size. So a site is measured against the largest
-sites that have answered the same round, scaled up by its rows, and the time that it spends on other
-studies is not held against it. These are heuristics about waiting: no promise rests on them.
+One timeout cannot serve sites that differ 400-fold in size, and the first to answer are those with the
+fastest machines. So a site is measured against the middle one of the sites nearest to it in size, once
+that one has answered. The time that it spends on other studies is not held against it.
+These are heuristics about waiting: no promise rests on them.
 """
 
 import heapq
+import logging
+import math
 import statistics
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from functools import cached_property
 
 from fedeffect.coordinator.presence import Presence
-from fedeffect.coordinator.records import Seats
+
+log = logging.getLogger(__name__)
 
 SLOWER_THAN_PEERS = 3.0
-YARDSTICKS = 5
+KNOWN_SLOW_SLOWER = 1.5
+"""A site that was just found slow gets this much, queue included: enough to show that it has recovered."""
+PEERS = (5, 20)
+"""A site is compared with an eighth of those asked, within these bounds."""
 GRACE_S = (2.0, 15.0)
 """Every online site gets a quarter of the study's `wait_s` in each round, within these bounds."""
 KNOWN_SLOW_GRACE_S = 1.0
@@ -26,40 +34,60 @@ STALLED_S = 120.0
 class Pace:
     """How one round is going. Times are this coordinator's own, and are passed in."""
 
-    def __init__(self, task: str, seats: Seats, wait_s: float, now: float) -> None:
-        self._task, self._seats, self._opened = task, seats, now
+    def __init__(self, task: str, rows: Mapping[str, int], wait_s: float, now: float) -> None:
+        """`rows` has every site that the round asks."""
+        self._task, self._rows, self._opened = task, rows, now
         self._grace_s = min(max(wait_s / 4, GRACE_S[0]), GRACE_S[1])
         self._started: dict[str, float] = {}
-        self._yardsticks: list[tuple[int, float]] = []
+        self._took_s: dict[str, float] = {}
+        self._largest: list[tuple[int, str]] = []
+        self._at_work: set[str] = set()
 
     def summarised(self, site: str, now: float) -> None:
-        took_s = now - max(self._started.get(site, self._opened) - REPORT_LAG_S, self._opened)
-        heapq.heappush(self._yardsticks, (max(self._seats[site].rows, 1), took_s))
-        if len(self._yardsticks) > YARDSTICKS:
-            heapq.heappop(self._yardsticks)
+        self._took_s[site] = now - max(self._started.get(site, self._opened) - REPORT_LAG_S, self._opened)
+        heapq.heappush(self._largest, (self._rows[site], site))
+        if len(self._largest) > PEERS[0]:
+            heapq.heappop(self._largest)
 
     def expects_any(self, silent: Collection[str], presence: Presence, now: float) -> bool:
         """Whether any of these sites is worth waiting for. Call it often: it also keeps their timers."""
-        return any([self._expects(site, presence, now) for site in silent])  # noqa: C419
+        doing = {site: presence.doing(site, self._task, now) for site in silent}
+        self._started.update((site, now) for site in silent if doing[site] != "computing")
+        online = [site for site in silent if doing[site] in ("computing", "queued")]
+        self._at_work = {site for site in online if not presence.is_slow(site, now)}
+        return any([self._expects(site, doing[site] == "queued", presence, now) for site in online])  # noqa: C419
 
-    def _expects(self, site: str, presence: Presence, now: float) -> bool:
-        doing = presence.doing(site, self._task, now)
-        if doing != "computing":
-            self._started[site] = now
-        if doing in ("offline", "held"):
-            return False
-        known_slow = presence.is_slow(site, now)
-        if doing == "queued":
-            if known_slow:
-                return now - self._opened < KNOWN_SLOW_GRACE_S
-            return now - max(self._opened, presence.last_answer(site)) < STALLED_S
+    def _expects(self, site: str, queued: bool, presence: Presence, now: float) -> bool:
+        known_slow, open_s = site not in self._at_work, now - self._opened
         taken_s = now - self._started.get(site, self._opened)
-        if taken_s < (KNOWN_SLOW_GRACE_S if known_slow else self._grace_s):
-            return True
-        if not self._yardsticks or taken_s < SLOWER_THAN_PEERS * self._usual_s(self._seats[site].rows):
-            return True
-        presence.found_slow(site, now)
-        return False
+        grace_s = KNOWN_SLOW_GRACE_S if known_slow else self._grace_s
+        if taken_s >= grace_s and taken_s >= SLOWER_THAN_PEERS * self._usual_s(site):
+            if not presence.is_slow(site, now):
+                log.info("straggler", extra={"site": site, "task": self._task, "seconds": round(taken_s, 1)})
+            presence.found_slow(site, now)
+            return False
+        if known_slow:
+            return open_s < max(KNOWN_SLOW_GRACE_S, KNOWN_SLOW_SLOWER * self._usual_s(site))
+        return not queued or now - max(self._opened, presence.last_answer(site)) < STALLED_S
 
-    def _usual_s(self, rows: int) -> float:
-        return statistics.median(took_s * max(1.0, rows / size) for size, took_s in self._yardsticks)
+    def _usual_s(self, site: str) -> float:
+        """Infinite until some site has answered. If most of its peers hang too, the others set a limit."""
+        if not self._largest:
+            return math.inf
+        largest_s = statistics.median(self._scaled_s(other, site) for _, other in self._largest)
+        peers = (peer for peer in self._peers[site] if peer in self._took_s or peer in self._at_work)
+        times = [self._scaled_s(peer, site) for peer in peers] or [largest_s]
+        return min(statistics.median_low(times), SLOWER_THAN_PEERS * largest_s)
+
+    def _scaled_s(self, peer: str, site: str) -> float:
+        """Time grows at most in proportion to rows."""
+        return self._took_s.get(peer, math.inf) * max(1.0, self._rows[site] / max(self._rows[peer], 1))
+
+    @cached_property
+    def _peers(self) -> dict[str, list[str]]:
+        ranked = sorted(self._rows, key=lambda site: (self._rows[site], site))
+        count, peers = min(max(len(ranked) // 8, PEERS[0]), PEERS[1]), {}
+        for rank, site in enumerate(ranked):
+            first = max(min(rank - count // 2, len(ranked) - count - 1), 0)
+            peers[site] = ranked[first:rank] + ranked[rank + 1 : first + count + 1]
+        return peers

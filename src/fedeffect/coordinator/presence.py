@@ -115,4 +115,4 @@ class Presence:
 
     @property
     def _offline_s(self) -> float:
-        return 2 * self.hold_s + 2
+        return 4 * self.hold_s
