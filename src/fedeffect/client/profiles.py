@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from fedeffect.estimation.bundle import Bundle
 from fedeffect.estimation.estimate import Interval, PredictionError, predict
-from fedeffect.site.tables.mapping import MappedSource
+from fedeffect.site.tables.mapping import Columns, MappedSource
 from fedeffect.site.tables.source import Source
 from fedeffect.study.memory import MemoryTable
 
@@ -17,10 +17,14 @@ _POSITION = "\0position"
 def read_profiles(path: Path) -> pa.Table:
     """Read as a hospital's table is, so that the same text gives the same values."""
     source = MappedSource(Source(path=str(path)))
-    profiles = pa.concat_tables(pa.table(batch) for batch in source.batches(keep_blank_rows=True))
+    parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column, problem in source.problems.items():
         raise PredictionError(f"Column {column!r} of {path} {problem}.")
-    return profiles
+    return pa.concat_tables(parts, promote_options="default")
+
+
+def _whole(part: Columns) -> pa.Table:
+    return pa.table({name: pa.chunked_array(list(pieces) or [pa.nulls(0)]) for name, pieces in part.items()})
 
 
 def effects(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | None]:

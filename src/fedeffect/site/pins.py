@@ -32,7 +32,9 @@ class Pins:
             found = self._snapshots.current()
             expected = task.pin or (stored and self.token(task.study, stored))
             if expected and expected != self.token(task.study, found.version):
-                raise PinLost
+                found = found.in_first_layout
+                if expected != self.token(task.study, found.version):
+                    raise PinLost
         if found.version != stored:
             self._database.change("INSERT OR REPLACE INTO pins VALUES (?, ?)", task.study, found.version)
         return found

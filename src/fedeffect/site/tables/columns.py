@@ -1,4 +1,4 @@
-"""A snapshot's columns on disk: one flat file each, in the narrowest type that holds its values."""
+"""A snapshot's columns on disk: flat files of the narrowest type, in which eight flags share a byte."""
 
 import errno
 import os
@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import NDArray
 
 from fedeffect.study.table import Kind, Labels, Values
@@ -19,6 +19,8 @@ class Column(Struct, frozen=True):
     dtype: str
     kind: Kind = "number"
     levels: tuple[str, ...] = ()
+    bit: int | UnsetType = UNSET
+    """Only for a flag, which is 0 or 1 in every row: its place in each byte of the file."""
 
     def load(self, folder: Path, start: int, stop: int) -> NDArray[Any]:
         stored = np.empty(max(stop - start, 0), self.dtype)
@@ -27,11 +29,14 @@ class Column(Struct, frozen=True):
                 raise OSError(f"{folder / self.file} is cut short")
         return stored
 
-    def read(self, folder: Path, start: int, stop: int) -> Values:
-        stored = self.load(folder, start, stop)
+    def decode(self, stored: NDArray[Any]) -> Values:
         if self.kind == "text":
             return Labels(stored.astype(np.int32), self.levels)
-        return widen(stored, np.dtype(np.float64))
+        return widen(stored if self.bit is UNSET else self.is_set(stored), np.dtype(np.float64))
+
+    def is_set(self, stored: NDArray[np.uint8]) -> NDArray[np.bool_]:
+        assert self.bit is not UNSET
+        return np.not_equal(stored & (1 << self.bit), 0)
 
 
 def widen(numbers: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -47,3 +52,8 @@ def write_at(path: Path, pieces: list[tuple[int, NDArray[Any]]]) -> None:
         for row, values in pieces:
             if os.pwrite(file.fileno(), values.data, row * values.itemsize) != values.nbytes:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), path)
+
+
+def put_in_place(new: Path, old: Path) -> None:
+    old.unlink()  # ext4 writes a file out at once if it replaces another
+    new.rename(old)

@@ -3,15 +3,17 @@
 from dataclasses import dataclass, field
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 _NUMBER = r"^([-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|[-+]?inf(inity)?|true|false)$"
 _DRESSED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$€£ ]*$"
 _MOST_CODES = 20
 
 
-def to_numbers(cells: Any, decimal: str) -> Any:
+def _to_numbers(cells: Any, decimal: str) -> Any:
     """Raises ArrowInvalid unless every cell is a number, true, false or null."""
     cells = _with_points(cells, decimal)
     try:
@@ -26,6 +28,10 @@ def _with_points(cells: Any, decimal: str) -> Any:
     return cells if decimal == "." else pc.replace_substring(pc.replace_substring(cells, ".", "'"), ",", ".")
 
 
+def _rows(chosen: Any, counts: NDArray[np.intp]) -> int:
+    return int(counts[chosen.fill_null(False).to_numpy(zero_copy_only=False)].sum())
+
+
 @dataclass
 class Tally:
     """What one column's folded cells have looked like so far."""
@@ -36,20 +42,23 @@ class Tally:
     words: int = 0
     distinct_numbers: set[str] = field(default_factory=set)
 
-    def add(self, cells: Any) -> None:
-        numeric = cells = cells.drop_null()
+    def add(self, cells: Any, counts: NDArray[np.intp]) -> Any:
+        """Each cell stands for `counts` rows. Gives the cells as numbers, or None unless they all are."""
         try:
-            to_numbers(cells[:8], self.decimal)  # a failed cast is slow, so fail early
-            to_numbers(cells, self.decimal)
+            _to_numbers(cells[:8], self.decimal)  # a failed cast is slow, so fail early
+            numbers, plain = _to_numbers(cells, self.decimal), cells.is_valid()
         except pa.ArrowInvalid:
-            plain = pc.match_substring_regex(_with_points(cells, self.decimal), _NUMBER)
-            numeric, others = cells.filter(plain), cells.filter(pc.invert(plain))
-            dressed = pc.match_substring_regex(others, _DRESSED_NUMBER).true_count
+            numbers, plain = None, pc.match_substring_regex(_with_points(cells, self.decimal), _NUMBER)
+            if not plain.false_count:
+                raise
+            others = pc.invert(plain)
+            dressed = _rows(pc.and_(others, pc.match_substring_regex(cells, _DRESSED_NUMBER)), counts)
             self.dressed += dressed
-            self.words += len(others) - dressed
-        self.numbers += len(numeric)
+            self.words += _rows(others, counts) - dressed
+        self.numbers += _rows(plain, counts)
         if len(self.distinct_numbers) <= _MOST_CODES:
-            self.distinct_numbers.update(pc.unique(numeric)[: _MOST_CODES + 1].to_pylist())
+            self.distinct_numbers.update(pc.unique(cells.filter(plain))[: _MOST_CODES + 1].to_pylist())
+        return numbers
 
     @property
     def is_numbers(self) -> bool:

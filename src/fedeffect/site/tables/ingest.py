@@ -2,27 +2,29 @@
 
 import csv
 import datetime
-import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
+from typing import Any, Literal
 
-import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
-from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables.columns import Column
-from fedeffect.site.tables.mapping import MappedSource
+from fedeffect.site.tables.mapping import Columns, MappedSource
 from fedeffect.site.tables.ordering import KEYS, Sorter
 from fedeffect.site.tables.readers import files
 from fedeffect.site.tables.source import Source, TableError
-from fedeffect.site.tables.spill import ColumnWriter
+from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
 from fedeffect.study.keys import text_hashes
 from fedeffect.study.model import IDENTIFIER
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
+    layout: Literal[1, 2] = 1
+    """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
     rows: int
     columns: dict[str, Column]
     problems: dict[str, str]
@@ -34,13 +36,18 @@ class Manifest(Struct, frozen=True, kw_only=True):
 def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
     mapped = MappedSource(source)
     try:
-        rows, writers, identified = _spill(mapped, folder, pool)
+        spilled = mapped.read(partial(_spill, folder, pool))
     except (pa.ArrowException, csv.Error, OSError) as error:
         raise TableError(f"Cannot read {source.path or 'the query'}: {error}") from None
     finally:
         pa.default_memory_pool().release_unused()
+    rows, writers, identified = spilled.rows, spilled.writers, spilled.identified
+    if spilled.unidentified_row:
+        raise TableError(
+            f"{IDENTIFIER} is blank in data row {spilled.unidentified_row:,}. Fill it in, or remove the row."
+        )
     problems = {name: writer.problem for name, writer in writers.items() if writer.problem} | mapped.problems
-    columns = {name: writer.finish() for name, writer in writers.items() if name not in problems}
+    columns = _finish({name: each for name, each in writers.items() if name not in problems}, folder, pool)
     for unused in {file.name for file in folder.iterdir()} - {KEYS.file, *(c.file for c in columns.values())}:
         (folder / unused).unlink()
     sorter = Sorter(folder, columns, rows, pool)
@@ -56,6 +63,7 @@ def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
     if not identified:
         notes.append(f"There is no {IDENTIFIER} column, so every row counts as a different patient.")
     return Manifest(
+        layout=2,
         rows=rows,
         columns=columns,
         problems={name: f"Column {name!r} {problem}." for name, problem in sorted(problems.items())},
@@ -64,43 +72,55 @@ def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
     )
 
 
-def content_version(folder: Path, manifest: Manifest, pool: Executor) -> str:
-    """A hash of the rows alone: the same rows give the same version from any file."""
+@dataclass
+class _Spilled:
+    folder: Path
+    writers: dict[str, ColumnWriter] = field(default_factory=dict)
+    rows: int = 0
+    identified: bool = False
+    unidentified_row: int | None = None  # reported last, as a reader's complaint of the same row says more
 
-    def digest(column: Column) -> str:
-        with (folder / column.file).open("rb") as file:
-            return hashlib.file_digest(file, "sha256").hexdigest()
+    def write(self, name: str, pieces: Iterable[Any]) -> int:
+        rows = 0
+        for cells in pieces:
+            if name != IDENTIFIER:
+                self.writers[name].add(cells)
+            elif not cells.null_count:
+                with (self.folder / KEYS.file).open("ab") as keys:
+                    keys.write(text_hashes(cells.cast(pa.string())).data)
+            elif not self.unidentified_row:
+                self.unidentified_row = self.rows + rows + cells.is_null().index(True).as_py() + 1
+            rows += len(cells)
+        return rows
 
-    digests = list(pool.map(digest, [KEYS, *manifest.columns.values()]))
-    return sha256(canonical_json([manifest.rows, manifest.columns, manifest.problems, digests]))
+
+def _spill(folder: Path, pool: Executor, parts: Iterator[Columns]) -> _Spilled:
+    """Columns are written side by side, while the next part is read."""
+    for earlier in folder.iterdir():
+        earlier.unlink()
+    (folder / KEYS.file).touch()
+    part: Columns | None = next(parts)
+    assert part
+    names = sorted(part.keys() - {IDENTIFIER})
+    spilled = _Spilled(folder, {name: ColumnWriter(folder / str(index)) for index, name in enumerate(names)})
+    spilled.identified = IDENTIFIER in part
+    while part:
+        writing = pool.map(spilled.write, part.keys(), part.values())
+        part = next(parts, None)
+        lengths = set(writing)
+        if len(lengths) > 1:
+            raise pa.ArrowInvalid("its columns differ in length")
+        spilled.rows += lengths.pop()
+    return spilled
 
 
-def _spill(
-    mapped: MappedSource, folder: Path, pool: Executor
-) -> tuple[int, Mapping[str, ColumnWriter], bool]:
-    keys = ColumnWriter(folder / KEYS.file, np.uint64)
-    writers: dict[str, ColumnWriter] = {}
-    rows, identified = 0, False
-
-    def write(batch: Mapping[str, pa.Array]) -> None:
-        for name, writer in writers.items():
-            writer.add(batch[name])
-
-    writing = pool.submit(lambda: None)  # one batch is written while the next is read
-    for batch in mapped.batches():
-        if not writers:
-            names = sorted(batch.keys() - {IDENTIFIER})
-            writers |= {name: ColumnWriter(folder / str(index)) for index, name in enumerate(names)}
-        writing.result()
-        writing = pool.submit(write, batch)
-        if identified := IDENTIFIER in batch:
-            if batch[IDENTIFIER].null_count:
-                row = rows + batch[IDENTIFIER].is_null().index(True).as_py() + 1
-                raise TableError(f"{IDENTIFIER} is blank in data row {row:,}. Fill it in, or remove the row.")
-            keys.append(text_hashes(batch[IDENTIFIER]))
-        rows += len(next(iter(batch.values())))
-    writing.result()
-    return rows, writers, identified
+def _finish(writers: dict[str, ColumnWriter], folder: Path, pool: Executor) -> dict[str, Column]:
+    flags = [(name, writer) for name, writer in writers.items() if writer.is_flag]
+    bundles = {folder / f"flags-{at // 8}": dict(flags[at : at + 8]) for at in range(0, len(flags), 8)}
+    columns = dict(zip(writers, pool.map(ColumnWriter.finish, writers.values()), strict=True))
+    for bundled in pool.map(bundle_flags, bundles.keys(), bundles.values()):
+        columns |= bundled
+    return columns
 
 
 def _last_change(source: Source) -> datetime.date:

@@ -1,17 +1,17 @@
-"""Gives a source's batches the network's names, codes and units, as plain numbers and folded text."""
+"""Gives a source's columns the network's names, codes and units, as plain numbers and folded text."""
 
-import functools
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
-from fedeffect.site.tables.inference import Tally, to_numbers
-from fedeffect.site.tables.readers import is_text, read_batches
+from fedeffect.site.tables.inference import Tally
+from fedeffect.site.tables.readers import Part, is_text, read_parts
 from fedeffect.site.tables.source import Source, TableError
 from fedeffect.study.keys import fold_texts
 from fedeffect.study.model import IDENTIFIER
@@ -20,6 +20,10 @@ from fedeffect.study.table import fold, to_precision
 
 _SAVED_INDEXES = ("", "__index_level_0__", "unnamed: 0")
 _CODE = r"-?\d+(\.\d+)?"
+
+T = TypeVar("T")
+Columns = Mapping[str, Iterator[Any]]
+"""One part of a table: each column's pieces, by name. They are read only when asked for, on any thread."""
 
 
 class MappedSource:
@@ -32,30 +36,61 @@ class MappedSource:
         self._text = {IDENTIFIER, *map(fold, source.text)}
         self._codes = {fold(name): codes for name, codes in source.codes.items()}
         self._scale = {fold(name): factor for name, factor in source.scale.items()}
-        self._written_numbers: set[str] = set()
+        self._tallies: dict[str, Tally] = {}
+        self._taken_for_numbers: set[str] = set()
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
 
-    def batches(self, keep_blank_rows: bool = False) -> Iterator[dict[str, Any]]:
-        """Columns by name."""
-        if is_text(self._source):
-            self._infer_numbers()
-        for columns in self._named_batches():
-            cleaned = {name: self._clean(name, cells) for name, cells in columns.items()}
-            if not keep_blank_rows and all(cells.null_count for cells in cleaned.values()):
-                filled = functools.reduce(pc.or_, (cells.is_valid() for cells in cleaned.values()))
-                cleaned = {name: cells.filter(filled) for name, cells in cleaned.items()}
-            yield cleaned
+    def read(self, consume: Callable[[Iterator[Columns]], T], keep_blank_rows: bool = False) -> T:
+        """What `consume` makes of the table's parts.
 
-    def _named_batches(self) -> Iterator[dict[str, Any]]:
-        names: Mapping[str, int] = {}
-        schema = None
-        for batch in read_batches(self._source):
-            if batch.schema != schema:
-                schema, earlier, names = batch.schema, names, self._positions(batch.schema.names)
-                if earlier and (differing := earlier.keys() ^ names.keys()):
+        A text file's cells are taken for numbers wherever they look like them. If words show that to have
+        been wrong, as among codes such as 12 and 12a, `consume` is called again, and must start afresh.
+        """
+        result = consume(self._parts(keep_blank_rows))
+        self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
+        worded = {name for name, tally in self._tallies.items() if not tally.is_numbers}
+        if (worded & self._taken_for_numbers) - self.problems.keys():
+            self._text |= worded
+            return consume(self._parts(keep_blank_rows))
+        return result
+
+    def _parts(self, keep_blank_rows: bool) -> Iterator[Columns]:
+        positions: Mapping[str, int] = {}
+        header = None
+        for part in read_parts(self._source):
+            if part.names != header:
+                header, earlier, positions = part.names, positions, self._positions(part.names)
+                if earlier and (differing := earlier.keys() ^ positions.keys()):
                     raise TableError(f"Column {min(differing)!r} is in only some of the table's files.")
-            yield {name: batch.column(position) for name, position in names.items()}
+                if is_text(self._source):
+                    untyped = positions.keys() - self._text - self._codes.keys()
+                    self._tallies = {name: Tally(self._source.decimal) for name in untyped}
+            blank = np.zeros(0, np.intp) if keep_blank_rows else self._blank_rows(part, positions)
+            yield {name: self._column(name, part.column(at), blank) for name, at in positions.items()}
+
+    def _blank_rows(self, part: Part, positions: Mapping[str, int]) -> NDArray[np.intp]:
+        """Those with no value at all. The first column usually shows that there are none."""
+        suspects = None
+        for name, position in positions.items():
+            found = [np.zeros(0, np.intp)]
+            for start, given in _with_starts(part.column(position)):
+                cells = self._clean(name, given, Tally(self._source.decimal))
+                cells = cells.dictionary_decode() if pa.types.is_dictionary(cells.type) else cells
+                if cells.null_count:
+                    rows = start + np.flatnonzero(cells.is_null().to_numpy(zero_copy_only=False))
+                    found.append(rows if suspects is None else rows[np.isin(rows, suspects)])
+            if not len(suspects := np.concatenate(found)):
+                break
+        assert suspects is not None
+        return suspects
+
+    def _column(self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp]) -> Iterator[Any]:
+        for start, given in _with_starts(pieces):
+            cells = self._clean(name, given, self._tallies.get(name))
+            if len(blank_rows):
+                cells = cells.filter(~np.isin(np.arange(start, start + len(cells)), blank_rows))
+            yield cells
 
     def _positions(self, header: list[str]) -> dict[str, int]:
         own = [_column_name(name) for name in header]
@@ -74,15 +109,7 @@ class MappedSource:
             raise TableError("The table has no columns to study.")
         return positions
 
-    def _infer_numbers(self) -> None:
-        tallies: dict[str, Tally] = {}
-        for columns in self._named_batches():
-            for name in columns.keys() - self._text - self._codes.keys():
-                tallies.setdefault(name, Tally(self._source.decimal)).add(self._folded(columns[name]))
-        self._written_numbers = {name for name, tally in tallies.items() if tally.is_numbers}
-        self.problems = {name: doubt for name, tally in tallies.items() if (doubt := tally.doubt())}
-
-    def _clean(self, name: str, cells: Any) -> Any:
+    def _clean(self, name: str, cells: Any, tally: Tally | None) -> Any:
         if name == IDENTIFIER:
             return self._identifiers(cells)
         if problem := _unusable(cells.type):
@@ -90,8 +117,8 @@ class MappedSource:
             return pa.nulls(len(cells))
         if name in self._codes:
             cells = self._recoded(name, self._folded(cells))
-        elif name in self._written_numbers:
-            cells = self._blanked(to_numbers(self._folded(cells), self._source.decimal))
+        elif tally and name in self._tallies:
+            cells = self._inferred(name, cells, tally)
         elif name in self._text:
             return self._folded(cells)
         elif pa.types.is_dictionary(cells.type) and _is_number(cells.type.value_type):
@@ -107,12 +134,24 @@ class MappedSource:
             cells = pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
         return cells
 
+    def _inferred(self, name: str, cells: Any, tally: Tally) -> Any:
+        """Most columns repeat a few values, so each different cell is looked at once."""
+        coded = cells.dictionary_encode()
+        levels = self._folded(coded.dictionary)
+        if levels.null_count == len(levels):
+            return pa.nulls(len(cells))
+        numbers = tally.add(levels, np.bincount(coded.indices.to_numpy()))
+        if numbers is None:
+            return pa.DictionaryArray.from_arrays(coded.indices, levels, safe=False)
+        self._taken_for_numbers.add(name)
+        return self._blanked(numbers).take(coded.indices)
+
     def _identifiers(self, cells: Any) -> Any:
         """Patient 999 is a patient, even where 999 means blank."""
         if isinstance(cells.type, pa.BaseExtensionType):
             cells = cells.storage
         if pa.types.is_integer(cells.type):
-            return cells.cast(pa.string())
+            return cells
         texts = _in_hexadecimal(cells) if _is_bytes(cells.type) else fold_texts(cells)
         texts = pc.if_else(pc.is_in(texts, self._blank_words), None, texts)
         return _without_zero_decimals(texts) if is_text(self._source) else texts
@@ -139,6 +178,13 @@ class MappedSource:
         if any(isinstance(code, str) for code in ours):
             ours = [f"{code:g}" if isinstance(code, float) else code and fold(code) for code in ours]
         return pa.array(ours).take(position)
+
+
+def _with_starts(pieces: Iterable[Any]) -> Iterator[tuple[int, Any]]:
+    start = 0
+    for piece in pieces:
+        yield start, piece
+        start += len(piece)
 
 
 def _column_name(written: str) -> str:

@@ -5,30 +5,43 @@ deals rows into buckets, and a second sorts each bucket.
 """
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import Column, write_at
+from fedeffect.site.tables.columns import Column, put_in_place, write_at
 from fedeffect.study.keys import content_hashes, separate_twins
 
 KEYS = Column("keys", "uint64")
 RUN_ROWS = 1 << 18
+_DEALT_TOGETHER = 8
+"""Dealing copies a file. With a few at a time, the copies need little room and reuse the same memory."""
 
 Span = tuple[int, int]
 
 
-@dataclass(frozen=True)
+def _ranking(keys: Keys) -> NDArray[np.intp]:
+    """A stable argsort. Sorting values is much quicker, so each key carries its position in its last bits."""
+    last_bits = np.uint64((1 << len(keys).bit_length()) - 1)
+    tagged = keys & ~last_bits | np.arange(len(keys), dtype=np.uint64)
+    tagged.sort()
+    order = (tagged & last_bits).astype(np.intp)
+    ranked = keys.take(order)
+    if (ranked[1:] < ranked[:-1]).any():  # two keys differ only in those bits
+        return order.take(np.argsort(ranked, kind="stable"))
+    return order
+
+
 class Sorter:
-    folder: Path
-    columns: Mapping[str, Column]
-    rows: int
-    pool: Executor
+    def __init__(self, folder: Path, columns: Mapping[str, Column], rows: int, pool: Executor) -> None:
+        self.folder, self.rows, self.pool = folder, rows, pool
+        self._columns = columns
+        self._stored = [*{column.file: column for column in columns.values()}.values(), KEYS]
 
     def sort_by_identifier(self) -> None:
         list(self.pool.map(self._sort_bucket, self._deal()))
@@ -40,14 +53,18 @@ class Sorter:
 
     def _sort_bucket(self, span: Span) -> None:
         keys = KEYS.load(self.folder, *span)
-        order = np.argsort(keys)
-        if (np.diff(keys[order]) == 0).any():
-            order = np.lexsort((self._content(span), keys))
+        order = _ranking(keys)
+        ranked = keys.take(order)
+        if (repeats := ranked[1:] == ranked[:-1]).any():  # one patient's rows are ordered by their content
+            tied = np.flatnonzero(np.r_[repeats, False] | np.r_[False, repeats])
+            patient, rows = np.r_[0, np.cumsum(~repeats)][tied], order[tied]
+            by_content = _ranking(self._content(span, rows))
+            order[tied] = rows[by_content][_ranking(patient[by_content].astype(np.uint64) << 32)]
         self._reorder(span, order)
 
     def _number_twins(self, span: Span) -> bool:
         """Sort a bucket of content hashes, and say whether any had to be changed."""
-        self._reorder(span, np.argsort(KEYS.load(self.folder, *span)))
+        self._reorder(span, _ranking(KEYS.load(self.folder, *span)))
         ranked = KEYS.load(self.folder, *span)
         separated = separate_twins(ranked)
         write_at(self.folder / KEYS.file, [(span[0], separated)])
@@ -56,9 +73,28 @@ class Sorter:
     def _runs(self) -> list[Span]:
         return [(start, min(start + RUN_ROWS, self.rows)) for start in range(0, self.rows, RUN_ROWS)]
 
-    def _content(self, span: Span) -> Keys:
-        values = ((name, column.read(self.folder, *span)) for name, column in self.columns.items())
-        return content_hashes(values, span[1] - span[0])
+    @cached_property
+    def _byte_hashes(self) -> dict[str, Keys]:
+        """For each file of a byte a row, what each byte adds to a row's hash, which is a sum over columns."""
+        tables: dict[str, Keys] = {}
+        for name, column in self._columns.items():
+            if np.dtype(column.dtype).itemsize == 1:
+                stored = np.arange(256).astype(column.dtype)
+                if column.kind == "text":
+                    stored = stored.clip(-1, len(column.levels) - 1)
+                hashes = content_hashes([(name, column.decode(stored))], len(stored))
+                tables[column.file] = hashes + tables.get(column.file, np.uint64(0))
+        return tables
+
+    def _content(self, span: Span, rows: slice | NDArray[np.intp] = slice(None)) -> Keys:
+        hashes = np.zeros(span[1] - span[0], np.uint64)[rows]
+        for file, table in self._byte_hashes.items():
+            hashes += table.take(Column(file, "uint8").load(self.folder, *span)[rows])
+        for name, column in self._columns.items():
+            if column.file not in self._byte_hashes:
+                values = column.decode(column.load(self.folder, *span)[rows])
+                hashes += content_hashes([(name, values)], len(hashes))
+        return hashes
 
     def _store_content(self, span: Span) -> None:
         write_at(self.folder / KEYS.file, [(span[0], self._content(span))])
@@ -75,25 +111,28 @@ class Sorter:
         counts = np.array([np.bincount(self._buckets(run), minlength=len(runs)) for run in runs])
         edges = np.r_[0, counts.sum(0).cumsum()]
         targets = edges[:-1] + counts.cumsum(0) - counts
-        for column in self._stored():
-            (self.folder / f"{column.file}.dealt").touch()
-        list(self.pool.map(self._deal_run, runs, counts, targets))
-        for column in self._stored():
-            (self.folder / column.file).unlink()  # ext4 writes a file out at once if it replaces another
-            (self.folder / f"{column.file}.dealt").rename(self.folder / column.file)
+        for first in range(0, len(self._stored), _DEALT_TOGETHER):  # the keys go last
+            columns = self._stored[first : first + _DEALT_TOGETHER]
+            for column in columns:
+                self._dealt(column).touch()
+            list(self.pool.map(partial(self._deal_run, columns), runs, counts, targets))
+            for column in columns:
+                put_in_place(self._dealt(column), self.folder / column.file)
         return list(itertools.pairwise(edges.tolist()))
 
-    def _deal_run(self, run: Span, sizes: NDArray[np.intp], rows: NDArray[np.intp]) -> None:
+    def _deal_run(
+        self, columns: Sequence[Column], run: Span, sizes: NDArray[np.intp], rows: NDArray[np.intp]
+    ) -> None:
         order = np.argsort(self._buckets(run), kind="stable")
         slices = [slice(*ends) for ends in itertools.pairwise([0, *sizes.cumsum().tolist()])]
-        for column in self._stored():
+        for column in columns:
             dealt = column.load(self.folder, *run).take(order)
             pieces = [(row, dealt[piece]) for row, piece in zip(rows.tolist(), slices, strict=True)]
-            write_at(self.folder / f"{column.file}.dealt", pieces)
+            write_at(self._dealt(column), pieces)
+
+    def _dealt(self, column: Column) -> Path:
+        return self.folder / f"{column.file}.dealt"
 
     def _reorder(self, span: Span, order: NDArray[np.intp]) -> None:
-        for column in self._stored():
+        for column in self._stored:
             write_at(self.folder / column.file, [(span[0], column.load(self.folder, *span).take(order))])
-
-    def _stored(self) -> list[Column]:
-        return [KEYS, *self.columns.values()]

@@ -1,10 +1,11 @@
-"""Streams each kind of source as Arrow batches, through that format's own library."""
+"""Streams each kind of source as Arrow arrays, through that format's own library."""
 
 import importlib
-from collections.abc import Iterator
+import threading
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
-from typing import Any
+from typing import Any, Protocol
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,26 +15,37 @@ from fedeffect.site.tables.source import PARQUET_SUFFIXES, TEXT_SUFFIXES, Source
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
 
-_BATCH_CELLS = 3_000_000
+_BATCH_CELLS = 750_000
 _MAX_BATCH_ROWS = 65_536
+_PIECE_ROWS = 131_072
 _TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
 _TRANSPORT_RECORD_BYTES = 80
 _STATISTICAL_READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
 
 
-def read_batches(source: Source) -> Iterator[Any]:
-    """At least one batch, so that an empty table still has its columns."""
+class Part(Protocol):
+    """Consecutive rows of a source."""
+
+    @property
+    def names(self) -> list[str]: ...
+
+    def column(self, position: int) -> Iterator[Any]:
+        """One column, in consecutive pieces. Each of several threads may read one."""
+
+
+def read_parts(source: Source) -> Iterator[Part]:
+    """At least one part, so that an empty table still has its columns."""
     if source.postgres is not None:
-        return _query(source.postgres, source.query or "")
+        return map(_Batch, _query(source.postgres, source.query or ""))
     path = _existing(source)
     if path.is_dir():
         return _parquet_folder(path)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
-        return _parquet(path)
+        return iter([_ParquetFile(path, {})])
     if is_text(source):
-        return delimited.read_cells(path, source)
+        return map(_Batch, delimited.read_cells(path, source))
     if path.suffix.lower() in _STATISTICAL_READERS:
-        return _statistical(path, source)
+        return map(_Batch, _statistical(path, source))
     raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")
 
 
@@ -67,27 +79,54 @@ def _existing(source: Source) -> Path:
     return Path(source.path)
 
 
-def _batch_rows(columns: int) -> int:
-    return min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(columns, 1))
-
-
 def _empty(schema: Any) -> Any:
     return pa.RecordBatch.from_arrays([pa.array([], field.type) for field in schema], schema=schema)
 
 
-def _parquet(path: Path) -> Iterator[Any]:
-    schema = pq.read_schema(path)
-    texts = (pa.string(), pa.large_string())
-    labels = [field.name for field in schema if field.type in texts and fold(field.name) != IDENTIFIER]
-    # By default the reader holds about the whole file in memory.
-    with pq.ParquetFile(
-        path, pre_buffer=False, buffer_size=1 << 16, read_dictionary=labels, page_checksum_verification=True
-    ) as file:
-        yield _empty(schema)
-        yield from file.iter_batches(_batch_rows(len(schema)), use_threads=False)
+class _Batch:
+    def __init__(self, batch: Any) -> None:
+        self._batch = batch
+        self.names: list[str] = batch.schema.names
+
+    def column(self, position: int) -> Iterator[Any]:
+        yield self._batch.column(position)
 
 
-def _parquet_folder(folder: Path) -> Iterator[Any]:
+class _ParquetFile:
+    """Read a column at a time, so that pieces are long and memory is small however wide the table is."""
+
+    def __init__(self, path: Path, partition: Mapping[str, object]) -> None:
+        self._file, self._threads = pa.OSFile(str(path)), threading.local()
+        self._metadata = pq.read_metadata(self._file)
+        schema, texts = self._metadata.schema.to_arrow_schema(), (pa.string(), pa.large_string())
+        self._labels = [each.name for each in schema if each.type in texts and fold(each.name) != IDENTIFIER]
+        self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
+        self.names: list[str] = [*schema.names, *self._constants]
+
+    def column(self, position: int) -> Iterator[Any]:
+        name, rows = self.names[position], self._metadata.num_rows
+        if name in self._constants:
+            for start in range(0, rows, _PIECE_ROWS):
+                yield pa.repeat(self._constants[name], min(_PIECE_ROWS, rows - start))
+        else:
+            for batch in self._reader().iter_batches(_PIECE_ROWS, columns=[name], use_threads=False):
+                yield batch.column(batch.schema.names.index(name))
+
+    def _reader(self) -> Any:
+        """A reader serves one thread. By default it would hold about the whole file in memory."""
+        if not hasattr(self._threads, "reader"):
+            self._threads.reader = pq.ParquetFile(
+                self._file,
+                metadata=self._metadata,
+                pre_buffer=False,
+                buffer_size=1 << 16,
+                read_dictionary=self._labels,
+                page_checksum_verification=True,
+            )
+        return self._threads.reader
+
+
+def _parquet_folder(folder: Path) -> Iterator[Part]:
     import pyarrow.dataset as ds
 
     if any(next(folder.glob(mark), None) for mark in _TABLE_FORMAT_MARKS):
@@ -99,11 +138,7 @@ def _parquet_folder(folder: Path) -> Iterator[Any]:
     if not fragments:
         raise TableError(f"{folder} holds no Parquet file.")
     for fragment in fragments:
-        partition = ds.get_partition_keys(fragment.partition_expression)
-        for batch in _parquet(Path(fragment.path)):
-            for name in sorted(partition.keys() - set(batch.schema.names)):
-                batch = batch.append_column(name, pa.repeat(partition[name], len(batch)))
-            yield batch
+        yield _ParquetFile(Path(fragment.path), ds.get_partition_keys(fragment.partition_expression))
 
 
 def _statistical(path: Path, source: Source) -> Iterator[Any]:
@@ -116,7 +151,7 @@ def _statistical(path: Path, source: Source) -> Iterator[Any]:
     try:
         _, metadata = read(path, metadataonly=True, **options)
         # Cells arrive as Python objects, which take ten times the memory of Arrow's.
-        rows, offset = _batch_rows(4 * metadata.number_columns), 0
+        rows, offset = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1)), 0
         while True:
             cells, _ = read(path, row_offset=offset, row_limit=rows, **options)
             batch = pa.record_batch(

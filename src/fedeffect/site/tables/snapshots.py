@@ -7,16 +7,19 @@ import threading
 import time
 from collections.abc import Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.ingest import Manifest, content_version, ingest
+from fedeffect.site.tables.columns import Column
+from fedeffect.site.tables.ingest import Manifest, ingest
 from fedeffect.site.tables.ordering import KEYS
 from fedeffect.site.tables.readers import signature
 from fedeffect.site.tables.source import Source, TableError
+from fedeffect.site.tables.versions import content_version, first_layout_version
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Values, fold
@@ -44,10 +47,21 @@ class Snapshot:
         return KEYS.load(self.folder, start, min(stop, self.rows))
 
     def read(self, column: str, start: int, stop: int) -> Values:
+        stored = self._column(column)
+        return stored.decode(stored.load(self.folder, start, min(stop, self.rows)))
+
+    @cached_property
+    def in_first_layout(self) -> "Snapshot":
+        """The same rows under their version in layout 1, for a study that has lost such a snapshot."""
+        same = Snapshot(self.folder)
+        same.version = first_layout_version(self.folder, self.manifest)
+        return same
+
+    def _column(self, column: str) -> Column:
         name = fold(column)
         if name not in self.manifest.columns:
             raise ColumnMismatch(self.problems.get(name) or unknown("column", name, ()))
-        return self.manifest.columns[name].read(self.folder, start, min(stop, self.rows))
+        return self.manifest.columns[name]
 
 
 class Snapshots:

@@ -1,5 +1,6 @@
-"""Writes columns to disk as their batches arrive."""
+"""Writes columns to disk as their pieces arrive."""
 
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -7,17 +8,23 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedeffect.site.tables.columns import Column, widen
-from fedeffect.study.table import BLOCK_ROWS, Kind, to_precision
+from fedeffect.site.tables.columns import Column, put_in_place, widen
+from fedeffect.study.table import Kind, to_precision
 
 MAX_LEVELS = 32_767
 
+_BLOCK_ROWS = 1 << 18
+_LOOK_FIRST = 64
+
 
 class ColumnWriter:
-    def __init__(self, path: Path, dtype: type = np.int8) -> None:
+    """Starts at a bit a row, and rewrites what it has whenever a value needs a wider type."""
+
+    def __init__(self, path: Path) -> None:
         self._path = path
-        self._dtype: np.dtype[Any] = np.dtype(dtype)
+        self._dtype: np.dtype[Any] = np.dtype(bool)
         self._rows = 0
+        self._odd_bits = np.zeros(0, bool)  # those that do not yet fill a byte
         self._kind: Kind = "blank"
         self._codes: dict[str, int] = {}
         self.problem: str | None = None
@@ -25,32 +32,53 @@ class ColumnWriter:
         path.touch()
 
     def add(self, cells: Any) -> None:
-        if self.problem:
+        if self.problem or not len(cells):
             return
         is_text = pa.types.is_string(cells.type) or pa.types.is_dictionary(cells.type)
         stored = self._coded(cells) if is_text else self._numbers(cells)
-        if stored.dtype.kind == "f" or stored.max(initial=-1) >= 0:
+        if stored.dtype.kind in "bf" or stored.max() >= 0:
             kind: Kind = "text" if is_text else "number"
             if self._kind not in ("blank", kind):
                 self.problem = "holds numbers in some files and text in others"
             self._kind = kind
-        self.append(stored)
+        self._append(stored)
 
-    def append(self, stored: NDArray[Any]) -> None:
-        if stored.itemsize > self._dtype.itemsize:
-            self._rewrite(stored.dtype)
-        with self._path.open("ab") as file:
-            file.write(widen(stored, self._dtype).data)
-        self._rows += len(stored)
+    @property
+    def is_flag(self) -> bool:
+        return self._dtype.kind == "b" and self._rows > 0
 
     def finish(self) -> Column:
         """Text codes are renumbered so that they follow the levels' order, not the rows'."""
-        levels = tuple(sorted(self._codes))
+        levels, dtype = tuple(sorted(self._codes)), np.promote_types(self._dtype, np.int8)
         if levels:
-            ranks = np.full(len(levels) + 1, -1, self._dtype)
+            ranks = np.full(len(levels) + 1, -1, dtype)
             ranks[[self._codes[level] for level in levels]] = np.arange(len(levels))
-            self._rewrite(self._dtype, ranks)
-        return Column(self._path.name, self._dtype.name, self._kind, levels)
+            self._rewrite(dtype, ranks)
+        return Column(self._path.name, dtype.name, self._kind, levels)
+
+    def blocks(self) -> Iterator[NDArray[Any]]:
+        """All that has been written."""
+        for start in range(0, self._rows, _BLOCK_ROWS):
+            stop = min(start + _BLOCK_ROWS, self._rows)
+            if self.is_flag:
+                packed = Column(self._path.name, "uint8").load(self._path.parent, start // 8, stop // 8)
+                bits = np.unpackbits(packed).view(bool)
+                yield np.r_[bits, self._odd_bits] if stop % 8 else bits
+            else:
+                yield Column(self._path.name, self._dtype.name).load(self._path.parent, start, stop)
+
+    def _append(self, stored: NDArray[Any]) -> None:
+        if not np.can_cast(stored.dtype, self._dtype):
+            self._rewrite(stored.dtype)
+        self._rows += len(stored)
+        if self.is_flag:
+            bits = np.r_[self._odd_bits, stored] if len(self._odd_bits) else stored
+            whole = len(bits) - len(bits) % 8
+            stored, self._odd_bits = np.packbits(bits[:whole]), bits[whole:].copy()
+        else:
+            stored = widen(stored, self._dtype)
+        with self._path.open("ab") as file:
+            file.write(stored.data)
 
     def _numbers(self, cells: Any) -> NDArray[Any]:
         if pa.types.is_decimal(cells.type):
@@ -58,16 +86,16 @@ class ColumnWriter:
         elif pa.types.is_boolean(cells.type) or pa.types.is_null(cells.type):
             cells = cells.cast(pa.int8())
         given = cells.to_numpy(zero_copy_only=False)
-        if given.dtype.kind in "iu" and given.min(initial=0) >= 0 and given.max(initial=0) <= 127:
-            return given.astype(np.int8)
+        if given.dtype.kind in "iu" and given.min() >= 0 and given.max() <= 127:
+            return _narrowest(given.astype(np.int8, copy=False))
         numbers = to_precision(given)
         if numbers.dtype == np.float64:
             self.has_infinity |= bool(np.isinf(given).any())
             if not (np.abs(numbers) >= 2**24).any():
                 numbers = numbers.astype(np.float32)
-        if not _are_small(numbers[:64]):
+        if _as_bytes(numbers[:_LOOK_FIRST]) is None or (small := _as_bytes(numbers)) is None:
             return numbers
-        return np.nan_to_num(numbers, nan=-1).astype(np.int8) if _are_small(numbers) else numbers
+        return _narrowest(small)
 
     def _coded(self, cells: Any) -> NDArray[Any]:
         cells = cells.dictionary_encode()
@@ -84,14 +112,35 @@ class ColumnWriter:
         return codes.astype(np.int8 if len(self._codes) <= 127 else np.int16).take(indices)
 
     def _rewrite(self, dtype: np.dtype[Any], recoding: NDArray[Any] | None = None) -> None:
-        old, new = Column(self._path.name, self._dtype.name), self._path.with_suffix(".new")
-        with new.open("wb") as file:
-            for start in range(0, self._rows, BLOCK_ROWS):
-                block = old.load(self._path.parent, start, min(start + BLOCK_ROWS, self._rows))
-                file.write((widen(block, dtype) if recoding is None else recoding.take(block)).data)
-        new.replace(self._path)
+        if self._rows:
+            with (new := self._path.with_suffix(".new")).open("wb") as file:
+                for block in self.blocks():
+                    file.write((widen(block, dtype) if recoding is None else recoding.take(block)).data)
+            put_in_place(new, self._path)
         self._dtype = dtype
 
 
-def _are_small(numbers: NDArray[Any]) -> bool:
-    return bool((np.isnan(numbers) | (np.clip(np.rint(numbers), 0, 127) == numbers)).all())
+def bundle_flags(path: Path, flags: Mapping[str, ColumnWriter]) -> dict[str, Column]:
+    """Up to eight flags in one byte a row, so that sorting moves them all at the price of one."""
+    with path.open("wb") as file:
+        for blocks in zip(*(writer.blocks() for writer in flags.values()), strict=True):
+            bundle = np.zeros(len(blocks[0]), np.uint8)
+            for block in reversed(blocks):
+                bundle += bundle
+                bundle += block.view(np.uint8)
+            file.write(bundle.data)
+    return {name: Column(path.name, "uint8", bit=bit) for bit, name in enumerate(flags)}
+
+
+def _as_bytes(numbers: NDArray[Any]) -> NDArray[np.int8] | None:
+    """None unless each is blank, or a whole number from 0 to 127."""
+    blank = np.isnan(numbers)
+    with np.errstate(invalid="ignore"):
+        small = numbers.astype(np.int8)
+    if not (blank | ((small == numbers) & (small >= 0))).all():
+        return None
+    return small | -blank.view(np.int8)
+
+
+def _narrowest(small: NDArray[np.int8]) -> NDArray[Any]:
+    return small.view(bool) if small.view(np.uint8).max() <= 1 else small

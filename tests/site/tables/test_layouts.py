@@ -1,0 +1,102 @@
+"""How a snapshot stores its rows never changes what they are, nor their order."""
+
+import shutil
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fedeffect.site.database import Database
+from fedeffect.site.pins import PinLost, Pins
+from fedeffect.site.tables import ordering, readers, spill
+from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.site.tables.source import Source, TableError
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.table import Labels
+from tests.site.tables.test_snapshots import snapshot_of, write_parquet
+
+STORED = Path(__file__).parents[2] / "fixtures" / "snapshots"
+(FIRST_LAYOUT,) = (STORED / "layout-1").iterdir()
+"""Written by release 0.1.0 from table.csv. Never write it again."""
+
+
+def assert_same_rows(ours, theirs):
+    assert (ours.rows, dict(ours.kinds)) == (theirs.rows, dict(theirs.kinds))
+    assert np.array_equal(ours.keys(0, ours.rows), theirs.keys(0, ours.rows))
+    for name in ours.kinds.keys() - ours.problems.keys():
+        left, right = ours.read(name, 0, ours.rows), theirs.read(name, 0, ours.rows)
+        if isinstance(left, Labels):
+            assert left.levels == right.levels
+            left, right = left.codes, right.codes
+        assert left.dtype == right.dtype
+        np.testing.assert_array_equal(left, right, name)
+
+
+def upgraded_site(tmp_path, table=STORED / "table.csv"):
+    """One whose unfinished study `s` is pinned to the first layout."""
+    database = Database(Path(":memory:"))
+    database.change("INSERT INTO pins VALUES (?, ?)", "s", FIRST_LAYOUT.name)
+    snapshots = Snapshots(tmp_path / "snapshots", Source(path=str(table)))
+    pins = Pins(database, snapshots, b"secret")
+    return snapshots, pins, SimpleNamespace(study="s", pin=pins.token("s", FIRST_LAYOUT.name))
+
+
+def test_a_study_keeps_the_snapshot_that_it_pinned_before_an_upgrade(tmp_path):
+    shutil.copytree(FIRST_LAYOUT.parent, tmp_path / "snapshots")
+    snapshots, pins, task = upgraded_site(tmp_path)
+    pinned, fresh = pins.snapshot(task), snapshots.current()
+    assert (pinned.folder.name, pinned.manifest.layout, fresh.manifest.layout) == (FIRST_LAYOUT.name, 1, 2)
+    assert_same_rows(pinned, fresh)
+
+
+def test_such_a_study_survives_an_emptied_data_folder_but_not_a_changed_table(tmp_path):
+    snapshots, pins, task = upgraded_site(tmp_path)
+    assert pins.snapshot(task).version == FIRST_LAYOUT.name != snapshots.current().version
+    assert_same_rows(pins.snapshot(task), snapshots.current())
+    (tmp_path / "t.csv").write_text((STORED / "table.csv").read_text().replace(",0,,", ",1,,", 1))
+    _, pins, task = upgraded_site(tmp_path, tmp_path / "t.csv")
+    with pytest.raises(PinLost):
+        pins.snapshot(task)
+
+
+@pytest.mark.parametrize("identifiers", [None, 700, 10**9])
+def test_columns_that_outgrow_their_type_midway_keep_every_value(tmp_path, monkeypatch, identifiers):
+    monkeypatch.setattr(readers, "_PIECE_ROWS", 101)
+    monkeypatch.setattr(spill, "_BLOCK_ROWS", 64)
+    monkeypatch.setattr(ordering, "RUN_ROWS", 300)
+    random, rows = np.random.default_rng(3), 1_003
+    columns = {f"flag {index}": random.random(rows) < 0.05 for index in range(19)}
+    for index, late in enumerate([np.nan, 2, 127, 128, -1, 0.5, 257, 2.0**40]):
+        columns[f"late {index}"] = np.where(np.arange(rows) == 510 + 70 * index, late, columns["flag 0"])
+    columns["blank at first"] = np.where(np.arange(rows) < 300, np.nan, columns["flag 1"])
+    columns["ward"] = np.array([f"ward {row // 5}" for row in range(rows)])
+    if identifiers:
+        columns["patient_id"] = random.integers(identifiers, size=rows)
+    snapshot = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
+    assert_same_rows(snapshot, MemoryTable.of(columns))
+    assert sum(file.stat().st_size for file in snapshot.folder.glob("flags-*")) == 3 * rows
+
+
+def test_keys_that_differ_only_in_their_last_bits_are_still_sorted():
+    keys = np.uint64(2**63) + np.random.default_rng(0).integers(3000, size=1000).astype(np.uint64)
+    assert np.array_equal(ordering._ranking(keys), np.argsort(keys, kind="stable"))
+
+
+def test_rows_with_no_value_are_dropped_from_every_column(tmp_path, monkeypatch):
+    monkeypatch.setattr(readers, "_PIECE_ROWS", 2)
+    filled = {"a": [1, None, None, 4], "b": ["x", "y", None, None], "c": [None, None, 0.5, 2.5]}
+    gapped = {name: [None, *cells[:2], None, None, *cells[2:], None] for name, cells in filled.items()}
+    gapped["b"][0] = " "
+    expected = snapshot_of(write_parquet(tmp_path / "filled.parquet", filled))
+    assert expected.rows == 4
+    assert snapshot_of(write_parquet(tmp_path / "gapped.parquet", gapped)).version == expected.version
+    with pytest.raises(TableError, match="blank in data row 3"):
+        snapshot_of(write_parquet(tmp_path / "t.parquet", gapped | {"patient_id": [None, 1, 2, *[None] * 5]}))
+
+
+def test_codes_that_look_like_numbers_for_megabytes_are_still_text(tmp_path):
+    padding = "x" * 500
+    (tmp_path / "t.csv").write_text("ward,pad\n" + f"01,{padding}\n2,{padding}\n" * 9000 + f"2a,{padding}\n")
+    ward = snapshot_of(tmp_path / "t.csv").read("ward", 0, 20_000)
+    assert (ward.levels, np.bincount(ward.codes).tolist()) == (("01", "2", "2a"), [9000, 9000, 1])
