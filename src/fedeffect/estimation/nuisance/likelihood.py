@@ -115,6 +115,8 @@ class Likelihood:
         A subsample can miss a rare cell altogether, and Newton's step there would then be wild. So the
         diagonal is raised as if each feature had been seen in half a row more.
         """
+        if not any(map(len, used)):
+            return [np.zeros((0, 0))] * len(used)
         subsample, grams = self.first(rows), [Gram(len(index)) for index in used]
         for _, features, errors in subsample.stream(coefficients):
             for gram, index, weight in zip(grams, used, errors.weight, strict=True):
@@ -175,7 +177,7 @@ class Gram:
 
     def matrix(self, enlargement: float, rows: int) -> Floats:
         """As for `enlargement` times as many rows as the `rows` added. The constant must come first."""
-        matrix = self._sums.astype(np.float64) * (enlargement * self._top / FULL_SCALE**2)
+        matrix: Floats = self._sums * np.float64(enlargement * self._top / FULL_SCALE**2)
         matrix[np.diag_indices_from(matrix)] += 0.5 * (1 - 1 / enlargement) * matrix[0, 0] / rows
         return matrix
 

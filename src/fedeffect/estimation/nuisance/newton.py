@@ -24,6 +24,7 @@ _SLOPE_VARIANCE = 0.09
 _PROBES = 16
 _CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
 _ROWS_PER_FEATURE = 12
+_STALE_LOGITS = 0.1  # root mean square; a smaller move changes the weights less than subsampling does
 
 
 @dataclass(frozen=True)
@@ -58,13 +59,18 @@ class Quadratic:
     curvature: Floats
     rows: int | None
 
-    def posterior(self, prior: Prior, variance: Floats, dispersion: float, tunings: int) -> Posterior:
-        """The penalised minimum, after so many of MacKay's updates from the given variances."""
+    def posterior(
+        self, prior: Prior, variance: Floats, dispersion: float, tunings: int, known: Floats | None = None
+    ) -> Posterior:
+        """The penalised minimum, after so many of MacKay's updates from the given variances.
+
+        `known` is the factor at those variances, if it is at hand.
+        """
         size, target = len(self.at), self.score + matvec(self.curvature, self.at)
         signs = np.eye(size) if size <= 8 * _PROBES else _signs(size)
         for tuning in range(tunings + 1):
             penalty = dispersion / variance
-            factor = factorise(self.curvature, penalty)
+            factor = factorise(self.curvature, penalty) if tuning or known is None else known
             if tuning == tunings:
                 break
             probes = signs * np.sqrt(penalty)[:, None]
@@ -126,7 +132,9 @@ def fit(
         for m, descent in enumerate(descents):
             if descent.judge(result.loss[m], result.score[m, used[m]]):
                 best[m], score[m] = trial[m], result.score[m]
-    return Fit(best, score, [d.curvature for d in descents], np.array([d.dispersion for d in descents]))
+    return Fit(
+        best, score, [d.curvature.copy() for d in descents], np.array([d.dispersion for d in descents])
+    )
 
 
 def curvature_rows(used: Sequence[Index]) -> int:
@@ -153,18 +161,29 @@ class _Descent:
         self._loss, self._score, self._stride = np.inf, np.zeros_like(self._at), 1.0
         self._history: list[tuple[Floats, Floats]] = []
         self.curvature, self.dispersion = np.zeros((0, 0)), 1.0
-        self.wants_curvature, self.settled = True, False
+        self._joint, self._curved_at, self.settled = self.curvature, self._at, False
+        self._factor = self.curvature
+
+    @property
+    def wants_curvature(self) -> bool:
+        """That of least squares never changes, and a logistic model's only as its predictions move."""
+        if not len(self.curvature) or self._rows is not None:
+            return not len(self.curvature)
+        moved = self._at - self._curved_at
+        return bool(
+            dot(moved, matvec(self._joint, moved)) > _STALE_LOGITS * _STALE_LOGITS * self._joint[0, 0]
+        )
 
     def refresh(self, curvature: Floats) -> None:
         """Tune the penalties, on new curvature unless that is empty."""
         if len(curvature):
-            self.curvature, self._history = curvature, []
-        self.wants_curvature = self._rows is None
-        along = matvec(self.curvature, self._centre)
-        joint = np.block([[self.curvature, along[:, None]], [along, dot(along, self._centre)]])
-        quadratic = Quadratic(self._at, self._loss, self._score, joint, self._rows)
-        tunings = 1 if len(joint) > 400 else 3
-        posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings)
+            self._curved_at, self._history = self._at, []
+            along = matvec(curvature, self._centre)
+            self._joint = np.block([[curvature, along[:, None]], [along, dot(along, self._centre)]])
+            self.curvature = self._joint[:-1, :-1]  # so that one copy is held
+        quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows)
+        tunings, known = 1 if len(self._joint) > 400 else 3, None if len(curvature) else self._factor
+        posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings, known)
         self._factor, self._variance, self.dispersion = (
             posterior.factor,
             posterior.variance,
