@@ -1,9 +1,9 @@
 """How much memory a site holds, and when its allocator hands memory back to the system."""
 
 import ctypes
+import io
 import mmap
 import os
-from pathlib import Path
 
 MB = 1 << 20
 
@@ -22,7 +22,8 @@ def private_bytes() -> int:
 
 def _private_pages(process: int) -> int:
     try:
-        _, resident, shared, *_ = map(int, Path(f"/proc/{process}/statm").read_text().split())
+        with io.FileIO(f"/proc/{process}/statm") as file:
+            _, resident, shared, *_ = map(int, file.read(256).split())
     except (FileNotFoundError, ProcessLookupError):
         return 0
     return resident - shared
