@@ -29,7 +29,10 @@ def blurred(values, keys):
 
 
 def main():
-    for name, rule in {"as it is": lambda v, _: v, **{f.__name__: f for f in (clipped, averaged, blurred)}}.items():
+    for name, rule in {
+        "as it is": lambda v, _: v,
+        **{f.__name__: f for f in (clipped, averaged, blurred)},
+    }.items():
         random, figures = np.random.default_rng(0), []
         for _ in range(DRAWS):
             keys = random.integers(2**63, size=ROWS).astype(np.uint64)

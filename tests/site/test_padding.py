@@ -1,5 +1,10 @@
 """Groups padded with patients whose outcome is known, and ordinary groups that an outcome helps to choose."""
 
+import gzip
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -33,9 +38,9 @@ def hospital(victim_died=1):
 
 
 class Site:
-    def __init__(self, columns=None):
+    def __init__(self, columns=None, database=":memory:"):
         self.table = MemoryTable.of(columns or hospital())
-        self.history = History(Database(":memory:"))
+        self.history = History(Database(database))
 
     def release(self, **parts):
         defaults = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ()}
@@ -155,3 +160,16 @@ def test_a_cohort_that_cuts_an_outcome_too_finely_to_check_is_not_answered():
     cohort = " OR ".join(f"(days > {day} AND n > {day})" for day in range(1, 70))
     with pytest.raises(NotEstimable, match="too many tests of outcome columns"):
         Site().release(cohort=cohort, **SURVIVAL)
+
+
+def test_a_history_from_the_first_release_opens_and_protects(tmp_path):
+    """It holds one study of `died` among `n < 900`."""
+    stored = gzip.decompress((Path(__file__).parents[1] / "fixtures/history-0.1.0.sql.gz").read_bytes())
+    with closing(sqlite3.connect(tmp_path / "site.sqlite")) as connection:
+        connection.executescript(stored.decode())
+    site = Site(database=tmp_path / "site.sqlite")
+    site.refusal(cohort="n <= 900")
+    site.refusal(cohort="n < 900", outcome="died = 1 OR n < 4")
+    site.refusal(cohort="n <= 900 OR (n > 3000 AND died = 0)")
+    site.refusal(cohort="n <= 900 AND died = 1", outcome="fell")
+    assert site.release(cohort="n < 900") == set()

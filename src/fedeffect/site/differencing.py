@@ -20,9 +20,10 @@ from itertools import combinations
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure import modifier_name
 from fedeffect.site.history import Clearance, History, Released, events_shelf, recorded_shelf
 from fedeffect.site.policy import Release
-from fedeffect.site.row_sets import Groups, Outcome, RowSets
+from fedeffect.site.row_sets import Groups, Name, Outcome, RowSets
 from fedeffect.site.sketch import Arms, Sketch
 from fedeffect.site.span import Span
 
@@ -65,7 +66,7 @@ def clear(key: str, sets: RowSets, history: History, release: Release) -> Cleara
         if screen.events_are_variant(outcome):
             raise TooClose(outcome.role.replace("_", " "))
     screen.arms += (arm for outcome in flags for arm in _events(outcome))
-    withheld = {name for name in sorted(sets.subgroups) if not _admit_subgroup(name, sets, screen, release)}
+    withheld = _withheld(sets, screen, release)
     return Clearance(key, frozenset(withheld), tuple(screen.sets), tuple(screen.arms))
 
 
@@ -78,18 +79,33 @@ class _Group:
     is_arm: bool = False
 
 
-def _admit_subgroup(name: str, sets: RowSets, screen: "_Screen", release: Release) -> bool:
-    subgroup = sets.subgroups[name]
-    rest = sets.cohort - subgroup
-    cells = (subgroup.control, subgroup.treated, rest.control, rest.treated)
-    if any(0 < cell.patients < release.min_cell for cell in cells):
-        return False
+def _withheld(sets: RowSets, screen: "_Screen", release: Release) -> set[str]:
+    """A small level is the estimator's to withhold. A close one takes its whole modifier with it."""
+
+    def is_small(name: Name) -> bool:
+        cells = (arm for side in _sides(sets, name) for arm in (side.control, side.treated))
+        return any(0 < cell.patients < release.min_cell for cell in cells)
+
+    subgroups = sorted(name for name in sets.subgroups if isinstance(name, str))
+    withheld = {
+        name for name in subgroups if is_small(name) or not _admit_subgroup(name, sets, screen, release)
+    }
+    for level in (name for name in sets.subgroups if not isinstance(name, str)):
+        if (modifier := modifier_name(level.column)) in withheld or is_small(level):
+            continue
+        if not _admit_subgroup(level, sets, screen, release):
+            withheld.add(modifier)
+    return withheld
+
+
+def _admit_subgroup(name: Name, sets: RowSets, screen: "_Screen", release: Release) -> bool:
+    subgroup, rest = _sides(sets, name)
     recorded, framed = _recorded(sets, name, release)
     groups = _groups(subgroup) + _groups(rest, combined=False) + recorded + framed
     return not _frames_are_close(sets, name, release) and screen.admit(groups)
 
 
-def _frames_are_close(sets: RowSets, subgroup: str | None, release: Release) -> bool:
+def _frames_are_close(sets: RowSets, subgroup: Name | None, release: Release) -> bool:
     """Whether so few patients' outcomes decide who is in a group that its size would show them."""
     frames = [_sides(frame, subgroup)[0] for frame in sets.frames]
     parts = [[each.both for each in frames]]
@@ -99,7 +115,7 @@ def _frames_are_close(sets: RowSets, subgroup: str | None, release: Release) -> 
     return any(0 < np.count_nonzero(a.weights != b.weights) < release.difference for a, b in pairs)
 
 
-def _sides(groups: Groups | RowSets, subgroup: str | None) -> list[Arms]:
+def _sides(groups: Groups | RowSets, subgroup: Name | None) -> list[Arms]:
     """The cohort, or else a subgroup and what it leaves."""
     if subgroup is None:
         return [groups.cohort]
@@ -112,7 +128,7 @@ def _groups(arms: Arms, combined: bool = True) -> list[_Group]:
     return [_Group(Released(part), combined, is_arm) for part, is_arm in parts if part.rows]
 
 
-def _recorded(sets: RowSets, subgroup: str | None, release: Release) -> tuple[list[_Group], list[_Group]]:
+def _recorded(sets: RowSets, subgroup: Name | None, release: Release) -> tuple[list[_Group], list[_Group]]:
     """A group's recorded parts, and those of its frames that are not among them.
 
     Each goes on the shelf of every column that the outcome reads, labelled by the group. A part under the

@@ -10,11 +10,15 @@ from fedeffect.estimation.cohort.absent import WithBlanks
 from fedeffect.estimation.cohort.selection import Ending, Selection, numbers, select, truth
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.frames import choosing_columns, frame_tables
+from fedeffect.site.levels import Level, modifier_levels
 from fedeffect.site.sketch import Arms, Block, Sketch
 from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.model import Question
 from fedeffect.study.roles import Role, conditions, measures, uses
 from fedeffect.study.table import Table, fold, is_blank, read_columns, spans
+
+Name = str | Level
+"""One of the study's subgroups, or a modifier's level."""
 
 
 @dataclass(frozen=True)
@@ -32,7 +36,7 @@ class Outcome:
 @dataclass(frozen=True)
 class Groups:
     cohort: Arms
-    subgroups: Mapping[str, Arms]
+    subgroups: Mapping[Name, Arms]
 
 
 @dataclass(frozen=True)
@@ -51,7 +55,7 @@ class RowSets:
     eligible: Sketch
     """The cohort before those with an unknown treatment, or gone by the landmark, are counted and dropped."""
     cohort: Arms
-    subgroups: Mapping[str, Arms]
+    subgroups: Mapping[Name, Arms]
     frames: tuple[Groups, ...]
     """Empty unless an outcome helps to choose the groups: see `site.frames`."""
     outcomes: tuple[Outcome, ...]
@@ -68,9 +72,10 @@ class _Record:
 
 
 def definition(question: Question) -> str:
-    """A hash of all in a question that decides its sets. Covariates, features and the seed do not."""
-    parts = ("cohort", "treatment", "outcome", "outcome_type", "negative_controls", "subgroups", "follow_up")
-    return sha256(canonical_json([getattr(question, part) for part in parts]))
+    """A hash of all in a question that decides its sets. Other covariates, features and the seed do not."""
+    groups = ("cohort", "treatment", "subgroups", "modifiers")
+    outcomes = ("outcome", "outcome_type", "negative_controls", "follow_up")
+    return sha256(canonical_json([getattr(question, part) for part in groups + outcomes]))
 
 
 def row_sets(
@@ -86,15 +91,17 @@ def row_sets(
     if question.follow_up and question.follow_up.treatment_time:
         outcome_columns.discard(fold(question.follow_up.treatment_time))
     frames = frame_tables(question, table, outcome_columns, checkpoint)
+    levels = modifier_levels(question, table)
+    names: list[Name] = [*question.subgroups, *levels]
     totals: list[Arms] = []
     for start, stop in spans(table):
         checkpoint()
-        block = _sketch_block(question, table, frames, records, start, stop)
+        block = _sketch_block(question, table, frames, levels, records, (start, stop))
         totals = [total + more for total, more in zip_longest(totals, block, fillvalue=Arms())]
     each = chain(totals, repeat(Arms()))  # a table with no rows has no blocks
 
     def groups(by_subgroup: bool = True) -> Groups:
-        return Groups(next(each), {name: next(each) for name in question.subgroups if by_subgroup})
+        return Groups(next(each), {name: next(each) for name in names if by_subgroup})
 
     everyone, eligible = next(each).both, next(each).both
     versions = [[groups(), *(groups(one.by_subgroup) for one in records)] for _ in (table, *frames)]
@@ -145,13 +152,19 @@ def _flags(question: Question) -> list[tuple[Role, Condition]]:
 
 
 def _sketch_block(
-    question: Question, table: Table, frames: list[Table], records: list[_Record], start: int, stop: int
+    question: Question,
+    table: Table,
+    frames: list[Table],
+    levels: tuple[Level, ...],
+    records: list[_Record],
+    span: tuple[int, int],
 ) -> list[Arms]:
     """All rows and the eligible; the groups, in the table and in each frame; then the outcomes."""
+    start, stop = span
     selection, keys = select(question, table, start, stop), table.keys(start, stop)
     block = Block(keys, selection.treated)
     recorded = [(record.rows(selection, start, stop), record.by_subgroup) for record in records]
-    groups = _members(question, table, selection, start, stop)
+    groups = _members(question, table, levels, selection.kept, span)
     found = block.sketches([np.ones_like(selection.kept), selection.passed[0], *groups])
     found += _recorded_parts(block, groups, found[2:], recorded)
     for frame in frames:
@@ -159,16 +172,19 @@ def _sketch_block(
         if (plan := question.follow_up) and plan.treatment_time:  # those who left early stay out
             stayed = ~(numbers(table, plan.time, start, stop) <= (plan.landmark or 0.0))
             framed = replace(framed, passed=(*framed.passed[:2], framed.kept & stayed))
-        arms, groups = Block(keys, framed.treated), _members(question, frame, framed, start, stop)
+        arms, groups = Block(keys, framed.treated), _members(question, frame, levels, framed.kept, span)
         whole = arms.sketches(groups)
         found += whole + _recorded_parts(arms, groups, whole, recorded)
     return found + _sketch_outcomes(question, table, block, selection.kept, start, stop)
 
 
-def _members(question: Question, table: Table, selection: Selection, start: int, stop: int) -> list[Mask]:
-    """The cohort, then each subgroup."""
-    kept = selection.kept
-    return [kept, *(truth(text, table, start, stop).holds & kept for text in question.subgroups.values())]
+def _members(
+    question: Question, table: Table, levels: tuple[Level, ...], kept: Mask, span: tuple[int, int]
+) -> list[Mask]:
+    """The cohort, then each subgroup and level."""
+    subgroups = [truth(text, table, *span).holds for text in question.subgroups.values()]
+    subgroups += [level.rows(table, *span) for level in levels]
+    return [kept, *(rows & kept for rows in subgroups)]
 
 
 def _recorded_parts(
