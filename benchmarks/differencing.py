@@ -92,7 +92,7 @@ def week_in_turn(scale: float) -> None:
         table, history = memory_table(sample(world, site.name).table), History(Database(Path(":memory:")))
         tally: Counter[str] = Counter()
         for number, study in enumerate(studies):
-            sets = row_sets(study, table, earlier_outcomes=history.outcome_columns())
+            sets = row_sets(study, table, other_outcomes=history.outcome_columns())
             try:
                 clearance = clear(str(number), sets, history, Release())
             except TooClose:

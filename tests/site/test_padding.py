@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from fedeffect.estimation import first_step
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.site.database import Database
 from fedeffect.site.differencing import TooClose, clear
@@ -17,6 +18,7 @@ from fedeffect.site.row_sets import row_sets
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import FollowUp, Question
 from tests.estimation.pipeline.wards import run
+from tests.site.harness import Hospital, question
 from tests.site.test_differencing import BANDS, patients
 
 SURVIVAL = {"outcome_type": "survival", "follow_up": FollowUp(time="days", horizon=90)}
@@ -45,7 +47,7 @@ class Site:
     def release(self, **parts):
         defaults = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ()}
         question = Question(**defaults | parts)
-        sets = row_sets(question, self.table, earlier_outcomes=self.history.outcome_columns())
+        sets = row_sets(question, self.table, other_outcomes=self.history.outcome_columns())
         clearance = clear(repr(parts), sets, self.history, Release())
         self.history.record(clearance)
         return clearance.withheld
@@ -173,3 +175,15 @@ def test_a_history_from_the_first_release_opens_and_protects(tmp_path):
     site.refusal(cohort="n <= 900 OR (n > 3000 AND died = 0)")
     site.refusal(cohort="n <= 900 AND died = 1", outcome="fell")
     assert site.release(cohort="n < 900") == set()
+
+
+async def test_a_running_site_knows_its_outcomes_from_its_policy(tmp_path):
+    """`cost` is 0 for those who lived, and no study has yet used it as an outcome."""
+    async with Hospital(tmp_path) as site:
+        site.replace_table(hospital())
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\noutcome = ["cost"]')
+        site.start()
+        cohorts = ["n < 900", "n <= 900 OR (n > 3000 AND cost = 0)", "n <= 1100 OR (n > 3000 AND cost = 0)"]
+        steps = [first_step(question(cohort=cohort, covariates=())) for cohort in cohorts]
+        answers = [await site.script.ask(f"s{number}", step) for number, step in enumerate(steps)]
+    assert [answer.route for answer in answers] == ["summary", "refuse", "summary"]

@@ -69,6 +69,10 @@ class Columns(_Section, frozen=True):
             return ROLES
         return tuple(role for role in ROLES if not listed.isdisjoint(getattr(self, role)))
 
+    def outcomes(self) -> set[str]:
+        """The columns that the hospital names as outcomes or follow-up, and not as known beforehand."""
+        return {*self.outcome, *self.follow_up} - {*self.covariate, *self.treatment, EVERY_COLUMN}
+
     def named(self) -> set[str]:
         """Every column that the policy mentions by name."""
         return {name for names in msgspec.structs.astuple(self) for name in names} - {EVERY_COLUMN}

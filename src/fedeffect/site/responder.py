@@ -29,7 +29,7 @@ from fedeffect.site.memory import MB, give_back
 from fedeffect.site.outbox import Outbox
 from fedeffect.site.permitted import Permitted
 from fedeffect.site.pins import PinLost, Pins
-from fedeffect.site.policy import Policy, Release
+from fedeffect.site.policy import Policy
 from fedeffect.site.row_sets import definition, row_sets
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.source import TableError
@@ -102,7 +102,7 @@ class Responder:
             snapshot = self._pins.snapshot(task)
             pin = self._pins.token(task.study, snapshot.version)
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
-            return self._answer(task, pin, request, snapshot, policy.release, workspace, aside)
+            return self._answer(task, pin, request, snapshot, policy, workspace, aside)
         except (Held, Abandoned, HelperLost, MemoryError, *PASSING_FAULTS):
             raise
         except (NotEstimable, StudyError) as error:
@@ -162,15 +162,15 @@ class Responder:
         pin: str,
         request: Message,
         snapshot: Snapshot,
-        release: Release,
+        policy: Policy,
         workspace: Workspace,
         aside: Aside,
     ) -> Answer:
         question = estimation.question_of(request)
-        table = Permitted(snapshot, question)
+        table, release = Permitted(snapshot, question), policy.release
         sets_key = sha256(canonical_json([definition(question), snapshot.version, release]))
         recorded = self._history.clearance(sets_key)
-        clearance = recorded or self._clear(sets_key, question, table, release, workspace)
+        clearance = recorded or self._clear(sets_key, question, table, policy, workspace)
         essence = estimation.essence(request)
         inputs = [essence, snapshot.version, release] if essence else [task.request, sets_key]
         key = sha256(canonical_json([RELEASE, self._site, *inputs]))
@@ -186,10 +186,11 @@ class Responder:
         return Answer(task, pin, request, clearance, key, draft)
 
     def _clear(
-        self, key: str, question: Question, table: Table, release: Release, workspace: Workspace
+        self, key: str, question: Question, table: Table, policy: Policy, workspace: Workspace
     ) -> Clearance:
         table = WithBlanks(table, question, Common.of(table, workspace))
-        sets = row_sets(question, table, workspace.checkpoint, self._history.outcome_columns())
+        release, outcomes = policy.release, policy.columns.outcomes()
+        sets = row_sets(question, table, workspace.checkpoint, outcomes | self._history.outcome_columns())
         control, treated, both = sets.cohort.parts
         few = f"fewer than {release.min_cell}"
         if both.patients < release.min_cell:

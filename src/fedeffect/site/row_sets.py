@@ -82,11 +82,11 @@ def row_sets(
     question: Question,
     table: Table,
     checkpoint: Callable[[], None] = lambda: None,
-    earlier_outcomes: Collection[str] = (),
+    other_outcomes: Collection[str] = (),
 ) -> RowSets:
-    """`earlier_outcomes` are the columns that other studies here have used as outcomes."""
+    """`other_outcomes` are the columns that the policy lists as outcomes, or earlier studies used so."""
     table = WithBlanks(table, question)
-    records = _records(question, table, earlier_outcomes)
+    records = _records(question, table, other_outcomes)
     outcome_columns = {column for record in records for column in record.columns}
     if question.follow_up and question.follow_up.treatment_time:
         outcome_columns.discard(fold(question.follow_up.treatment_time))
@@ -115,7 +115,7 @@ def row_sets(
     )
 
 
-def _records(question: Question, table: Table, earlier_outcomes: Collection[str]) -> list[_Record]:
+def _records(question: Question, table: Table, other_outcomes: Collection[str]) -> list[_Record]:
     """The censored have a time but are known to add no event, so survival is taken with them and without."""
 
     def answers(condition: Condition) -> Callable[[Selection, int, int], Mask]:
@@ -131,7 +131,7 @@ def _records(question: Question, table: Table, earlier_outcomes: Collection[str]
     controls = [condition for role, condition in _flags(question) if role == "negative_control"]
     records += [_Record(tuple(map(fold, each.columns())), answers(each), False) for each in controls]
     # A group that is chosen by another study's outcome counts that outcome in its size.
-    counted = choosing_columns(question).intersection(earlier_outcomes).difference(own)
+    counted = choosing_columns(question).intersection(other_outcomes).difference(own)
     return records + [_Record((column,), filled(column)) for column in sorted(counted)]
 
 
