@@ -88,6 +88,14 @@ class Mirror:
         self.synced_at = max(self.synced_at, asked_at)
         return view
 
+    async def sync_study(self, study: str) -> View:
+        """As `sync`, for one study and for revocations. Other studies' writes then hold up no reader."""
+        if not self.loaded:
+            return await self.sync()
+        prefixes = records.STUDIES + study, f"{records.STAGES}{study}/", records.REVOKED
+        self._catch_up(view := await self._ledger.view_of(*prefixes))
+        return view
+
     async def current(self, study: str) -> Live | None:
         """The study's latest stage as of the last `sync`, unless it can no longer change."""
         give_up = now() + LOAD_WAIT_S

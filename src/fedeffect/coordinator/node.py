@@ -10,7 +10,7 @@ import shutil
 import signal
 import sys
 import time
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +19,7 @@ import uvloop
 from aiohttp import web
 
 from fedeffect import ledger
-from fedeffect.coordinator.notebook import FileNotebook
+from fedeffect.coordinator.notebook import BackgroundNotebook
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.settings import Settings, read_settings
@@ -109,7 +109,7 @@ async def _start(stack: AsyncExitStack, home: Home, me: Replica, settings: Setti
         store,
         Workers(store, statistics),
         peers.HttpPeers(home.network(), session),
-        FileNotebook(home.data / "answers"),
+        stack.enter_context(closing(BackgroundNotebook(home.data / "answers"))),
         run=secrets.token_hex(8),
         settings=settings,
         calendar=time.time,

@@ -5,6 +5,7 @@ nothing here is synced, and a line that is torn or damaged is skipped.
 """
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -37,6 +38,23 @@ class FileNotebook:
 
     def _path(self, round: RoundKey) -> Path:
         return self._folder / f"{round.study}-{round.number}.jsonl"
+
+
+class BackgroundNotebook(FileNotebook):
+    """Writes in a thread. Even an unsynced write stalls while the disk is busy, and every reader with it."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self._thread = ThreadPoolExecutor(1, "notebook")
+
+    def add(self, entry: Entry) -> None:
+        self._thread.submit(super().add, entry)
+
+    def drop(self, round: RoundKey) -> None:
+        self._thread.submit(super().drop, round)
+
+    def close(self) -> None:
+        self._thread.shutdown()
 
 
 def _line(content: bytes) -> bytes:

@@ -27,6 +27,7 @@ GRACE_S = (2.0, 15.0)
 KNOWN_SLOW_GRACE_S = 1.0
 REPORT_LAG_S = 0.5
 """A site may have been computing for this long while it was still thought to be busy with another study."""
+SITES_A_SECOND = 500
 STALLED_S = 120.0
 """A site that has finished nothing at all for this long is not working through its queue."""
 
@@ -42,6 +43,7 @@ class Pace:
         self._took_s: dict[str, float] = {}
         self._largest: list[tuple[int, str]] = []
         self._at_work: set[str] = set()
+        self._usual: dict[str, tuple[float, float]] = {}
 
     def summarised(self, site: str, now: float) -> None:
         self._took_s[site] = now - max(self._started.get(site, self._opened) - REPORT_LAG_S, self._opened)
@@ -61,16 +63,24 @@ class Pace:
         known_slow, open_s = site not in self._at_work, now - self._opened
         taken_s = now - self._started.get(site, self._opened)
         grace_s = KNOWN_SLOW_GRACE_S if known_slow else self._grace_s
-        if taken_s >= grace_s and taken_s >= SLOWER_THAN_PEERS * self._usual_s(site):
+        if taken_s >= grace_s and taken_s >= SLOWER_THAN_PEERS * self._usual_s(site, now):
             if not presence.is_slow(site, now):
                 log.info("straggler", extra={"site": site, "task": self._task, "seconds": round(taken_s, 1)})
             presence.found_slow(site, now)
             return False
         if known_slow:
-            return open_s < max(KNOWN_SLOW_GRACE_S, KNOWN_SLOW_SLOWER * self._usual_s(site))
+            return open_s < max(KNOWN_SLOW_GRACE_S, KNOWN_SLOW_SLOWER * self._usual_s(site, now))
         return not queued or now - max(self._opened, presence.last_answer(site)) < STALLED_S
 
-    def _usual_s(self, site: str) -> float:
+    def _usual_s(self, site: str, now: float) -> float:
+        """Remembered for a moment, since a round may ask this of a thousand sites at every tick."""
+        usual_s, until = self._usual.get(site, (math.inf, now))
+        if now >= until:
+            usual_s = self._peers_s(site)
+            self._usual[site] = usual_s, now + len(self._rows) / SITES_A_SECOND
+        return usual_s
+
+    def _peers_s(self, site: str) -> float:
         """Infinite until some site has answered. If most of its peers hang too, the others set a limit."""
         if not self._largest:
             return math.inf

@@ -61,7 +61,7 @@ class StudyDesk:
         """As `find`, once the study has a version later than `after` or never will, or time is up."""
         until = now() + min(wait_s, api.MAX_WAIT_S)
         while True:
-            found = await self.find(study, version)
+            found = _find(await self._mirror.sync_study(study), study, version)
             if found.latest.closed or found.latest.version > after or now() >= until - 0.002:
                 return found
             if self._mirror.lines[study].number == found.number:

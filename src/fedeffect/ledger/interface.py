@@ -84,6 +84,9 @@ class Ledger(Protocol):
         Concurrent callers share one round trip to a majority.
         """
 
+    async def view_of(self, *prefixes: str) -> View:
+        """As `view` for keys with these prefixes; others may be missing. It waits for no other write."""
+
     async def view_after(self, position: int) -> View:
         """Waits until some record is newer than `position`, then returns a view."""
 

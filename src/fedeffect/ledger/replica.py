@@ -213,6 +213,9 @@ class Replica:
     async def view(self) -> View:
         return Snapshot(self.store.rows, await self._patiently(lambda term: term.settle()))
 
+    async def view_of(self, *prefixes: str) -> View:
+        return Snapshot(self.store.rows, await self._patiently(lambda term: term.settle_only(prefixes)))
+
     async def view_after(self, position: int) -> View:
         while True:
             while self.store.rows.position() <= position:

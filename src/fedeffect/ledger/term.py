@@ -64,6 +64,8 @@ class Term:
         self._settled = store.base
         self.settle = Shared(mesh.tasks, self._settle)
         """Gives a position up to which our records are all durable, and include all acknowledged ones."""
+        self._tails = {name: Shared(mesh.tasks, partial(self._tail_of, name)) for name in epoch.members}
+        self._survey = Shared(mesh.tasks, self._unsettled)
 
     def check(self) -> None:
         self.store.check_installed(self.nonce)
@@ -157,6 +159,34 @@ class Term:
             self._settled = position
             del self._holders[key]
         return self._settled
+
+    async def settle_only(self, prefixes: tuple[str, ...]) -> int:
+        """As `settle`, for the keys with these prefixes. It waits for a disk only if one of those is new.
+
+        A record that was acknowledged or shown is on one of any majority. So either we have settled it, or
+        the survey lists it.
+        """
+        position, keys = await self._survey()
+        return (
+            position
+            if keys is not None and not any(k.startswith(prefixes) for k in keys)
+            else await self.settle()
+        )
+
+    async def _unsettled(self) -> tuple[int, list[str] | None]:
+        """Our settled position, and the keys beyond it here or on a majority, unless they are too many."""
+        tails = await self.quorum(lambda name: self._tails[name]())
+        rows, settled = self.store.rows, self._settled
+        theirs = (key for tail in tails for _, key in tail)
+        keys = [key for key in theirs if not 0 < (rows.position_of(key) or 0) <= settled]
+        keys += (key for _, key in rows.after(settled))
+        self.check()
+        return settled, keys if max(map(len, tails)) < TAIL_PAGE else None
+
+    async def _tail_of(self, name: str) -> list[tuple[int, str]]:
+        return (
+            [] if name == self.mesh.name else await self.mesh.ask(name, Tail(self.nonce, self.cursors[name]))
+        )
 
     async def _write_back(self, keys: Sequence[str]) -> None:
         async for records in fetch(self.mesh, self.mesh.name, self.nonce, keys):
