@@ -95,7 +95,8 @@ def test_rows_with_no_value_are_dropped_from_every_column(tmp_path, monkeypatch)
         snapshot_of(write_parquet(tmp_path / "t.parquet", gapped | {"patient_id": [None, 1, 2, *[None] * 5]}))
 
 
-def test_codes_that_look_like_numbers_for_megabytes_are_still_text(tmp_path):
+def test_codes_that_look_like_numbers_for_megabytes_are_still_text(tmp_path, monkeypatch):
+    monkeypatch.setattr(readers, "_PART_BYTES", 1)
     padding = "x" * 500
     (tmp_path / "t.csv").write_text("ward,pad\n" + f"01,{padding}\n2,{padding}\n" * 9000 + f"2a,{padding}\n")
     ward = snapshot_of(tmp_path / "t.csv").read("ward", 0, 20_000)

@@ -1,8 +1,9 @@
 """Streams each kind of source as Arrow arrays, through that format's own library."""
 
 import importlib
+import itertools
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from types import ModuleType
 from typing import Any, Protocol
@@ -17,6 +18,7 @@ from fedeffect.study.table import fold
 
 _BATCH_CELLS = 750_000
 _MAX_BATCH_ROWS = 65_536
+_PART_BYTES = 32 << 20
 _PIECE_ROWS = 131_072
 _TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
 _TRANSPORT_RECORD_BYTES = 80
@@ -36,16 +38,16 @@ class Part(Protocol):
 def read_parts(source: Source) -> Iterator[Part]:
     """At least one part, so that an empty table still has its columns."""
     if source.postgres is not None:
-        return map(_Batch, _query(source.postgres, source.query or ""))
+        return _gathered(_query(source.postgres, source.query or ""))
     path = _existing(source)
     if path.is_dir():
         return _parquet_folder(path)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
         return iter([_ParquetFile(path, {})])
     if is_text(source):
-        return map(_Batch, delimited.read_cells(path, source))
+        return _gathered(delimited.read_cells(path, source))
     if path.suffix.lower() in _STATISTICAL_READERS:
-        return map(_Batch, _statistical(path, source))
+        return _gathered(_statistical(path, source))
     raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")
 
 
@@ -83,13 +85,29 @@ def _empty(schema: Any) -> Any:
     return pa.RecordBatch.from_arrays([pa.array([], field.type) for field in schema], schema=schema)
 
 
-class _Batch:
-    def __init__(self, batch: Any) -> None:
-        self._batch = batch
-        self.names: list[str] = batch.schema.names
+class _Batches:
+    def __init__(self, batches: Sequence[Any]) -> None:
+        self._batches = batches
+        self.names: list[str] = batches[0].schema.names
 
     def column(self, position: int) -> Iterator[Any]:
-        yield self._batch.column(position)
+        for _, alike in itertools.groupby(
+            (batch.column(position) for batch in self._batches), lambda c: c.type
+        ):
+            yield pa.concat_arrays(alike)
+
+
+def _gathered(batches: Iterable[Any]) -> Iterator[Part]:
+    """Each piece of a column has a fixed cost, which a wide table's short batches would pay too often."""
+    waiting, size = [], 0
+    for batch in batches:
+        waiting.append(batch)
+        size += batch.get_total_buffer_size()
+        if size >= _PART_BYTES:
+            yield _Batches(waiting)
+            waiting, size = [], 0
+    if waiting:
+        yield _Batches(waiting)
 
 
 class _ParquetFile:
