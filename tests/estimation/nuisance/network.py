@@ -105,6 +105,13 @@ def predictions(shared, site):
     return nuisance.correct(shared.message, site).predict(site.all_rows)
 
 
+def gauged(request, site):
+    """The site's gauge, and what it says of each row."""
+    predictor = nuisance.correct(request, site)
+    gauge = nuisance.gauge(request, site, predictor)
+    return gauge, gauge.remainder(site.all_rows, predictor.predict(site.all_rows).means)
+
+
 def outcome_error(shared, site):
     return np.sqrt(np.mean((predictions(shared, site).means["outcome"] - site.means) ** 2))
 

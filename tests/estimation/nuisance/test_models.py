@@ -5,12 +5,13 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance.bias import shares
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.estimation.nuisance.reading import read
 from fedeffect.estimation.nuisance.terms import directions_of
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
+    gauged,
     make_site,
     make_sites,
     outcome_error,
@@ -54,17 +55,22 @@ def test_a_threshold_on_a_points_score_is_learned_by_the_second_layer(monkeypatc
 def test_the_nonlinear_part_measures_the_bias_that_it_removed():
     sites = make_sites([20_000], network.rule)
     site = sites["site 0"]
-    fitted, additive = (predictions(share(problem(features=count), sites), site) for count in (None, 1))
+    shared, plain = (share(problem(features=count), sites) for count in (None, 1))
+    fitted, additive = predictions(shared, site), predictions(plain, site)
     removed = network.remainder(additive.means, site) - network.remainder(fitted.means, site)
-    curved = nuisance.bias_terms(fitted, "treatment", "outcome")[1].mean() / shares(20_000)[-1]
+    reading = read(problem().models, fitted.means, site.all_rows)
+    curved = (
+        gauged(shared.message, site)[0].overlooked.parts(site.all_rows, fitted.means, reading).sum(0).mean()
+    )
     assert removed > 0.01
     assert curved == pytest.approx(removed, rel=0.3)
 
 
 def test_the_allowance_is_slight_where_confounding_is_linear():
     sites = make_sites([6000, 6000])
-    terms = nuisance.bias_terms(predictions(share(problem(), sites), sites["site 0"]), "treatment", "outcome")
-    assert np.abs(terms.mean(axis=1)).sum() < 0.3 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
+    left = gauged(share(problem(), sites).message, sites["site 0"])[1]
+    assert not left.error.any()
+    assert abs(left.overlooked.mean()) < 0.3 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
 
 
 @pytest.mark.parametrize(("floor", "low", "high"), [(0.03, 0.012, 0.05), (0.0, 0.0, 0.006)])
@@ -148,6 +154,7 @@ def test_degenerate_rows_give_finite_predictions(link, rows):
     unlabelled = site.changed(known=site.all_rows.known & [[True], [False]])
     wild = site.changed(labels=site.all_rows.labels * [[1], [1 if link == "logistic" else 1e15]])
     for odd in (flat, unlabelled, wild):
-        fitted = predictions(share(problem(link), {"a": odd, "b": odd}), odd)
+        shared = share(problem(link), {"a": odd, "b": odd})
+        fitted = predictions(shared, odd)
         assert all(np.isfinite(values).all() for values in fitted.means.values())
-        assert np.isfinite(nuisance.bias_terms(fitted, "treatment", "outcome")).all()
+        assert all(np.isfinite(values).all() for values in vars(gauged(shared.message, odd)[1]).values())

@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import BLANK, Covariate, Model, Problem
 from fedeffect.estimation.protocol import Limits
@@ -64,10 +63,5 @@ def test_the_allowance_widens_if_the_search_went_unanswered():
     shared = share(problem(features=19), sites, silent=lambda number, name: number == 0)
     assert Design.of(shared.message).reach == 0
     searched = replace(Design.of(shared.message), reach=30_000).message()
-    blind, seeing = (
-        nuisance.bias_terms(
-            nuisance.correct(m, sites["site 0"]).predict(sites["site 0"].all_rows), "treatment", "outcome"
-        )
-        for m in (shared.message, searched)
-    )
-    assert blind[1].mean() > 5 * seeing[1].mean() > 0
+    blind, seeing = (network.gauged(m, sites["site 0"])[1].overlooked for m in (shared.message, searched))
+    assert blind.mean() > 5 * seeing.mean() > 0

@@ -1,7 +1,7 @@
 """The nuisance models: a learned shared map, a pooled fit, a local correction."""
 
-from fedeffect.estimation.nuisance.bias import BIAS_TERMS, Predictions, bias_terms
-from fedeffect.estimation.nuisance.correction import Predictor, correct
+from fedeffect.estimation.nuisance.bias import BIAS_TERMS, Remainder, gauge
+from fedeffect.estimation.nuisance.correction import Predictions, Predictor, correct
 from fedeffect.estimation.nuisance.rounds import Round, Shared, advance, begin
 from fedeffect.estimation.nuisance.summaries import answer, check, shapes
 
@@ -9,13 +9,14 @@ __all__ = [
     "BIAS_TERMS",
     "Predictions",
     "Predictor",
+    "Remainder",
     "Round",
     "Shared",
     "advance",
     "answer",
     "begin",
-    "bias_terms",
     "check",
     "correct",
+    "gauge",
     "shapes",
 ]

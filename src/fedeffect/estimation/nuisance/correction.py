@@ -1,6 +1,5 @@
 """A site corrects the shared models on its own rows, and then predicts each fold from the others."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -9,16 +8,14 @@ import numpy as np
 from fedeffect.estimation.nuisance import tail
 from fedeffect.estimation.nuisance.basis import prior_of_correction, seeded_terms
 from fedeffect.estimation.nuisance.bends import Bend, fit_bends
-from fedeffect.estimation.nuisance.bias import PARTS, Predictions, parts_of
 from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import LOTS, Cohort, Model, Rows
+from fedeffect.estimation.nuisance.inputs import Cohort, Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
-from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows
+from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.sample import Sample, each_fold, with_arm
 from fedeffect.estimation.nuisance.terms import Map
-from fedeffect.exact.features import take
-from fedeffect.exact.maths import expit
+from fedeffect.exact.maths import Floats, expit
 from fedeffect.exact.message import Message
 
 _CALIBRATION_ROWS = 32768
@@ -30,24 +27,21 @@ _MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
 class _Fold:
     outputs: Linear  # a row for each model, or two if it is by arm
     bends: Sequence[Bend | None]  # for each of those rows
-    parts: Linear  # each guiding model's
+
+
+@dataclass(frozen=True)
+class Predictions:
+    means: dict[str, Floats]  # by model: for each row, or (2, rows) for control and treated if it is by arm
 
 
 @dataclass(frozen=True)
 class Predictor:
-    """`head` is the map without its seeded features. Parts are found for the first `sampled` lots only, and
-    enlarged to stand for the rest."""
-
     fmap: Map
-    head: Map
     models: Sequence[Model]
     folds: Sequence[_Fold]
-    sampled: int
 
     def predict(self, rows: Rows) -> Predictions:
-        guides = [model.name for model in self.models if model.guides]
         outputs = np.empty((len(self.folds[0].bends), len(rows.lots)))
-        parts = np.zeros((len(guides), PARTS, len(rows.lots)))
         for number, fold in enumerate(self.folds):
             members = np.flatnonzero(rows.lots % len(self.folds) == number)
             codes = with_arm(rows, members, True)
@@ -55,17 +49,12 @@ class Predictor:
                 outputs, fold.bends, fold.outputs.of_codes(self.fmap, codes), strict=True
             ):
                 output[members] = bend(predictor) if bend else predictor
-            few = np.flatnonzero(rows.lots[members] < self.sampled)
-            found = fold.parts.of_codes(self.head, take(codes, few)) * math.sqrt(LOTS / self.sampled)
-            parts[:, :, members[few]] = found.reshape(len(guides), PARTS, len(few))
-        means, slopes, at = {}, {}, 0
+        means, at = {}, 0
         for model in self.models:
             output, logistic = outputs[at : at + 2] if model.by_arm else outputs[at], model.link == "logistic"
-            mean = means[model.name] = expit(output) if logistic else output
-            if model.guides:
-                slopes[model.name] = mean * (1 - mean) if logistic else np.ones_like(mean)
+            means[model.name] = expit(output) if logistic else output
             at += 1 + model.by_arm
-        return Predictions(means, slopes, dict(zip(guides, parts, strict=True)))
+        return Predictions(means)
 
 
 def correct(request: Message, cohort: Cohort) -> Predictor:
@@ -94,16 +83,10 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
         rows = [
             [row * control, row] if m.by_arm else [row] for row, m in zip(coefficients, models, strict=True)
         ]
-        parts = parts_of(design, result, guides, int(sample.known[guides[0]]))
         bends = zip(fit_bends(likelihood, result.coefficients), rows, strict=True)
-        return _Fold(
-            Linear(np.concatenate(rows)),
-            [bend for bend, own in bends for _ in own],
-            Linear(np.concatenate(parts)),
-        )
+        return _Fold(Linear(np.concatenate(rows)), [bend for bend, own in bends for _ in own])
 
-    sampled = LOTS // 6 if cohort.rows > FIT_ROWS else LOTS
-    return Predictor(whole, head, models, each_fold(fold_of, folds, cohort, len(head)), sampled)
+    return Predictor(whole, models, each_fold(fold_of, folds, cohort, len(head)))
 
 
 def _fit(design: Design, likelihood: Likelihood, fold: int) -> Fit:

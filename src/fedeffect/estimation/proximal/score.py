@@ -18,7 +18,7 @@ from fedeffect.estimation.proximal.moments import FOLDS
 from fedeffect.estimation.proximal.pooling import Pool
 from fedeffect.estimation.proximal.terms import Expansion, Rows
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.scores import Scores, in_own_arm
+from fedeffect.estimation.score.scores import Remedy, Scores, in_own_arm
 from fedeffect.exact.maths import Floats, total
 
 
@@ -27,8 +27,10 @@ class ProximalScorer:
 
     def __init__(self, request: ScoreRequest, cohort: EncodedCohort, limits: Limits) -> None:
         self._layout = layout_of(request.message)
-        self._expansion = Expansion(self._layout, nuisance.correct(request.message, cohort), cohort)
+        predictor, self._models = nuisance.correct(request.message, cohort), cohort.models
+        self._expansion = Expansion(self._layout, predictor, cohort)
         self._fit = fit_bridges(self._expansion, cohort, Pool.of(request.message), limits)
+        self._gauge = nuisance.gauge(request.message, cohort, predictor)
         self.evidence = self._fit.evidence
 
     def __call__(self, block: Block) -> Scores:
@@ -42,8 +44,10 @@ class ProximalScorer:
         tilts += fit.faint[:, None] * linear * np.where(treated, 1.0, -1.0)
         errors = -in_own_arm(shifts, treated)  # Y - h, split by the value that each part of it needs
         errors[0] = plain.residual
-        bias = plain.bias.copy()  # the last term is given over to the bridges' own allowance
-        bias[0] += bias[-1]
+        remainder = self._gauge.remainder(block.labelled(self._models), rows.means)
+        # The plain models' bias is not quite the bridges', so none is removed.
+        bias = Remedy.of(remainder, rows.inverse, treated, rows.weights[0])(plain, removing=False).bias
+        bias[0] += bias[-1]  # the last term is given over to the bridges' own allowance
         bias[-1] = scale * (fit.doubt[0] * rows.propensity + fit.doubt[1] * (1 - rows.propensity))
         outcome = replace(
             plain,

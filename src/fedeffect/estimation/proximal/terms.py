@@ -91,6 +91,7 @@ def columns_used(question: Question) -> int:
 class Rows:
     """A block as the bridges see it. Pairs run (control, treated)."""
 
+    means: dict[str, Floats]  # the plain models'
     propensity: Floats
     inverse: Floats  # (2, n): 1 / e_a(x), capped
     plain: Response  # the outcome, adjusted for the covariates alone
@@ -143,7 +144,7 @@ class Expansion:
                 weights[at] /= np.maximum(in_own_arm(chances, block.treated), least)
         propensity = predictions.means["treatment"]
         inverse = inverse_propensities(propensity, self._cohort.census)
-        return Rows(propensity, inverse, plain, weights, np.concatenate(parts, axis=1))
+        return Rows(predictions.means, propensity, inverse, plain, weights, np.concatenate(parts, axis=1))
 
     def _residuals(self, block: Block, predictions: nuisance.Predictions) -> tuple[Floats, Floats]:
         """(2, 1 + measures, n), from each arm's model, and zero for a blank; and which are not blank."""

@@ -6,7 +6,7 @@ Arm a's score is m_a(x) + 1{T = a} residual / e_a(x). An estimator is a way to g
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -30,7 +30,7 @@ class Response:
         Floats  # (2, n): of the residual; for a continuous outcome, in units of the arm's mean `squared`
     )
     squared: Floats  # has mean E((Y - m_T)^2 | x, T)
-    bias: Floats  # (terms, n): signed estimates of the bias that the models leave in the effect's score
+    bias: Floats  # (terms, n): signed allowances for the bias that the models leave in the effect's score
 
 
 @dataclass(frozen=True)
@@ -43,6 +43,41 @@ class Scores:
 
 
 Scorer = Callable[[Block], Scores]
+
+REMOVED, ALLOWED = 2.0, 2.0
+"""The probe sees a quarter or more of the bias. So the score loses `REMOVED` times what it measures, and
+the interval allows `ALLOWED` times that either way."""
+
+
+@dataclass(frozen=True)
+class Remedy:
+    """Takes the measured bias out of a response, and puts in what the interval must still allow for.
+
+    Adding the outcome model's estimated error to it lowers the effect's score by that error times the row's
+    weight, whose mean is the product of the two models' errors.
+    """
+
+    remainder: nuisance.Remainder
+    signed: Floats  # 1 / e for the treated, and -1 / (1 - e) for controls
+    standing: Floats  # how many patients a row stands for, once those whose outcome was lost count as none
+
+    @classmethod
+    def of(cls, remainder: nuisance.Remainder, inverse: Floats, treated: Mask, standing: Floats) -> "Remedy":
+        return cls(remainder, in_own_arm(inverse, treated) * (2 * treated - 1), standing)
+
+    def __call__(self, response: Response, share: Floats | float = 1.0, *, removing: bool = True) -> Response:
+        """`share` is the response's error as a multiple of the outcome model's."""
+        error, removed = self.remainder.error * share, REMOVED * removing
+        seen = error * self.standing
+        bias = np.array(
+            [(ALLOWED + REMOVED - removed) * self.signed * seen, self.remainder.overlooked * share]
+        )
+        return replace(
+            response,
+            means=response.means + removed * error,
+            residual=response.residual - removed * seen,
+            bias=bias,
+        )
 
 
 def in_own_arm(pair: Floats, treated: Mask) -> Floats:
@@ -64,14 +99,18 @@ def inverse_propensities(propensity: Floats, census: Census) -> Floats:
     return 1 / np.maximum(np.array([1 - propensity, propensity]), least_propensities(census)[:, None])
 
 
+def no_bias(rows: int) -> Floats:
+    return np.broadcast_to(0.0, (nuisance.BIAS_TERMS, rows))
+
+
 def observed_response(
-    values: Floats, known: Mask, treated: Mask, means: Floats, chance: Floats, bias: Floats, *, risk: bool
+    values: Floats, known: Mask, treated: Mask, means: Floats, chance: Floats, *, risk: bool
 ) -> Response:
     """Those with an outcome stand for those without, by their `chance` of having one."""
     error = (values - in_own_arm(means, treated)) * known
     residual = error / in_own_arm(chance, treated)
     variance = (means * (1 - means) if risk else np.ones_like(means)) / chance
-    return Response(means, residual, variance, residual * error, bias)
+    return Response(means, residual, variance, residual * error, no_bias(len(error)))
 
 
 def control_responses(block: Block, predictions: nuisance.Predictions, survey: Survey) -> dict[str, Response]:
@@ -85,7 +124,6 @@ def control_responses(block: Block, predictions: nuisance.Predictions, survey: S
             block.treated,
             np.broadcast_to(predictions.means[name], (2, rows)),
             survey.controls_known[:, index, None],
-            np.zeros((nuisance.BIAS_TERMS, rows)),
             risk=True,
         )
     return responses
@@ -99,10 +137,9 @@ def plain_response(
     chance = 1 - np.array(census.unknown)[:, None] / np.array(census.rows)[:, None]
     if "observed" in means and any(census.unknown):
         chance = np.maximum(means["observed"], least_chance(cohort.rows) * 2 * chance)
-    bias = nuisance.bias_terms(predictions, treatment="treatment", outcome="outcome")
     risk = any(model.name == "outcome" and model.link == "logistic" for model in cohort.models)
     outcome = observed_response(
-        block.outcome, block.known, block.treated, means["outcome"], chance, bias, risk=risk
+        block.outcome, block.known, block.treated, means["outcome"], chance, risk=risk
     )
     return outcome, chance
 
@@ -110,11 +147,20 @@ def plain_response(
 def plain_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
     """For a binary or continuous outcome, with no hidden confounding."""
     predictor = nuisance.correct(request.message, cohort)
+    gauge = nuisance.gauge(request.message, cohort, predictor)
 
     def score(block: Block) -> Scores:
-        predictions = predictor.predict(block.labelled(cohort.models))
-        outcome, propensity = plain_response(block, predictions, cohort)[0], predictions.means["treatment"]
+        rows = block.labelled(cohort.models)
+        predictions = predictor.predict(rows)
+        (plain, chance), propensity = (
+            plain_response(block, predictions, cohort),
+            predictions.means["treatment"],
+        )
         inverse = inverse_propensities(propensity, cohort.census)
-        return Scores(propensity, inverse, outcome, control_responses(block, predictions, survey))
+        standing = block.known / in_own_arm(chance, block.treated)
+        remedy = Remedy.of(gauge.remainder(rows, predictions.means), inverse, block.treated, standing)
+        return Scores(
+            propensity, inverse, remedy(plain), control_responses(block, predictions, survey), plain
+        )
 
     return score

@@ -21,6 +21,7 @@ from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
 from fedeffect.estimation.score import hazards
 from fedeffect.estimation.score.hazards import CELLS, Hazard
 from fedeffect.estimation.score.scores import (
+    Remedy,
     Response,
     Scorer,
     Scores,
@@ -28,6 +29,7 @@ from fedeffect.estimation.score.scores import (
     in_own_arm,
     inverse_propensities,
     least_chance,
+    no_bias,
 )
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats, total
@@ -43,15 +45,19 @@ Hazards = dict[Ending, Hazard]
 def survival_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
     predictor = nuisance.correct(request.message, cohort)
     fitted, most_weight = _fit(predictor, cohort), 1 / least_chance(cohort.rows)
+    gauge = nuisance.gauge(request.message, cohort, predictor)
 
     def score(block: Block) -> Scores:
-        predictions = predictor.predict(block.labelled(cohort.models))
+        rows = block.labelled(cohort.models)
+        predictions = predictor.predict(rows)
         course = _course(block, _indices(predictions), fitted, most_weight)
-        responses = _responses(block, course, nuisance.bias_terms(predictions, "treatment", "outcome"))
         propensity = predictions.means["treatment"]
+        inverse = inverse_propensities(propensity, cohort.census)
+        remedy = Remedy.of(gauge.remainder(rows, predictions.means), inverse, block.treated, course.standing)
+        plain, horizon = _responses(block, course), f"curve {CURVE_POINTS - 1}"
+        responses = {name: remedy(*pair) for name, pair in plain.items()}
         others = responses | control_responses(block, predictions, survey)
-        risk = responses[f"curve {CURVE_POINTS - 1}"]
-        return Scores(propensity, inverse_propensities(propensity, cohort.census), risk, others)
+        return Scores(propensity, inverse, responses[horizon], others, plain[horizon][0])
 
     return score
 
@@ -113,6 +119,7 @@ class _Course:
     events: Floats  # (arms, intervals, rows): the chance of the event in each interval
     exits: Floats  # likewise, of the event or the competing one
     weight: Floats  # 1 / G(T-) if the event or the competing one was seen, and otherwise 0
+    standing: Floats  # likewise for all who were not censored
     earlier: Floats  # (intervals, rows): the integral of dM / (G S) before each interval
     during: Floats  # and within it
 
@@ -143,33 +150,35 @@ def _course(block: Block, indices: Floats, fitted: list[Hazards], most_weight: f
     own = in_own_arm(alive, block.treated)
     during = (standing[:-1] - standing[1:]) * 2 / (own[:-1] + own[1:])
     earlier = _running(np.vstack([1 - standing[0], during[:-1]]))
-    return _Course(events, exits, inverse[-1] * (block.ending <= Ending.COMPETING), earlier, during)
+    weight = inverse[-1] * (block.ending != Ending.CENSORED)
+    return _Course(events, exits, weight * (block.ending <= Ending.COMPETING), weight, earlier, during)
 
 
-def _responses(block: Block, course: _Course, bias: Floats) -> dict[str, Response]:
+def _responses(block: Block, course: _Course) -> dict[str, tuple[Response, Floats | float]]:
+    """Each with its error as a multiple of that in the risk by the horizon."""
     had_event, cells = block.ending == Ending.EVENT, hazards.cells_of(block.outcome, block.known)
     risks = np.array([_running(arm) for arm in course.events])
     imputed = in_own_arm(course.events, block.treated) * (course.earlier + course.during / 2)
     pseudo = course.weight * (had_event & (cells <= _EDGES[1:, None])) + _running(imputed)
-    whole = np.maximum(in_own_arm(risks[:, -1], block.treated), 1e-12)
-    responses = {}
+    whole = np.maximum(total(risks[:, -1], 0), 1e-12)
+    responses: dict[str, tuple[Response, Floats | float]] = {}
     for point in range(CURVE_POINTS):
         means = risks[:, point]
         own = in_own_arm(means, block.treated)
         squared = pseudo[point] * (1 - 2 * own) + own * own
-        response = Response(means, pseudo[point] - own, means * (1 - means), squared, bias * (own / whole))
-        responses[f"curve {point}"] = response
-    lost = _time_lost(block, course, course.events, had_event * course.weight, bias)
-    gone = _time_lost(block, course, course.exits, course.weight, bias)
-    free = Response(1 - gone.means, -gone.residual, gone.variance, gone.squared, -gone.bias)
-    return responses | {"restricted mean": free, "time lost": lost}
+        response = Response(means, pseudo[point] - own, means * (1 - means), squared, no_bias(len(own)))
+        responses[f"curve {point}"] = response, (means[0] + means[1]) / whole
+    lost = _time_lost(block, course, course.events, had_event * course.weight)
+    gone = _time_lost(block, course, course.exits, course.weight)
+    free = Response(1 - gone.means, -gone.residual, gone.variance, gone.squared, gone.bias)
+    return responses | {"restricted mean": (free, -0.5), "time lost": (lost, 0.5)}
 
 
-def _time_lost(block: Block, course: _Course, chances: Floats, weight: Floats, bias: Floats) -> Response:
+def _time_lost(block: Block, course: _Course, chances: Floats, weight: Floats) -> Response:
     """The share of the follow-up period that comes after an ending with these chances."""
     means = total(chances * _TIME_LEFT, 1)
     variance = np.maximum(total(chances * (_TIME_LEFT * _TIME_LEFT), 1) - means * means, 0.0)
     ahead = course.earlier * _TIME_LEFT + course.during * ((_TIME_LEFT - 0.25 / CURVE_POINTS) / 2)
     pseudo = weight * (1 - block.outcome) + total(in_own_arm(chances, block.treated) * ahead, 0)
     residual = pseudo - in_own_arm(means, block.treated)
-    return Response(means, residual, variance, residual * residual, bias / 2)
+    return Response(means, residual, variance, residual * residual, no_bias(len(residual)))

@@ -1,0 +1,44 @@
+"""The fitted models as the measures of bias see them, whatever learned them."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.nuisance.inputs import Model, Rows
+from fedeffect.exact.maths import Floats, logit, total
+
+_EDGE = 1e-6
+
+
+@dataclass(frozen=True)
+class Reading:
+    """To first order, the score's bias is the mean of `slope` times the errors of two linear predictors.
+
+    One is `prognosis`, the outcome's, and the other decides who is weighted: see `selection`.
+    """
+
+    prognosis: Floats
+    slope: Floats  # of the outcome's mean in its linear predictor
+    residual: Floats  # 0 where not known
+    known: NDArray[np.bool_]
+
+    @property
+    def noise(self) -> float:
+        """The outcome's residual variance."""
+        return float(total(np.square(self.residual))) / max(int(self.known.sum()), 1)
+
+
+def read(models: Sequence[Model], means: Mapping[str, Floats], rows: Rows) -> Reading:
+    """The first model is the treatment's, and the second the outcome's."""
+    control, treated = means[models[1].name]
+    residual = (rows.labels[1] - np.where(rows.treated, treated, control)) * rows.known[1]
+    mean = (control + treated) / 2
+    if models[1].link == "identity":
+        return Reading(mean, np.ones_like(mean), residual, rows.known[1])
+    return Reading(log_odds(mean), mean * (1 - mean), residual, rows.known[1])
+
+
+def log_odds(chance: Floats) -> Floats:
+    return logit(chance.clip(_EDGE, 1 - _EDGE))
