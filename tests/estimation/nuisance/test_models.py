@@ -47,7 +47,7 @@ def test_a_threshold_on_a_points_score_is_learned_by_the_second_layer(monkeypatc
     sites = make_sites([60_000], score, "identity")
     shared = share(problem("identity"), sites)
     assert shared.message.arrays["nuisance.units"].any()
-    monkeypatch.setattr("fedeffect.estimation.nuisance.search.grow._LEAST_UNITS", 999)
+    monkeypatch.setattr("fedeffect.estimation.nuisance.search.scores._LEAST_UNITS", 999)
     shallow = share(problem("identity"), sites)
     assert outcome_error(shared, sites["site 0"]) < 0.7 * outcome_error(shallow, sites["site 0"])
 

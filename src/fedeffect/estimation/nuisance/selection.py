@@ -12,8 +12,8 @@ from fedeffect.exact.maths import Floats, total
 
 def select(
     curvature: Floats, score: Floats, penalty: Floats, given: int, count: int, toll: Floats
-) -> list[int]:
-    """Up to `count` features to add to the first `given`, best first.
+) -> dict[int, float]:
+    """Up to `count` features to add to the first `given`, best first, each with its gain less its toll.
 
     `score` is (models, features), taken where the other features' coefficients are zero and scaled to unit
     dispersion. `curvature` is (features, features). A feature's gain is its score statistic allowing for
@@ -25,7 +25,7 @@ def select(
     basis = np.vstack([solved[:, :size], np.zeros((min(count, size), size))])
     score = score[:, given:] - linalg.matmul(solved[:, size:].T, basis[:given])
     left = linalg.diagonal(curvature)[given:] - total(basis[:given] * basis[:given], axis=0)
-    price, chosen = toll.astype(np.float64), []
+    price, chosen = toll.astype(np.float64), {}
     for row in range(given, len(basis)):
         information = np.maximum(left, 0) + penalty[given:]
         profit = total(score * score, axis=0) / information - price
@@ -36,7 +36,7 @@ def select(
         basis[row] = (curvature[given + best, given:] - explained) / np.sqrt(information[best])
         score = score - score[:, best, None] / np.sqrt(information[best]) * basis[row]
         left, price[best] = left - basis[row] * basis[row], np.inf
-        chosen.append(given + best)
+        chosen[given + best] = float(profit[best])
     return chosen
 
 

@@ -152,7 +152,7 @@ def rung(source: Source, half_turns: int) -> Atom:
 
 def opposite(atom: Atom) -> Atom:
     """A hinge that faces the other way from the same knot, or one minus a step, indicator or sigmoid."""
-    if atom.shape in (Shape.LINE, Shape.WAVE):
+    if atom.shape in (Shape.LINE, Shape.WAVE, Shape.BUMP):
         return atom
     bounded = atom.shape == Shape.RAMP and abs(atom.width) < REACH
     return atom._replace(start=atom.start + atom.width * bounded, width=-atom.width)

@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import takewhile
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,23 +17,45 @@ from fedeffect.exact.maths import Floats, total
 
 # Tolls are chi-square statistics, with a degree of freedom for each model.
 _TOLL_PER_ATOM = 2.0
-_TOLL_TO_STAY = 12.0
-_TOLL_PER_DIRECTION = 100.0  # a direction has dozens of weights, which could fit noise by that much
-_STEPS = 2
+_TOLL_TO_STAY = 15.0
+_TOLL_PER_DIRECTION, _TOLL_PER_WEIGHT = 50.0, 2.5  # a direction's weights could fit noise by that much
+_TOLL_TO_ENTER, _TOLL_TO_GUESS = 12.0, 2.0
+_MOST_ADDED = 60
+_STEPS = 1
 _ROWS_PER_TERM = 10
 
 
-def add(state: State, offered: Sequence[Term], count: int, toll: float) -> State:
-    """With up to `count` of the offered terms, best first, whose coefficients start at zero."""
+class Found(NamedTuple):
+    state: State
+    worth: list[float]  # of each learned term
+    gain: float = 0.0  # the statistic of the best term offered
+    guesses: Sequence[Term] = ()  # the best of those that were not kept
+
+    @property
+    def terms(self) -> dict[Term, float]:
+        return dict(zip(self.state.learned, self.worth, strict=True))
+
+
+def renew(state: State, offered: Sequence[Term], count: int, guesses: int = 0) -> Found:
+    """Add terms, refit, and drop terms, to leave `count` at most."""
+    ranked = _rank(state, offered, max(guesses, _MOST_ADDED), _TOLL_TO_GUESS if guesses else _TOLL_TO_ENTER)
+    added = list(takewhile(lambda term: ranked[term] > _TOLL_TO_ENTER, ranked))[: min(count, _MOST_ADDED)]
+    coefficients = np.pad(state.coefficients, ((0, 0), (0, len(added))))
+    state, worth = prune(replace(state, learned=state.learned + added, coefficients=coefficients), count)
+    left = [term for term in ranked if term not in state.learned][:guesses]
+    return Found(state, worth, max(ranked.values(), default=0.0), left)
+
+
+def _rank(state: State, offered: Sequence[Term], count: int, toll: float) -> dict[Term, float]:
+    """Up to `count` of the offered terms, best first, with their statistics less the tolls for their atoms."""
     present = set(state.terms)
     offered = [term for term in dict.fromkeys(offered) if term not in present]
     terms = state.terms + offered
     curvature, score, weight = _quadratic(state, offered)
     penalty = 1 / (prior_of(state.columns, terms).variance * float(weight.max()))
     tolls = np.array([toll + _TOLL_PER_ATOM * len(term) for term in offered])
-    added = [terms[at] for at in select(curvature, score, penalty, len(state.terms), count, tolls)]
-    coefficients = np.pad(state.coefficients, ((0, 0), (0, len(added))))
-    return replace(state, learned=state.learned + added, coefficients=coefficients)
+    chosen = select(curvature, score, penalty, len(state.terms), count, tolls)
+    return {terms[at]: toll + profit for at, profit in chosen.items()}
 
 
 def prune(state: State, count: int) -> tuple[State, list[float]]:
@@ -44,7 +68,7 @@ def prune(state: State, count: int) -> tuple[State, list[float]]:
         [row[used] for row, used in zip(result.coefficients, state.used, strict=True)],
         [used >= given for used in state.used],
     )
-    worth = _earning([state.learned[at] for at in order], costs)
+    worth = _earning([state.learned[at] for at in order], costs, state.columns.mixable)
     places = np.flatnonzero(worth)[:count]
     kept, coefficients = [*range(given), *(given + order[at] for at in places)], result.coefficients
     for row, curvature, used in zip(coefficients, curvatures, state.used, strict=True):
@@ -54,12 +78,13 @@ def prune(state: State, count: int) -> tuple[State, list[float]]:
     return pruned, worth[places].tolist()
 
 
-def _earning(terms: Sequence[Term], costs: Floats) -> Floats:
+def _earning(terms: Sequence[Term], costs: Floats, weights: int) -> Floats:
     """The greatest cost paid by the time that each term went, or zero if it does not pay its tolls."""
     worth, earned = np.maximum.accumulate(costs[::-1])[::-1], Counter[Source]()
     for term, cost in zip(terms, costs * (costs > _TOLL_TO_STAY), strict=True):
         earned.update(dict.fromkeys(directions_of([term]), int(cost)))
-    aimed = [all(earned[source] > _TOLL_PER_DIRECTION for source in directions_of([term])) for term in terms]
+    toll = _TOLL_PER_DIRECTION + _TOLL_PER_WEIGHT * weights
+    aimed = [all(earned[source] > toll for source in directions_of([term])) for term in terms]
     return worth * (worth > _TOLL_TO_STAY) * aimed
 
 
@@ -79,5 +104,7 @@ def _quadratic(state: State, offered: Sequence[Term]) -> tuple[Floats, Floats, F
             relative = errors.weight / (weight * state.dispersion)[:, None]
             gram.add(block, total(relative, axis=0) / (8 * len(weight)))
             seen = rows
+    for row, used in zip(score, state.used, strict=True):  # the arm predicts the treatment all too well
+        row[np.setdiff1d(np.arange(len(state.terms)), used)] = 0
     scale = state.dispersion * np.sqrt(weight)
     return 8 * gram.matrix(rows / seen, seen), likelihood.unscaled(score) / scale[:, None], weight

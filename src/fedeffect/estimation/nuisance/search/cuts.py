@@ -1,62 +1,89 @@
-"""Where the outcome or the treatment jumps, from residual sums at every code of a covariate.
+"""Where the outcome or the treatment jumps, from residual sums at every code of a covariate or a direction.
 
-A profile is those sums for one covariate, times the rest of a term. They move a rule's cuts to the exact
+A profile is those sums for one source, times the rest of a term. They move a rule's cuts to the exact
 code, and find the jumps that smooth terms have been papering over.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from itertools import islice
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedeffect.estimation.nuisance.likelihood import Features
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.terms import Atom, Term, column, opposite, product
+from fedeffect.estimation.nuisance.terms import Atom, Source, Term, opposite, product
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import BINS, FULL_SCALE, Shape
 from fedeffect.exact.maths import Floats, total
 
-Profile = tuple[Term, int]
+Profile = tuple[Term, Source]
 
 _FURTHEST = 256  # codes, which is half a standard deviation
 _LEAST_GAIN = 2.5  # in log likelihood; noise alone offers about 1
 _WINDOWS = (16, 48, 144)
 _LEAST_STATISTIC = 14.0
-_MOST_PROFILES = 160
+_MOST_PROFILES, _MOST_JUMPS = 120, 6
+_BATCH = 12  # blocks at a time, so that a profile is worth bringing into the cache
 _UNIT = 1024
+_GRAIN = 16  # codes to a step of a direction's profile
+_EDGES = (32, 96)  # a direction is never exact, so its jumps are sigmoids, of these widths
 
 
-def sharpen(state: State, numbers: Sequence[int]) -> tuple[State, list[Term]]:
+def sharpen(
+    state: State, centres: Mapping[Source, int], more: Sequence[Profile] = ()
+) -> tuple[State, list[Term]]:
     """The state with each term's most misplaced cut moved, and candidate terms for new jumps.
 
-    Jumps are sought in each of the columns `numbers` alone, and wherever a term has a numeric atom.
+    Jumps are sought in each source of `centres` alone, and wherever a term has an atom of one.
     """
-    wanted: list[Profile] = [((), index) for index in numbers]
+    wanted: list[Profile] = [*more, *(((), source) for source in centres)]
     wanted += [
-        (term[:at] + term[at + 1 :], atom.source[0][0])
+        (term[:at] + term[at + 1 :], atom.source)
         for term in state.learned
         for at, atom in enumerate(term)
-        if len(atom.source) == 1 and not state.columns.is_indicator(atom.source)
+        if atom.source in centres
     ]
-    profiles = _running_sums(state, list(dict.fromkeys(wanted))[:_MOST_PROFILES]) if wanted else {}
+    profiles = _running_sums(state, list(dict.fromkeys(wanted))[:_MOST_PROFILES], centres) if wanted else {}
     learned, jumps = list(state.learned), []
     for at, term in enumerate(state.learned):
         moved = _moved(term, state.coefficients[:, len(state.given) + at], profiles)
         learned[at] = term if moved in learned else moved
-    for (rest, index), sums in profiles.items():
-        steps = [Atom(column(index), Shape.RAMP, cut, 1) for cut in _jumps(*sums)]
+    for (rest, source), sums in profiles.items():
+        forms = [(Shape.RAMP, 1)] if len(source) == 1 else [(Shape.SIGMOID, width) for width in _EDGES]
+        steps = [Atom(source, shape, cut + centres[source], w) for cut in _jumps(*sums) for shape, w in forms]
         jumps += [product(*rest, side) for step in steps for side in (step, opposite(step))[: 1 + bool(rest)]]
     return state if learned == state.learned else replace(state, learned=learned), jumps
 
 
-def _running_sums(state: State, profiles: Sequence[Profile]) -> dict[Profile, Floats]:
+def _running_sums(
+    state: State, profiles: Sequence[Profile], centres: Mapping[Source, int]
+) -> dict[Profile, Floats]:
     """For each, (2, models, BINS): the residual and weight sums over all codes up to each one."""
-    fmap = state.columns.compile([rest for rest, _ in profiles])
-    covariate = state.columns.covariate[[index for _, index in profiles]]
+    directions = list(dict.fromkeys(source for _, source in profiles if len(source) > 1))
+    lines = [(Atom(source, Shape.LINE, centres[source], _GRAIN * FULL_SCALE),) for source in directions]
+    fmap, covariates = (
+        state.columns.compile([*lines, *(rest for rest, _ in profiles)]),
+        state.columns.covariate,
+    )
+    places = [directions.index(s) if len(s) > 1 else len(lines) + covariates[s[0][0]] for _, s in profiles]
     sums = np.zeros((len(profiles), BINS, 2, len(state.models)), np.int64)
     scale = _UNIT * state.dispersion[:, None]
-    blocks = state.each(lambda codes, e: (codes, fmap.features(codes), np.rint(e * scale).astype(np.int16)))
-    for codes, block, (residuals, weights) in blocks:
-        exact.histogram(codes, covariate, block, residuals, weights, sums)
+
+    def work(
+        codes: NDArray[np.int16], errors: Floats
+    ) -> tuple[NDArray[np.int16], Features, NDArray[np.int16]]:
+        along, rests = np.split(fmap.features(codes), [len(lines)])
+        codes = np.vstack([along * np.int16(_GRAIN) + np.int16(_GRAIN // 2), codes])
+        return codes, rests, np.rint(errors * scale).astype(np.int16)
+
+    blocks = state.each(work)
+    while batch := list(islice(blocks, _BATCH)):
+        codes, block, (residuals, weights) = (
+            np.concatenate(part, axis=-1) for part in zip(*batch, strict=True)
+        )
+        exact.histogram(codes, np.array(places, np.int32), block, residuals, weights, sums)
     unit = scale * np.array([FULL_SCALE, FULL_SCALE**2])[:, None, None]
     return dict(zip(profiles, sums.cumsum(axis=1).transpose(0, 2, 3, 1) / unit, strict=True))
 
@@ -66,7 +93,7 @@ def _moved(term: Term, coefficients: Floats, profiles: dict[Profile, Floats]) ->
     best, most = term, _LEAST_GAIN
     for at, atom in enumerate(term):
         rest, below = term[:at] + term[at + 1 :], min(atom.start, atom.start + atom.width) + BINS // 2
-        sums = profiles.get((rest, atom.source[0][0]))
+        sums = profiles.get((rest, atom.source))
         if abs(atom.width) != 1 or len(atom.source) > 1 or sums is None or not 0 <= below < BINS:
             continue
         first = max(below - _FURTHEST, 0)
@@ -80,13 +107,16 @@ def _moved(term: Term, coefficients: Floats, profiles: dict[Profile, Floats]) ->
 
 
 def _jumps(residual: Floats, weight: Floats) -> list[int]:
-    """At each scale, the code after which the mean residual changes most, if that is more than chance."""
+    """At each scale, the codes after which the mean residual changes most, if that is more than chance."""
     cuts = set()
     for window in _WINDOWS:
         totals, weights = (sums[:, window:] - sums[:, :-window] for sums in (residual, weight))
         means, variances = totals / (weights + 1), 1 / (weights + 1)
         change = means[:, window:] - means[:, :-window]
         statistic = total(change * change / (variances[:, window:] + variances[:, :-window]), axis=0)
-        if statistic.max() > _LEAST_STATISTIC:
-            cuts.add(int(statistic.argmax()) + window - BINS // 2)
+        for _ in range(_MOST_JUMPS):
+            if statistic[at := int(statistic.argmax())] <= _LEAST_STATISTIC:
+                break
+            cuts.add(at + window - BINS // 2)
+            statistic[max(at - window, 0) : at + window] = 0
     return sorted(cuts)

@@ -12,7 +12,7 @@ import numpy as np
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.likelihood import Features, Linear
-from fedeffect.estimation.nuisance.search.state import State
+from fedeffect.estimation.nuisance.search.state import State, moments
 from fedeffect.estimation.nuisance.terms import Source, Term, directions_of
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
@@ -43,12 +43,11 @@ class Space:
     def of(cls, state: State, indices: list[int]) -> "Space":
         terms: list[Term] = [(state.columns.linear(index),) for index in indices]
         unit = np.array([state.columns.step(index) for index in indices])
-        block, sums = state.features(terms, 16384), np.zeros((len(terms), len(terms)), np.int64)
-        exact.curvature(block, block, sums)
-        mean = block.sum(axis=1) * unit / block.shape[1]
-        return cls(
-            indices, terms, unit, mean, sums * np.outer(unit, unit) / block.shape[1] - np.outer(mean, mean)
-        )
+        mean, covariance = moments(state.features(terms, 16384))
+        return cls(indices, terms, unit, mean * unit, covariance * np.outer(unit, unit))
+
+    def holds(self, source: Source) -> bool:
+        return set(self.indices).issuperset(index for index, _ in source)
 
     def weights(self, sources: Sequence[Source]) -> Floats:
         rows = [[weights.get(index, 0) for index in self.indices] for weights in map(dict, sources)]
@@ -71,7 +70,7 @@ class Space:
 def discover(state: State, space: Space, count: int, stream: Stream) -> list[Source]:
     """The most useful of a network's hidden units, leaving out any that is like a known direction."""
     weights, worth = _train(state, space, stream)
-    known = space.weights(directions_of(state.learned))
+    known = space.weights(list(filter(space.holds, directions_of(state.learned))))
     kept = list(known / space.spread(known)[:, None])
     found: list[Source] = []
     for row in (weights / space.spread(weights)[:, None])[np.argsort(-worth, kind="stable")]:

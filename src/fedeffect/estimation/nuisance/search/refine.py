@@ -26,6 +26,10 @@ _NUDGE = CODE_UNIT // 4
 _STEEPEST = 2.0  # logits to a standard deviation
 _WEIGHT_DAMPING = 100.0
 _KNOB_DAMPING = 0.5
+_STRETCH: dict[int, float] = {Shape.SIGMOID: 0.25, Shape.WAVE: 0.06, Shape.BUMP: 0.15}
+_SHIFTS: dict[int, int] = {Shape.SIGMOID: 3, Shape.BUMP: 20}  # to a width
+_CAUTION = 0.3
+_LEAST_ROWS = 16384
 _MOST_KNOBS = 200
 _ROWS_PER_PARAMETER = 14
 
@@ -41,20 +45,20 @@ class _Knob:
     def turn(self, term: Term, amount: float) -> Term:
         atom = term[self.atom]
         if self.widens:
-            stretch = 1 + abs(amount) * (0.25 if atom.shape == Shape.SIGMOID else 0.06)
+            stretch = 1 + abs(amount) * _STRETCH[atom.shape]
             size = abs(atom.width) * (stretch if amount > 0 else 1 / stretch)
             atom = atom._replace(
-                width=round(min(max(size, 24), 16 * CODE_UNIT)) * (1 if atom.width > 0 else -1)
+                width=round(min(max(size, 24), 24 * CODE_UNIT)) * (1 if atom.width > 0 else -1)
             )
         else:
-            unit = abs(atom.width) / (3 if atom.shape == Shape.SIGMOID else 14)
+            unit = abs(atom.width) / _SHIFTS.get(atom.shape, 14)
             atom = atom._replace(start=min(max(atom.start + round(amount * unit), -4 * REACH), 4 * REACH))
         return (*term[: self.atom], atom, *term[self.atom + 1 :])
 
 
 def refine(state: State, space: Space) -> State:
     """The step is kept only if the exact loss bears it out."""
-    sources, knobs = directions_of(state.learned), _knobs(state)
+    sources, knobs = list(filter(space.holds, directions_of(state.learned))), _knobs(state)
     if not sources and not knobs:
         return state
     weights, prior = space.weights(sources), prior_of(state.columns, state.terms)
@@ -73,7 +77,7 @@ def refine(state: State, space: Space) -> State:
         [*(prior.variance[u] for u in state.used), np.full(len(knobs), 1 / _KNOB_DAMPING), sparse]
     )
     damping = _WEIGHT_DAMPING * (np.arange(len(at)) >= len(at) - weights.size)
-    for caution in (0.0, 0.01):  # Levenberg and Marquardt's remedy for a step too long
+    for caution in (0.0, _CAUTION):  # Levenberg and Marquardt's remedy for a step too long
         held = caution * linalg.diagonal(curvature) * (np.arange(len(at)) >= ends[-1])
         moved = at + linalg.solve_factored(
             factorise(curvature, penalty + damping + held), score - penalty * at
@@ -83,8 +87,7 @@ def refine(state: State, space: Space) -> State:
             s: space.source(row) or s for s, row in zip(sources, aims.reshape(weights.shape), strict=True)
         }
         trial = _rebuilt(state, fitted, dict(zip(knobs, turns.tolist(), strict=True)), aimed)
-        loss = float(total(trial.likelihood().evaluate(trial.coefficients).loss / state.dispersion))
-        if loss < before + weights.size / 8:  # the pull towards zero may cost a little fit
+        if trial.loss(state.dispersion) < before + weights.size / 8:  # the pull to zero may cost a little fit
             return trial
     return state
 
@@ -122,7 +125,7 @@ def _linearised(
     state: State, space: Space, sources: Sequence[Source], knobs: Sequence[_Knob]
 ) -> tuple[float, Floats, list[Floats]]:
     """The loss, and each model's score and curvature in coefficients, knobs and directions' weights."""
-    nudged, slopes = _slopes(state, sources)
+    nudged, slopes, steepest = _slopes(state, sources)
     turned = [knob.turn(state.learned[knob.term], amount) for amount in (1, -1) for knob in knobs]
     size, models, more = len(state.terms), len(state.models), [*turned, *space.terms, *nudged]
     likelihood, width = state.likelihood(more), size + len(knobs) + len(sources) * len(space.terms)
@@ -147,7 +150,7 @@ def _linearised(
         np.pad(state.coefficients, ((0, 0), (0, len(more)))), work
     ):
         score, loss, rows = score + sums, loss + errors.whole_loss(), rows + block.shape[1]
-        if seen < _ROWS_PER_PARAMETER * width:
+        if seen < max(_ROWS_PER_PARAMETER * width, _LEAST_ROWS if width < 300 else 0):
             seen, own, lines = (
                 rows,
                 block[: size + len(knobs)],
@@ -156,7 +159,7 @@ def _linearised(
             for m, gram in enumerate(grams):
                 gram.add(np.vstack([own, *(weigh(lines, slope[m]) for slope in steepness)]), errors.weight[m])
     levers = state.coefficients[:, [len(state.given) + knob.term for knob in knobs]] / 2
-    steps = np.tile(space.unit * FULL_SCALE * _STEEPEST, (models, len(sources)))
+    steps = np.tile(np.outer(steepest, space.unit * FULL_SCALE).ravel(), (models, 1))
     units = np.hstack([np.ones((models, size)), levers, steps])
     curvatures = [
         g.matrix(rows / seen, seen) * np.outer(unit, unit) for g, unit in zip(grams, units, strict=True)
@@ -164,15 +167,25 @@ def _linearised(
     return float(total(loss / LOSS_UNIT / state.dispersion)), likelihood.unscaled(score) * units, curvatures
 
 
-def _slopes(state: State, sources: Sequence[Source]) -> tuple[list[Term], Linear]:
-    """Shifted terms whose differences give each model's slope along each direction, over _STEEPEST."""
+def _slopes(state: State, sources: Sequence[Source]) -> tuple[list[Term], Linear, Floats]:
+    """Shifted terms whose differences give each model's slope along each direction, over its steepest."""
     nudged: list[Term] = [()]
-    entries = [np.zeros(len(sources) * len(state.models))]
+    entries = [np.zeros((len(sources), len(state.models)))]
+    steepest = np.full(len(sources), _STEEPEST)
     for at, term in enumerate(state.learned, len(state.given)):
         for a, atom in enumerate(term):
-            for sign in (1, -1) if atom.source in sources else ():
-                nudged.append((*term[:a], atom._replace(start=atom.start - sign * _NUDGE), *term[a + 1 :]))
-                entry = np.zeros((len(sources), len(state.models)))
-                entry[sources.index(atom.source)] = sign * state.coefficients[:, at]
-                entries.append(entry.ravel())
-    return nudged, Linear(np.array(entries).T * CODE_UNIT / (2 * _NUDGE * _STEEPEST))
+            if atom.source not in sources:
+                continue
+            row, nudge = (
+                sources.index(atom.source),
+                min(abs(atom.width), _NUDGE) if _freedom(atom) else _NUDGE,
+            )
+            slope = state.coefficients[:, at] * CODE_UNIT / (2 * nudge)
+            if nudge < _NUDGE:
+                steepest[row] = max(steepest[row], np.abs(slope).max())
+            for sign in (1, -1):
+                nudged.append((*term[:a], atom._replace(start=atom.start - sign * nudge), *term[a + 1 :]))
+                entries.append(np.zeros_like(entries[0]))
+                entries[-1][row] = sign * slope
+    scaled = np.array(entries) / steepest[:, None]
+    return nudged, Linear(scaled.reshape(len(entries), -1).T), steepest

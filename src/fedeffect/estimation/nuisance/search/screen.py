@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.likelihood import weigh
-from fedeffect.estimation.nuisance.search.state import State
+from fedeffect.estimation.nuisance.search.state import State, moments
 from fedeffect.estimation.nuisance.terms import (
     MOST_ATOMS,
     REACH,
@@ -22,6 +22,7 @@ from fedeffect.estimation.nuisance.terms import (
     rung,
 )
 from fedeffect.exact import features as exact
+from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, Shape
 from fedeffect.exact.maths import Floats, total
 
@@ -32,10 +33,12 @@ _FAMILY = (
     (Shape.RAMP, REACH, (0.0, -0.9, 0.9)),
     (Shape.SIGMOID, 3 * CODE_UNIT // 4, (0.0, -0.8, 0.8)),
     (Shape.WAVE, 3 * CODE_UNIT, (0.0, 0.75)),
+    (Shape.BUMP, 4 * CODE_UNIT, (0.0, -0.8, 0.8)),
 )
+_PROBES = 6  # the line and the steps, which nearly span the rest of a family
 _PARENT_ATOMS = (0, 1, 6)  # the line, and the central step and hinge
-_MOMENT_ROWS = 8192
-_MOST_PARENTS = 220
+_MOMENT_ROWS = 4096
+_MOST_PARENTS = 110
 
 
 def family(source: Source, centre: int) -> list[Atom]:
@@ -50,7 +53,7 @@ def family(source: Source, centre: int) -> list[Atom]:
 def candidates(
     state: State, centres: Mapping[Source, int], flags: Sequence[int], leads: Sequence[Term], count: int
 ) -> list[Term]:
-    """About `count` products, best first, and then every function of a single source.
+    """About `count` products, best first.
 
     `centres` gives the numeric sources. `leads` are pairs that looked promising before: a conjunction
     of three may have no pair good enough to keep.
@@ -66,7 +69,7 @@ def candidates(
         parent, atom = parents[flat // gain.shape[1]], _atom_at(families, flat % gain.shape[1])
         if all(other.source != atom.source for other in parent):
             found |= dict.fromkeys([product(*parent, atom), product(*parent, opposite(atom)), parent])
-    return [term for term in dict.fromkeys([*found, *functions_of(centres)]) if term]
+    return list(filter(None, found))
 
 
 def functions_of(centres: Mapping[Source, int]) -> list[Term]:
@@ -103,7 +106,17 @@ def _reshaped(atom: Atom) -> list[Atom]:
         return [sigmoid._replace(width=side * CODE_UNIT // 3)]
     if atom.shape == Shape.RAMP:
         return [sigmoid._replace(start=atom.start + side * CODE_UNIT), line(atom.source)]
-    return [sigmoid, hinge, opposite(hinge)] if atom.shape == Shape.LINE else [hinge, line(atom.source)]
+    if atom.shape == Shape.LINE:
+        return [sigmoid, hinge, opposite(hinge)]
+    bump = atom._replace(shape=Shape.BUMP, width=4 * CODE_UNIT)
+    if atom.shape == Shape.WAVE:
+        return [bump._replace(start=atom.start + turn * atom.width // 4) for turn in (-3, -1, 1)]
+    if atom.shape == Shape.BUMP:
+        return [
+            sigmoid._replace(start=atom.start - way * CODE_UNIT, width=way * CODE_UNIT) for way in (1, -1)
+        ]
+    step = atom._replace(shape=Shape.RAMP, width=side)
+    return [hinge, line(atom.source), step, bump._replace(start=atom.start + side * CODE_UNIT)]
 
 
 def _parents(
@@ -129,32 +142,31 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
     """(parents, atoms): rough score statistics, with only each family's best two left above zero.
 
     They are the best atom as it is, and the best once the source's line is allowed for, since the parent
-    times that line may be in the model already. Variances treat parent and atom as independent.
+    times that line may be in the model already. Variances treat parent and atom as independent. Only the
+    probes are summed over the rows: an atom is judged by its regression on its family's probes.
     """
-    atoms = [(), *((atom,) for atoms in families for atom in atoms)]
-    sums, spread, rows = _residual_sums(state, parents, atoms)
-    values = state.features(atoms[1:], _MOMENT_ROWS).astype(np.int16)
-    size = (state.features(parents, _MOMENT_ROWS).astype(np.int16) ** 2).sum(axis=1) / values.shape[1]
-    mean = values.sum(axis=1) / values.shape[1]
-    sums = (sums[:, :, 1:] - sums[:, :, :1] * mean / FULL_SCALE) / spread[:, None, None]
+    probes = [(), *((atom,) for atoms in families for atom in atoms[:_PROBES])]
+    sums, spread, rows = _residual_sums(state, parents, probes)
+    sums /= spread[:, None, None]
+    values = state.features([(atom,) for atoms in families for atom in atoms], _MOMENT_ROWS)
+    size = np.square(state.features(parents, _MOMENT_ROWS), dtype=np.int16).sum(axis=1) / values.shape[1]
 
     def statistic(score: Floats, variance: Floats) -> Floats:
         return total(score * score, axis=0) / (rows * size[:, None] * variance + 5.0 * FULL_SCALE**4)
 
-    gain, at, every = np.zeros(sums.shape[1:]), 0, np.arange(len(parents))
+    gain, at, probe, every = np.zeros((len(parents), len(values))), 0, 1, np.arange(len(parents))
     for members in families:
-        part = slice(at, at + len(members))
-        variance, with_line = (
-            (values[part] * other).sum(axis=1) / values.shape[1] - mean[part] * average
-            for other, average in ((values[part], mean[part]), (values[at], mean[at]))
-        )
-        slope = with_line / (variance[0] + 1)
-        plain = statistic(sums[:, :, part], variance)
-        curved = statistic(sums[:, :, part] - sums[:, :, at, None] * slope, variance - slope * with_line + 1)
-        for table in (plain, curved):
+        count = min(len(members), _PROBES)
+        mean, covariance = moments(values[at : at + len(members)])
+        fits = linalg.solve(covariance[:count, :count] + np.eye(count), covariance[:count])
+        variance = total(fits * covariance[:count], axis=0)
+        centred = sums[:, :, probe : probe + count] - sums[:, :, :1] * mean[:count] / FULL_SCALE
+        score, slope = linalg.matmul(centred, fits), covariance[0] / (covariance[0, 0] + 1)
+        curved = statistic(score - centred[:, :, :1] * slope, np.abs(variance - slope * covariance[0]) + 1)
+        for table in (statistic(score, variance), curved):
             best = table.argmax(axis=1)
             gain[every, at + best] = np.maximum(gain[every, at + best], table[every, best])
-        at += len(members)
+        at, probe = at + len(members), probe + count
     return gain
 
 

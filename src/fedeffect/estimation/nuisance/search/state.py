@@ -9,11 +9,12 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.basis import prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import Model
-from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
+from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Features, Index, Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term
-from fedeffect.exact.maths import Floats
+from fedeffect.exact import features as exact
+from fedeffect.exact.maths import Floats, total
 
 
 @dataclass(frozen=True)
@@ -63,7 +64,31 @@ class State:
         fmap = self.columns.compile(terms)
         return np.hstack([fmap.features(block.codes) for block in self.sample.first(rows)])
 
+    def loss(self, dispersion: Floats) -> float:
+        return float(total(self._pass[0] / LOSS_UNIT / dispersion))
+
+    @property
+    def _errors(self) -> Sequence[NDArray[np.float32]]:
+        return self._pass[1]
+
     @cached_property
-    def _errors(self) -> list[NDArray[np.float32]]:
-        each = self.likelihood().each
-        return list(each(self.coefficients, lambda _, __, e: np.array([e.residual, e.weight], np.float32)))
+    def _pass(self) -> tuple[NDArray[np.int64], Sequence[NDArray[np.float32]]]:
+        """One pass gives both each model's loss and each block's errors."""
+        likelihood, linear = self.likelihood(), Linear(self.coefficients)
+
+        def work(block: Block) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
+            errors = likelihood.errors(
+                linear.of_codes(likelihood.fmap, block.codes), block.labels, block.known
+            )
+            return errors.whole_loss(), np.array([errors.residual, errors.weight], np.float32)
+
+        losses, errors = zip(*self.sample.each(work), strict=True)
+        return np.sum(losses, axis=0), errors
+
+
+def moments(block: Features) -> tuple[Floats, Floats]:
+    """The features' means and covariance."""
+    sums = np.zeros((len(block), len(block)), np.int64)
+    exact.curvature(block, block, sums)
+    mean = block.sum(axis=1) / block.shape[1]
+    return mean, sums / block.shape[1] - np.outer(mean, mean)
