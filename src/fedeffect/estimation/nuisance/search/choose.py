@@ -18,6 +18,7 @@ from fedeffect.exact.maths import Floats, total
 # Tolls are chi-square statistics, with a degree of freedom for each model.
 _TOLL_PER_ATOM = 2.0
 _TOLL_TO_STAY = 15.0
+_SMALL_TOLL, _SMALL_ROWS = 13.0, 2000
 _TOLL_PER_DIRECTION, _TOLL_PER_WEIGHT = 50.0, 2.5  # a direction's weights could fit noise by that much
 _TOLL_TO_ENTER, _TOLL_TO_GUESS = 12.0, 2.0
 _MOST_ADDED = 60
@@ -38,16 +39,23 @@ class Found(NamedTuple):
 
 def renew(state: State, offered: Sequence[Term], count: int, guesses: int = 0) -> Found:
     """Add terms, refit, and drop terms, to leave `count` at most."""
-    ranked = _rank(state, offered, max(guesses, _MOST_ADDED), _TOLL_TO_GUESS if guesses else _TOLL_TO_ENTER)
-    added = list(takewhile(lambda term: ranked[term] > _TOLL_TO_ENTER, ranked))[: min(count, _MOST_ADDED)]
+    toll = _TOLL_TO_ENTER + _surcharge(state)
+    ranked = _rank(state, offered, max(guesses, _MOST_ADDED), _TOLL_TO_GUESS if guesses else toll)
+    added = list(takewhile(lambda term: ranked[term] > toll, ranked))[: min(count, _MOST_ADDED)]
     coefficients = np.pad(state.coefficients, ((0, 0), (0, len(added))))
     state, worth = prune(replace(state, learned=state.learned + added, coefficients=coefficients), count)
     left = [term for term in ranked if term not in state.learned][:guesses]
     return Found(state, worth, max(ranked.values(), default=0.0), left)
 
 
+def _surcharge(state: State) -> float:
+    """The best of many idle terms scores about 28. A large site can carry a few, but a small one would later
+    fit them to the very noise that chose them, in every fold."""
+    return _SMALL_TOLL * min(_SMALL_ROWS / int(state.sample.known.max()), 1.0)
+
+
 def _rank(state: State, offered: Sequence[Term], count: int, toll: float) -> dict[Term, float]:
-    """Up to `count` of the offered terms, best first, with their statistics less the tolls for their atoms."""
+    """Up to `count` of the offered terms, best first, with their statistics less their atoms' tolls."""
     present = set(state.terms)
     offered = [term for term in dict.fromkeys(offered) if term not in present]
     terms = state.terms + offered
@@ -68,7 +76,7 @@ def prune(state: State, count: int) -> tuple[State, list[float]]:
         [row[used] for row, used in zip(result.coefficients, state.used, strict=True)],
         [used >= given for used in state.used],
     )
-    worth = _earning([state.learned[at] for at in order], costs, state.columns.mixable)
+    worth = _earning(state, [state.learned[at] for at in order], costs)
     places = np.flatnonzero(worth)[:count]
     kept, coefficients = [*range(given), *(given + order[at] for at in places)], result.coefficients
     for row, curvature, used in zip(coefficients, curvatures, state.used, strict=True):
@@ -78,14 +86,17 @@ def prune(state: State, count: int) -> tuple[State, list[float]]:
     return pruned, worth[places].tolist()
 
 
-def _earning(terms: Sequence[Term], costs: Floats, weights: int) -> Floats:
+def _earning(state: State, terms: Sequence[Term], costs: Floats) -> Floats:
     """The greatest cost paid by the time that each term went, or zero if it does not pay its tolls."""
     worth, earned = np.maximum.accumulate(costs[::-1])[::-1], Counter[Source]()
-    for term, cost in zip(terms, costs * (costs > _TOLL_TO_STAY), strict=True):
+    toll, to_aim = (
+        _TOLL_TO_STAY + _surcharge(state),
+        _TOLL_PER_DIRECTION + _TOLL_PER_WEIGHT * state.columns.mixable,
+    )
+    for term, cost in zip(terms, costs * (costs > toll), strict=True):
         earned.update(dict.fromkeys(directions_of([term]), int(cost)))
-    toll = _TOLL_PER_DIRECTION + _TOLL_PER_WEIGHT * weights
-    aimed = [all(earned[source] > toll for source in directions_of([term])) for term in terms]
-    return worth * (worth > _TOLL_TO_STAY) * aimed
+    aimed = [all(earned[source] > to_aim for source in directions_of([term])) for term in terms]
+    return worth * (worth > toll) * aimed
 
 
 def _quadratic(state: State, offered: Sequence[Term]) -> tuple[Floats, Floats, Floats]:

@@ -85,17 +85,17 @@ def discover(state: State, space: Space, count: int, stream: Stream) -> list[Sou
     return found
 
 
-def summed(state: State, space: Space) -> list[Source]:
-    """The units' part in the models: the likeliest thing for a threshold or a ceiling to act on."""
+def summed(state: State, space: Space, first: int) -> Source:
+    """The part in the models of the columns from `first` on: a likely thing for a threshold to act on."""
     block = state.features([*space.terms, *state.terms], 16384)
     inputs, predictors = block[: len(space.terms)], Linear(state.coefficients)(block[len(space.terms) :])
     whole = np.rint(predictors * (32767 / (np.abs(predictors).max() + 1e-9))).astype(np.int16)
     moments = exact.accumulate(inputs, whole) * space.unit - whole.sum(axis=1)[:, None] * space.mean
     fits = linalg.solve(space.covariance + 1e-3 * np.eye(len(inputs)), moments.T).T
-    fits *= [index > state.columns.treatment for index in space.indices]
+    fits *= [index >= first for index in space.indices]
     fits /= space.spread(fits)[:, None]
     weights = total(fits * np.sign(matmul(fits, matmul(space.covariance, fits[:1].T))), axis=0)[None]
-    return list(filter(None, [space.source((weights / space.spread(weights))[0])]))
+    return space.source((weights / space.spread(weights))[0])
 
 
 def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:

@@ -1,8 +1,8 @@
 """Growing a map in stages at one site: refine what there is, offer candidates, keep those that pay.
 
 Strong terms show in few rows, so the search takes more rows only when its stages stop paying. It ends with
-guesses, too faint for this site to be sure of. The pooled fit has the rows to tell, and a wrong guess costs it
-only a little variance.
+guesses, too faint for this site to be sure of. The pooled fit has the rows to tell, and a wrong guess costs
+it only a little variance.
 """
 
 from collections.abc import Sequence
@@ -23,13 +23,13 @@ from fedeffect.estimation.nuisance.terms import Columns, Room, Term, directions_
 from fedeffect.exact.maths import total
 from fedeffect.exact.random import Stream
 
-# At each level: the share of the rows, the most stages, how many new directions its first stage seeks, and how
-# many the model must already have for that to be worth while.
+# At each level: the share of the rows, the most stages, how many new directions its first stage seeks, and
+# how many the model must already have for that to be worth while.
 _LEVELS = ((0.1, 3, 6, 0), (0.33, 2, 4, 0), (1.0, 3, 3, 3))
 _LEAST_STAGE_ROWS = 49152
 _FIRST_MIXED_STAGE = 2  # until directions are well aimed, products with them would only patch their errors
 _MOST_SCREENED = 96
-_MOST_GUESSES = 40
+_MOST_GUESSES, _ROWS_PER_GUESS = 40, 250
 _PROGRESS, _ROWS_PER_PROGRESS = 20.0, 10_000  # the more rows a stage reads, the more it must gain
 
 
@@ -53,6 +53,7 @@ def grow(
 
 def _stages(state: State, sample: Sample, scope: Scope, room: Room, stream: Stream) -> Found:
     found, offered, stage = Found(state, []), list[Term](), 0
+    guesses = min(sample.stop // _ROWS_PER_GUESS, _MOST_GUESSES)
     for share, stages, wanted, needed in _LEVELS:
         rows, known = _share(sample, share), len(directions_of(found.state.learned))
         enough = _PROGRESS + rows.stop / _ROWS_PER_PROGRESS
@@ -66,7 +67,7 @@ def _stages(state: State, sample: Sample, scope: Scope, room: Room, stream: Stre
             state = refine(replace(found.state, sample=rows), scope.space)
             new = discover(state, scope.space, wanted, stream) if wanted > 0 else []
             state, offered = scope.offers(state, new, offered, mixed=stage >= _FIRST_MIXED_STAGE)
-            found = renew(state, offered, room.terms, _MOST_GUESSES * (rows is sample))
+            found = renew(state, offered, room.terms, guesses * (rows is sample))
             stage, wanted = stage + 1, 0
             if found.gain < enough:
                 break

@@ -15,14 +15,22 @@ from fedeffect.estimation.nuisance.search.cuts import sharpen
 from fedeffect.estimation.nuisance.search.directions import Space, summed
 from fedeffect.estimation.nuisance.search.offers import Scope
 from fedeffect.estimation.nuisance.search.refine import refine
-from fedeffect.estimation.nuisance.search.screen import family
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.terms import MOST_MIXED, Room, Source, Term, directions_of, unit
+from fedeffect.estimation.nuisance.terms import (
+    MOST_MIXED,
+    REACH,
+    Atom,
+    Room,
+    Source,
+    Term,
+    directions_of,
+    unit,
+)
 from fedeffect.exact.features import Shape
 
-_ITEM_STAGES, _SCORE_STAGES = 3, 8
+_ITEM_STAGES, _SCORE_STAGES = 3, 5
 _LEAST_UNITS, _ITEM_WORTH = 4, 25.0
-_LEAST_GAIN = 40.0  # as a chi-square, for a stage to be followed by another
+_LEAST_GAIN = 60.0  # as a chi-square, for a stage to be followed by another
 _LEAST_SHARE = 0.2  # of the items' worth. Less is what any sum of rules shows
 _NEAR = 3 * CODE_UNIT // 2  # the width of a bump that holds the totals within a point or so of a threshold
 _MOST_EDGES, _MOST_CURVES = 2, 8
@@ -39,24 +47,44 @@ def with_score(state: State, sample: Sample, scope: Scope, room: Room) -> tuple[
         return items.state, {}
     items = _itemise(replace(items.state, sample=sample), scope, room, _ITEM_STAGES)
     state = replace(items.state, given=items.state.terms, learned=[])
-    space = _space(state, scope, [unit(atom) for (atom,) in items.state.learned][: room.units])
-    sources, loss = summed(state, space), state.loss(state.dispersion)
-    for stage in range(_SCORE_STAGES):
-        centres = {source: space.centre(source) for source in sources}
-        offered, lacking = _offers(state, scope.numbers if stage else {}, centres)
+    space = _space(state, scope, room, (), [unit(atom) for (atom,) in items.state.learned])
+    found = _first_curves(state, space)
+    if _gain(state, found.state) <= _LEAST_SHARE * sum(items.worth):
+        return items.state, {}
+    state = found.state
+    for _ in range(_SCORE_STAGES):
+        before, (score,) = state, directions_of(state.learned)
+        offered, lacking = _offers(state, scope.numbers, score, space.centre(score))
+        space = _space(state, scope, room, score, lacking)
         state = renew(state, offered, _MOST_CURVES).state
-        gain, loss = 2 * (loss - state.loss(state.dispersion)), state.loss(state.dispersion)
-        if not state.learned or (not stage and gain < _LEAST_SHARE * sum(items.worth)):
-            return items.state, {}
-        if gain < _LEAST_GAIN:
-            break
-        held = [index for index, _ in sources[0] if index > state.columns.treatment]
-        space = _space(state, scope, list(dict.fromkeys(held + lacking))[: room.units], sources[0])
         for _ in range(_REFINES):
             state = refine(state, space)
-        sources = directions_of(state.learned)
-    state = replace(state, given=items.state.given, learned=items.state.learned + state.learned)
-    return state, {source: space.centre(source) for source in sources}
+        if not state.learned or _gain(before, state) < _LEAST_GAIN:
+            break
+    centres = {source: space.centre(source) for source in directions_of(state.learned)}
+    return replace(state, given=items.state.given, learned=items.state.learned + state.learned), centres
+
+
+def _gain(before: State, after: State) -> float:
+    return 2 * (before.loss(before.dispersion) - after.loss(before.dispersion)) * bool(after.learned)
+
+
+def _first_curves(state: State, space: Space) -> Found:
+    """Of the items' sum, alone or with the flags, whichever does better."""
+    sums = (summed(state, space, first) for first in (state.columns.treatment, state.columns.numbers))
+    offered = [term for score in filter(None, sums) for term in _curves(score, space.centre(score))]
+    found = renew(state, offered, _MOST_CURVES)
+    if len(scores := directions_of(found.state.learned)) > 1:
+        return renew(state, _curves(scores[0], space.centre(scores[0])), _MOST_CURVES)
+    return found
+
+
+def _curves(score: Source, centre: int) -> list[Term]:
+    """A line, and hinges and thresholds at every quarter of a standard deviation."""
+    starts = range(centre - 2 * CODE_UNIT, centre + 3 * CODE_UNIT, CODE_UNIT // 4)
+    forms = (Shape.SIGMOID, CODE_UNIT // 8), (Shape.RAMP, REACH)
+    atoms = [Atom(score, shape, start, width) for shape, width in forms for start in starts]
+    return [(atom,) for atom in (Atom(score, Shape.LINE, centre, REACH), *atoms)]
 
 
 def _itemise(state: State, scope: Scope, room: Room, stages: int) -> Found:
@@ -69,27 +97,26 @@ def _itemise(state: State, scope: Scope, room: Room, stages: int) -> Found:
     return found
 
 
-def _space(state: State, scope: Scope, units: Sequence[int], score: Source = ()) -> Space:
-    """The units, and as many columns as a direction has room for, beginning with those in the score."""
-    mixed = dict.fromkeys(
-        [*(index for index, _ in score if index < state.columns.treatment), *scope.relevant]
+def _space(state: State, scope: Scope, room: Room, score: Source, units: Sequence[int]) -> Space:
+    """All that the score holds, and then as many new units and other columns as there is room for."""
+    held = [index for index, _ in score]
+    units = list(dict.fromkeys([*(index for index in held if index > state.columns.treatment), *units]))
+    return Space.of(
+        state, sorted(list(dict.fromkeys([*held, *units[: room.units], *scope.relevant]))[:MOST_MIXED])
     )
-    return Space.of(state, [*sorted(list(mixed)[: MOST_MIXED - len(units)]), *units])
 
 
 def _offers(
-    state: State, numbers: Mapping[Source, int], centres: Mapping[Source, int]
+    state: State, numbers: Mapping[Source, int], score: Source, centre: int
 ) -> tuple[list[Term], list[int]]:
-    """Functions of the scores, and units for the items that they may lack.
+    """Functions of the score, and units for the items that it may lack.
 
     A missing item shows best among patients whose total is near a threshold.
     """
     edges = [atom for (atom,) in state.learned if atom.shape == Shape.SIGMOID][:_MOST_EDGES]
     near = [((edge._replace(shape=Shape.BUMP, width=_NEAR),), number) for edge in edges for number in numbers]
-    _, jumps = sharpen(state, {**centres, **numbers}, near)
-    curves = [atom for source, centre in centres.items() for atom in family(source, centre)]
-    offered: list[Term] = [(atom,) for atom in curves if atom.shape != Shape.WAVE and abs(atom.width) > 1]
-    offered += [term for term in jumps if len(term) == 1 and term[0].source in centres]
-    return offered, [
-        unit(atom) for term in jumps for atom in term if atom.source in numbers and atom.width > 0
-    ]
+    _, jumps = sharpen(state, {score: centre, **numbers}, near)
+    lacking = [unit(atom) for term in jumps for atom in term if atom.source in numbers and atom.width > 0]
+    return _curves(score, centre) + [
+        term for term in jumps if term[-1].source == term[0].source == score
+    ], lacking
