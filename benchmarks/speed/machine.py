@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -17,8 +16,8 @@ from benchmarks.fleet import Fleet
 from benchmarks.speed.links import relay
 from benchmarks.speed.trouble import families
 from fedeffect import coordinator, site
-from fedeffect.client import Client
-from fedeffect.local.network import SITES_PER_CORE, _prepare_to_fork
+from fedeffect.client.progress import Steps
+from fedeffect.local.network import prepare_to_fork, wait_until_ready
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import Node, Processes
 from fedeffect.site.home import SiteHome
@@ -101,7 +100,7 @@ def started(
 ) -> Iterator[Machine]:
     """Yields once every site has read its table. This forks, so call it before any thread starts."""
     cores, homes = Cores.divide(), {name: SiteHome(fleet.home(name).path) for name in tables}
-    _prepare_to_fork()
+    prepare_to_fork()
     with ExitStack() as stack:
         processes = Processes()
         stack.callback(processes.stop)
@@ -119,18 +118,6 @@ def started(
             node = _node(fleet, name, "site", seat, site.serve)
             machine.sites[name] = processes.start(node, waits_its_turn=True)
         os.sched_setaffinity(0, cores.load)
-        _admit_sites(fleet, machine, processes)
+        with Steps() as steps:
+            wait_until_ready(fleet.home("operator").path, processes, len(cores.sites), steps)
         yield machine
-
-
-def _admit_sites(fleet: Fleet, machine: Machine, processes: Processes) -> None:
-    admitted = online = 0
-    with Client(fleet.home("operator").path, patience_s=120) as client:
-        while online < len(machine.sites) or len(client.health().reachable) < len(machine.coordinators):
-            turns = min(len(machine.sites), online + SITES_PER_CORE * len(machine.cores.sites))
-            processes.admit(max(turns - admitted, 0))
-            admitted = max(turns, admitted)
-            if deaths := processes.reap():
-                raise RuntimeError(str(deaths[0]))
-            time.sleep(0.3)
-            online = sum(each.state == "online" for each in client.sites())

@@ -12,8 +12,6 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-import pyarrow
-
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
 from fedeffect.local.layout import LayoutError, lay_out
@@ -70,14 +68,14 @@ def local_network(
         nodes = lay_out(
             home, sources, ports, replicas, policy, lambda done: steps.show("Enrolling", done, len(sources))
         )
-        _prepare_to_fork()
+        prepare_to_fork()
         processes = Processes()
         stack.callback(processes.stop)
         write_file(
             home / "processes.json", json.dumps(list(_start(nodes, processes, steps)), indent=1).encode()
         )
         network = LocalNetwork(home, stack.enter_context(Client(home)), nodes, processes)
-        _wait_until_ready(network, steps)
+        wait_until_ready(home, processes, _cores(), steps)
         yield network
 
 
@@ -96,9 +94,8 @@ def _only_one_in(home: Path) -> Iterator[None]:
         yield
 
 
-def _prepare_to_fork() -> None:
+def prepare_to_fork() -> None:
     importlib.import_module("fedeffect.site.node")
-    pyarrow.array([0])  # Arrow's first array imports pandas, where that is installed
     # A coordinator holds a connection or two for each site, and the usual soft limit is 1,024 files.
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
@@ -120,32 +117,35 @@ def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterato
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
 
 
-def _wait_until_ready(network: LocalNetwork, steps: Steps) -> None:
+def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps) -> None:
     """Ready means that every coordinator has joined, and every site has registered its table.
 
     Sites begin a few at a time, each as another comes online. All at once, they would slow the
     coordinators until calls timed out, and their retries would keep it so.
     """
-    homes = {node.name: SiteHome(node.home) for node in network.nodes if node.role == "site"}
-    missing = {name for name, home in homes.items() if not home.withdrawn_file.exists()}
-    admitted, heard = 0, time.monotonic()
-    with Client(network.home, patience_s=0) as impatient:
+    homes = {node.name: SiteHome(node.home) for node in processes.running.values() if node.role == "site"}
+    replicas = sum(node.role == "coordinator" for node in processes.running.values())
+    missing = {name for name, site in homes.items() if not site.withdrawn_file.exists()}
+    admitted, heard, moved = 0, time.monotonic(), time.monotonic()
+    with Client(home, patience_s=0) as impatient:
         while True:
             done = len(homes) - len(missing)
-            turns = min(len(homes), done + SITES_PER_CORE * _cores())
-            network.processes.admit(turns - admitted)
+            turns = min(len(homes), done + SITES_PER_CORE * cores)
+            processes.admit(turns - admitted)
             admitted = turns
             note = f"waiting for {some_of(sorted(missing), 2) or 'the coordinators'}"
             steps.show("Reading tables", done, len(homes), note)
-            if deaths := network.processes.reap():
+            if deaths := processes.reap():
                 raise NodeDied(deaths)
             try:
-                missing -= {site.site for site in impatient.sites() if site.state == "online"}
-                if not missing and len(impatient.health().reachable) == network.replicas:
-                    network.processes.admit(len(homes) - admitted)
+                if came := missing & {site.site for site in impatient.sites() if site.state == "online"}:
+                    missing, moved = missing - came, time.monotonic()
+                if not missing and len(impatient.health().reachable) == replicas:
+                    processes.admit(len(homes) - admitted)
                     return
                 heard = time.monotonic()
             except Unreachable:
                 if time.monotonic() > heard + FORMING_S:
                     raise
-            time.sleep(0.03 + len(homes) / 4000)
+            # Asking takes cores from the sites, so ask less often while they read large tables.
+            time.sleep(0.03 + len(homes) / 4000 + min(0.2, (time.monotonic() - moved) / 50))

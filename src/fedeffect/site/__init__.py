@@ -8,6 +8,7 @@ from pathlib import Path
 
 def serve(home: Path) -> None:
     """Run a site until SIGTERM or SIGINT. A fault in its home or table raises a ValueError at once."""
-    from fedeffect.site import node  # reading a policy or a log should not load the estimator
+    from fedeffect.site import node, without_pandas  # reading a policy or a log should not load the estimator
 
+    without_pandas.keep_out()
     node.serve(home)

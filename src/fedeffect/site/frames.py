@@ -7,17 +7,18 @@ The first frame here is `n <= 900`. Frames do not depend on who had the event, s
 the events lets no refusal give an outcome away.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.random import Keys, mix
 from fedeffect.study.conditions import Test
 from fedeffect.study.model import Question
 from fedeffect.study.roles import conditions
-from fedeffect.study.table import Kind, Table, Values, read_columns, spans
+from fedeffect.study.table import Flagged, Kind, Table, Values, read_columns, spans
 
 MOST_FRAMES = 64
 """Each costs a pass over the table."""
@@ -48,6 +49,9 @@ class _Uniform:
         if column not in self.columns:
             return self.table.read(column, start, stop)
         return self.table.read(column, self.donor, self.donor + 1)[np.zeros(stop - start, np.intp)]
+
+    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
+        return self.table.flags((name for name in columns if name not in self.columns), start, rows)
 
 
 def choosing_columns(question: Question) -> set[str]:

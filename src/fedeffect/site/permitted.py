@@ -1,12 +1,17 @@
 """The part of a table that one study may read."""
 
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.snapshots import Snapshot
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
-from fedeffect.study.table import Values, fold
+from fedeffect.study.table import Flagged, Values, fold
 
 
 class Permitted:
@@ -30,3 +35,6 @@ class Permitted:
         if fold(column) not in self.kinds:
             raise ColumnMismatch("The request reads a column that its question does not name.")
         return self._snapshot.read(column, start, stop)
+
+    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
+        return self._snapshot.flags((name for name in columns if name in self.kinds), start, rows)

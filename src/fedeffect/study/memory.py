@@ -1,6 +1,6 @@
 """A table held in memory, for simulations and tests."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.exact.random import Keys
 from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes
 from fedeffect.study.model import IDENTIFIER
-from fedeffect.study.table import Kind, Labels, Values, fold, to_precision
+from fedeffect.study.table import Flagged, Kind, Labels, Values, fold, to_precision
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,6 +48,11 @@ class MemoryTable:
 
     def read(self, column: str, start: int, stop: int) -> Values:
         return _widened(self.columns[fold(column)][start:stop])
+
+    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
+        for name in columns:
+            if isinstance(values := self.columns.get(name), np.ndarray) and values.dtype == bool:
+                yield name, values[start:][rows]
 
 
 def _widened(values: NDArray[Any] | Labels) -> Values:

@@ -2,6 +2,8 @@
 
 import datetime as dt
 import gzip
+import subprocess
+import sys
 
 import numpy as np
 import pandas as pd
@@ -97,3 +99,23 @@ def test_a_transport_file_cut_within_a_record_is_refused(tmp_path):
     assert snapshot_of(path).rows == 100
     with pytest.raises(TableError, match="cut short"):
         snapshot_of(saved(path, path.read_bytes()[:-100]))
+
+
+def test_every_format_is_read_alike_without_pandas(tmp_path):
+    frame = pd.DataFrame({"lab": [1.5, None], "sex": ["f", ""], "day": [dt.date(2020, 1, 1)] * 2})
+    pyreadstat.write_dta(frame, tmp_path / "a.dta")
+    pyreadstat.write_xport(frame, tmp_path / "a.xpt")
+    frame.to_csv(tmp_path / "a.csv")
+    frame.to_parquet(tmp_path / "a", partition_cols=["day"])
+    script = """
+import sys, tempfile
+from fedeffect.site import without_pandas
+without_pandas.keep_out()
+from fedeffect.site.tables.snapshots import Path, Snapshots, Source
+for path in sys.argv[1:]:
+    print(Snapshots(Path(tempfile.mkdtemp(dir=Path(path).parent)), Source(path=path)).current().version)
+assert "pandas" not in sys.modules
+"""
+    paths = sorted(tmp_path.iterdir())
+    run = subprocess.run([sys.executable, "-c", script, *paths], capture_output=True, text=True, check=False)
+    assert (run.returncode, run.stdout.split()) == (0, [snapshot_of(p).version for p in paths]), run.stderr

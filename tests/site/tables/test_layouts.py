@@ -7,6 +7,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from fedeffect.estimation.cohort.encoding import Category
+from fedeffect.estimation.cohort.flags import Flags
+from fedeffect.estimation.protocol import Workspace
 from fedeffect.site.database import Database
 from fedeffect.site.pins import PinLost, Pins
 from fedeffect.site.tables import ordering, readers, spill
@@ -101,3 +104,17 @@ def test_codes_that_look_like_numbers_for_megabytes_are_still_text(tmp_path, mon
     (tmp_path / "t.csv").write_text("ward,pad\n" + f"01,{padding}\n2,{padding}\n" * 9000 + f"2a,{padding}\n")
     ward = snapshot_of(tmp_path / "t.csv").read("ward", 0, 20_000)
     assert (ward.levels, np.bincount(ward.codes).tolist()) == (("01", "2", "2a"), [9000, 9000, 1])
+
+
+@pytest.mark.parametrize("levels", [("0", "1"), ("1", "0"), ("1",), ("0",), ("yes", "no")])
+def test_stored_flags_are_encoded_as_if_they_had_been_read(tmp_path, levels):
+    random = np.random.default_rng(4)
+    columns = {f"flag {index}": random.random(500) < 0.4 for index in range(11)}
+    columns |= {"gaps": random.choice([0, 1, np.nan], 500), "word": random.choice(["yes", "no"], 500)}
+    table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
+    wanted = [Category(name, levels, len(levels) == 1, False, 1) for name in [*reversed(columns), "flag 3"]]
+    kept = np.flatnonzero(random.random(300) < 0.7)
+    assert [name for name, _ in table.flags(["word", "flag 9", "gaps"], 0, kept)] == ["flag 9"]
+    flags = Flags(wanted, table, Workspace(tmp_path, threads=1, checkpoint=lambda: None))
+    expected = [column.encode(table.read(column.name, 13, 313))[kept] for column in wanted]
+    np.testing.assert_array_equal(flags.packed(13, 313, kept), np.packbits(expected, axis=1))

@@ -1,15 +1,16 @@
 """A site that does not record a covariate, or a subgroup's or a control's column, has it blank throughout."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.common import Common
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.random import Keys
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
-from fedeffect.study.table import Kind, Table, Values
+from fedeffect.study.table import Flagged, Kind, Table, Values
 
 _OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
 
@@ -35,3 +36,6 @@ class WithBlanks:
         if column in self._present:
             return self._table.read(column, start, stop)
         return np.full(min(stop, self.rows) - start, np.nan)
+
+    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
+        return self._table.flags(columns, start, rows)

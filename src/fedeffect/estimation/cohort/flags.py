@@ -18,14 +18,38 @@ from fedeffect.study.table import Table
 _AT_ONCE = 16  # flags that are unpacked together
 
 
-@dataclass(frozen=True)
 class Flags:
+    """Those that the table keeps as bits are taken from it. Others, such as two words, are encoded first."""
+
+    def __init__(self, columns: Sequence[Category], table: Table, workspace: Workspace) -> None:
+        places = {column.name: at for at, column in enumerate(columns)}
+        self._table, self._count = table, len(columns)
+        self._stored = {
+            name: (places[name], *columns[places[name]].encode(np.array([0.0, 1.0])).astype(bool))
+            for name, _ in table.flags(places, 0, np.zeros(0, np.intp))
+        }
+        self._rest = sorted({*range(len(columns))} - {at for at, _, _ in self._stored.values()})
+        self._encoded = _Encoded.of([columns[at] for at in self._rest], table, workspace)
+
+    def packed(self, start: int, stop: int, kept: NDArray[np.intp]) -> NDArray[np.uint8]:
+        """(flags, bytes): the bits of the `kept` rows, which count from `start`."""
+        packed = np.empty((self._count, (len(kept) + 7) // 8), np.uint8)
+        packed[self._rest] = self._encoded.packed(start, stop, kept)
+        for name, is_one in self._table.flags(self._stored, start, kept):
+            at, code_of_zero, code_of_one = self._stored[name]
+            varying = is_one if code_of_zero != code_of_one else np.zeros_like(is_one)
+            packed[at] = np.packbits(~varying if code_of_zero else varying)
+        return packed
+
+
+@dataclass(frozen=True)
+class _Encoded:
     columns: Sequence[Category]
     table: Table
     paths: Sequence[Path] = ()
 
     @classmethod
-    def of(cls, columns: Sequence[Category], table: Table, workspace: Workspace) -> "Flags":
+    def of(cls, columns: Sequence[Category], table: Table, workspace: Workspace) -> "_Encoded":
         """Encodes those that no earlier study has."""
         if not (common := Common.of(table, workspace)):
             return cls(columns, table)
@@ -42,7 +66,6 @@ class Flags:
         return cls(columns, table, paths)
 
     def packed(self, start: int, stop: int, kept: NDArray[np.intp]) -> NDArray[np.uint8]:
-        """(flags, bytes): the bits of the `kept` rows, which count from `start`."""
         packed = np.empty((len(self.columns), (len(kept) + 7) // 8), np.uint8)
         start, kept = start - start % 8, kept + start % 8
         for first in range(0, len(packed), _AT_ONCE):

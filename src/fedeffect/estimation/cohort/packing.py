@@ -59,7 +59,7 @@ class Packer:
             prepare_numbers(encoder.encoding, table, workspace)
             stored_rows = int(1.02 * FIT_ROWS * table.rows / rows) if table.rows < 2**32 else table.rows
         columns = Columns(encoder, table, workspace)
-        return cls(question, encoder, table, Flags.of(flags, table, workspace), columns, stored_rows)
+        return cls(question, encoder, table, Flags(flags, table, workspace), columns, stored_rows)
 
     @cached_property
     def _fields(self) -> list[int]:

@@ -5,12 +5,14 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
@@ -22,7 +24,7 @@ from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.versions import content_version, first_layout_version
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import Kind, Values, fold
+from fedeffect.study.table import Flagged, Kind, Values, fold
 
 _MANIFEST = "manifest.json"
 _ATTEMPTS = 3
@@ -49,6 +51,16 @@ class Snapshot:
     def read(self, column: str, start: int, stop: int) -> Values:
         stored = self._column(column)
         return stored.decode(stored.load(self.folder, start, min(stop, self.rows)))
+
+    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
+        bundles: dict[str, dict[str, Column]] = {}
+        for name in columns:
+            if (column := self.manifest.columns.get(name)) and column.bit is not msgspec.UNSET:
+                bundles.setdefault(column.file, {})[name] = column
+        stop = start + int(rows.max(initial=-1)) + 1
+        for file, bundle in bundles.items():
+            stored = Column(file, "uint8").load(self.folder, start, stop).take(rows)
+            yield from ((name, column.is_set(stored)) for name, column in bundle.items())
 
     @cached_property
     def in_first_layout(self) -> "Snapshot":
