@@ -20,21 +20,25 @@ from fedeffect import synth
 from fedeffect.exact import native
 
 SITE = "hospital_01"
+FIRST_ROUND = "Counting the cohort"
 
 
 def with_fedeffect(folder: Path, features: int) -> tuple[float, float, float, int]:
     study = folder / "timed.toml"
     study.write_text(f"features = {features}\n" * bool(features) + (folder / "study.toml").read_text())
     command = [sys.executable, "-m", "fedeffect", "run", study, "--sites", folder, "--json"]
-    peak = 0
+    peak, began, ready_s = 0, time.monotonic(), 0.0
     with (folder / "result.json").open("w") as out, (folder / "progress.log").open("w") as log:
         run = psutil.Popen(command, stdout=out, stderr=log)
         while run.poll() is None:
             with suppress(psutil.Error, OSError, IndexError):
                 peak = max([peak, *(_peak_bytes(node) for node in run.children())])
+            if not ready_s and FIRST_ROUND in (folder / "progress.log").read_text():
+                ready_s = time.monotonic() - began
             time.sleep(0.02)
     if run.returncode:
         raise click.ClickException((folder / "progress.log").read_text())
+    print(f"first round after {ready_s:.1f} s")
     effect = json.loads((folder / "result.json").read_text())["effect"]
     return effect["estimate"], effect["low"], effect["high"], peak
 
