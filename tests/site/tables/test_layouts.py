@@ -66,6 +66,7 @@ def test_such_a_study_survives_an_emptied_data_folder_but_not_a_changed_table(tm
 @pytest.mark.parametrize("identifiers", [None, 700, 10**9])
 def test_columns_that_outgrow_their_type_midway_keep_every_value(tmp_path, monkeypatch, identifiers):
     monkeypatch.setattr(readers, "_PIECE_ROWS", 101)
+    monkeypatch.setattr(readers, "_PIECE_ROWS_OF_TEXT", 37)
     monkeypatch.setattr(spill, "_BLOCK_ROWS", 64)
     monkeypatch.setattr(ordering, "RUN_ROWS", 300)
     random, rows = np.random.default_rng(3), 1_003
@@ -88,6 +89,7 @@ def test_keys_that_differ_only_in_their_last_bits_are_still_sorted():
 
 def test_rows_with_no_value_are_dropped_from_every_column(tmp_path, monkeypatch):
     monkeypatch.setattr(readers, "_PIECE_ROWS", 2)
+    monkeypatch.setattr(readers, "_PIECE_ROWS_OF_TEXT", 3)
     filled = {"a": [1, None, None, 4], "b": ["x", "y", None, None], "c": [None, None, 0.5, 2.5]}
     gapped = {name: [None, *cells[:2], None, None, *cells[2:], None] for name, cells in filled.items()}
     gapped["b"][0] = " "

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.site.tables.inference import Tally
-from fedeffect.site.tables.readers import Part, is_text, read_parts
+from fedeffect.site.tables.readers import Part, is_number, is_text, read_parts
 from fedeffect.site.tables.source import Source, TableError
 from fedeffect.study.keys import fold_texts
 from fedeffect.study.model import IDENTIFIER
@@ -121,15 +121,15 @@ class MappedSource:
             cells = self._inferred(name, cells, tally)
         elif name in self._text:
             return self._folded(cells)
-        elif pa.types.is_dictionary(cells.type) and _is_number(cells.type.value_type):
+        elif pa.types.is_dictionary(cells.type) and is_number(cells.type.value_type):
             cells = self._blanked(cells.dictionary_decode())
         elif pa.types.is_dictionary(cells.type):
             levels = self._folded(cells.dictionary)
             cells = pa.DictionaryArray.from_arrays(cells.indices, levels, safe=False)
         else:
-            cells = self._blanked(cells) if _is_number(cells.type) else self._folded(cells)
+            cells = self._blanked(cells) if is_number(cells.type) else self._folded(cells)
         if name in self._scale:
-            if not _is_number(cells.type):
+            if not is_number(cells.type):
                 raise TableError(f"Column {name!r} holds text, so it cannot have a `scale`.")
             cells = pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
         return cells
@@ -190,17 +190,6 @@ def _with_starts(pieces: Iterable[Any]) -> Iterator[tuple[int, Any]]:
 def _column_name(written: str) -> str:
     """The identifier is known by any spelling, so that it is never taken for an ordinary column."""
     return IDENTIFIER if re.fullmatch(r"patient[ _.-]?id", fold(written)) else fold(written)
-
-
-def _is_number(kind: Any) -> bool:
-    tests = (
-        pa.types.is_integer,
-        pa.types.is_floating,
-        pa.types.is_boolean,
-        pa.types.is_decimal,
-        pa.types.is_null,
-    )
-    return any(test(kind) for test in tests)
 
 
 def _is_bytes(kind: Any) -> bool:

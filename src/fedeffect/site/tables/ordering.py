@@ -18,9 +18,9 @@ from fedeffect.site.tables.columns import Column, put_in_place, write_at
 from fedeffect.study.keys import content_hashes, separate_twins
 
 KEYS = Column("keys", "uint64")
-RUN_ROWS = 1 << 18
-_DEALT_TOGETHER = 8
-"""Dealing copies a file. With a few at a time, the copies need little room and reuse the same memory."""
+RUN_ROWS = 1 << 19
+_DEALT_BYTES = 32
+"""Of each row at a time. Dealing makes copies, which then need little room and reuse the same memory."""
 
 Span = tuple[int, int]
 
@@ -111,8 +111,9 @@ class Sorter:
         counts = np.array([np.bincount(self._buckets(run), minlength=len(runs)) for run in runs])
         edges = np.r_[0, counts.sum(0).cumsum()]
         targets = edges[:-1] + counts.cumsum(0) - counts
-        for first in range(0, len(self._stored), _DEALT_TOGETHER):  # the keys go last
-            columns = self._stored[first : first + _DEALT_TOGETHER]
+        turns = np.cumsum([np.dtype(column.dtype).itemsize for column in self._stored]) // _DEALT_BYTES
+        for turn in np.unique(turns):  # the keys go last
+            columns = list(itertools.compress(self._stored, turns == turn))
             for column in columns:
                 self._dealt(column).touch()
             list(self.pool.map(partial(self._deal_run, columns), runs, counts, targets))

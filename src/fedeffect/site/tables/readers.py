@@ -19,7 +19,8 @@ from fedeffect.study.table import fold
 _BATCH_CELLS = 750_000
 _MAX_BATCH_ROWS = 65_536
 _PART_BYTES = 32 << 20
-_PIECE_ROWS = 131_072
+_PIECE_ROWS = 1 << 19
+_PIECE_ROWS_OF_TEXT = 1 << 16  # a cell may be a long note
 _TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
 _TRANSPORT_RECORD_BYTES = 80
 _STATISTICAL_READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
@@ -54,6 +55,17 @@ def read_parts(source: Source) -> Iterator[Part]:
 def is_text(source: Source) -> bool:
     """Whether the source's cells all come as text, with no types of their own."""
     return (source.path or "").lower().endswith(TEXT_SUFFIXES)
+
+
+def is_number(kind: Any) -> bool:
+    tests = (
+        pa.types.is_integer,
+        pa.types.is_floating,
+        pa.types.is_boolean,
+        pa.types.is_decimal,
+        pa.types.is_null,
+    )
+    return any(test(kind) for test in tests)
 
 
 def signature(source: Source) -> object:
@@ -119,6 +131,7 @@ class _ParquetFile:
         schema, texts = self._metadata.schema.to_arrow_schema(), (pa.string(), pa.large_string())
         self._labels = [each.name for each in schema if each.type in texts and fold(each.name) != IDENTIFIER]
         self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
+        self._numbers = {each.name for each in schema if is_number(each.type)}
         self.names: list[str] = [*schema.names, *self._constants]
 
     def column(self, position: int) -> Iterator[Any]:
@@ -127,7 +140,8 @@ class _ParquetFile:
             for start in range(0, rows, _PIECE_ROWS):
                 yield pa.repeat(self._constants[name], min(_PIECE_ROWS, rows - start))
         else:
-            for batch in self._reader().iter_batches(_PIECE_ROWS, columns=[name], use_threads=False):
+            length = _PIECE_ROWS if name in self._numbers else _PIECE_ROWS_OF_TEXT
+            for batch in self._reader().iter_batches(length, columns=[name], use_threads=False):
                 yield batch.column(batch.schema.names.index(name))
 
     def _reader(self) -> Any:
