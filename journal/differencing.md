@@ -110,6 +110,50 @@ sets would refuse 13 against 15 in unrelated cohorts. The cohorts before the dro
 On the trial's seven studies, the sites declined are the same as in the table above, and no subgroup is lost. The
 times and sizes above are from before these shelves, which hold each group again for each outcome column.
 
+## Padding with patients who had no event
+
+`n < 900` and `n <= 900 OR (n > 3000 AND died = 0)` are hundreds of patients apart, and their deaths differ by patient 900's.
+The censored pad a survival study in the same way, and need no outcome column to pick them.
+
+| Option | Verdict |
+|---|---|
+| Refuse when the events differ by 1 to 10 | Refused exactly if patient 900 died, so the refusal is the leak |
+| Refuse at 0 to 10 | A rare outcome could never be asked in a second cohort |
+| Forbid outcome columns in groups | `days > 0` and the stroke trial's known outcomes are ordinary cohorts |
+| Compare the rows that are in whatever the outcome | `AND died IN (0, 1)` empties that set |
+| **Compare frames: the group if everyone had the same outcome** | Chosen. It does not depend on who had the event |
+
+The losers were reasoned through, not built. A frame is the group on a table whose outcome columns all hold one donor row's
+values, with a donor for each pattern of answers to the group's tests. So the parser, three-valued logic and landmarks needed
+no second version. Frames go on the shelves of recorded parts, so an old history protects against them. Comparing a group's
+frames with each other also closed a leak that was not on the list: `n < 900 OR (n = 900 AND died = 1)` was answered if and only
+if that patient lived.
+
+Survival groups are also compared without their censored. That can withhold a subgroup with under 11 uncensored patients in an
+arm, which depends a little on events. It cannot decline a site's first study.
+
+Framing every column would stop padding by any of them, but would hold each clause of each condition to the rule, and
+`age >= 18` is three patients from many tables. So a column that implies the outcome, unknown to the site, still pads. And nothing in
+a column's values tells `died = 1 AND n = 900` from `stroke = 1 AND fatal = 1`. Only the policy's roles can.
+
+## A modifier's levels are subgroups
+
+The Score round sums over each level, and a subgroup one patient away gave that patient's cost to within 5%. Levels now join the
+check. The commonest is left out: with a rare third level, recording both large ones would make each a known set, and
+their difference from the whole is the rare one.
+
+| After both changes | Before | After |
+|---|---|---|
+| Meridian's 200 studies at its three smallest sites: declined, subgroups withheld | | 0, 0 |
+| The same at a tenth of the size | 0, 670 | 0, 670 |
+| The trial's five studies of all patients, with five modifiers: declined, modifiers withheld of 800 | 0, 0 | 0, 6 |
+| CPU-s to sketch 8M rows and five subgroups, on a shared core | 0.67 | 0.72 |
+| With two flags as modifiers | 0.65 | 0.81 |
+| Survival | 0.93 | 1.38 |
+| Survival among `days > 0`, which has two frames | 1.05 | 2.52 |
+
+With the core to itself, the first timing was 0.24 s before and 0.27 s with frames and censoring added.
+
 ## Wrong guesses
 
 - That exact repeats could be skipped by comparing conditions' text. The same rows are asked for in many words, and

@@ -122,7 +122,7 @@ The rows are those of `tests/estimation/pipeline/wards.py`, and DoubleML had the
 ## What is not protected
 
 An arm's event total can be derived however small it is, since withholding it would select sites by their outcomes.
-So can the events between two points of a survival curve. A sum of squares shows roughly how large one extreme outcome
-was. Cosines of a modifier with few distinct values could count its rare values, so such a modifier gets none.
+So can the events between two points of a survival curve. An extreme outcome is blurred: see [one-patient](one-patient.md).
+Cosines of a modifier with few distinct values could count its rare values, so such a modifier gets none.
 A combination of basis terms can be nearly, but not exactly, zero for all but an outlier. Products of two terms
 in the Gram matrix, other than a number's square and pairs of flags, are not searched, and may count a rare value.

@@ -5,6 +5,7 @@ import pytest
 
 from fedeffect.estimation.nuisance import triangle
 from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.pairs import Crossing, safe_factor
 from fedeffect.estimation.protocol import Limits
 from tests.estimation.nuisance.network import checked_answer, make_site, make_sites, problem, rounds
 
@@ -64,3 +65,19 @@ def test_the_few_treated_patients_with_a_flag_cannot_be_counted(request_):
 
     assert [treated(few, UNPROTECTED) for few in (1, 10)] == pytest.approx([1, 10], abs=0.3)
     assert [treated(few) for few in (1, 10, 11)] == pytest.approx([0, 0, 11], abs=0.3)
+
+
+def test_among_many_rare_flags_a_newton_step_neither_overshoots_nor_stalls():
+    random = np.random.default_rng(0)
+    frailty = random.gamma(3, 1 / 3, ROWS)
+    flags = random.random((150, ROWS)) < random.uniform(0.006, 0.03, (150, 1)) * frailty
+    number = random.normal(size=ROWS)
+    hinges = [np.maximum(number - knot, 0) for knot in np.linspace(-1, 2, 10)]
+    terms = np.vstack([np.ones(ROWS), hinges, flags])
+    holds, true = (terms != 0) * 1.0, terms @ terms.T
+    patients = np.array([holds @ holds.T, 0 * true], np.int32)
+    factor = safe_factor(true, Crossing(patients, (terms == holds).all(axis=1), np.arange(len(terms))), 11)
+    sent = factor @ factor.T
+    assert np.median(np.diag(sent)[11:] / np.diag(true)[11:]) < 1.15
+    together = np.r_[-flags.mean(axis=1).sum(), np.zeros(10), np.ones(150)]
+    assert together @ sent @ together == pytest.approx(together @ true @ together, rel=0.15)

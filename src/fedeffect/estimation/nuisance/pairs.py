@@ -20,8 +20,11 @@ from fedeffect.estimation.nuisance.terms import Columns, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.random import Stream
 
 _JITTER = 1e-6
+_POOLED_PAIRS = 20
+_TURNED, _ITERATIONS = 16, 24
 
 
 @dataclass(frozen=True)
@@ -74,19 +77,49 @@ def crossings(
 def safe_factor(curvature: Floats, crossing: Crossing, least: int) -> Floats:
     """The Cholesky factor of the curvature without its small cells.
 
-    Replacing entries can leave it indefinite. So the terms concerned get one more patient's worth on the
-    diagonal, or four, or sixteen, until it is not.
+    Replacing entries can leave it indefinite. A ridge of a few patients' worth on the terms concerned mends
+    that. One that had to be large would damp every rare flag, so the few worst directions are turned first.
     """
     matrix = curvature if least == 1 else without_small_cells(curvature, crossing, least)
     patient = linalg.diagonal(matrix) / np.maximum(np.diagonal(crossing.patients.sum(axis=0)), least)
-    ridge = (matrix != curvature).any(axis=1) * np.maximum(2 * patient, _JITTER)
+    patient = (matrix != curvature).any(axis=1) * np.maximum(patient, _JITTER)
+    factor, patients = _ridged(matrix, patient, 8)
+    if patients > 8:
+        factor, _ = _ridged(matrix + _turning(factor, np.sqrt(patient), patients), patient, 2)
+    return factor
+
+
+def _ridged(matrix: Floats, patient: Floats, growth: int) -> tuple[Floats, int]:
+    """The factor with the least ridge that serves, and how many patients' worth that is."""
+    patients = growth
     while True:
         try:
-            return factorise(matrix, ridge + _JITTER)
+            return factorise(matrix, patients * patient + _JITTER), patients
         except linalg.NotPositiveDefinite:
-            if not 0 < ridge.max() < 1e12:
+            if patients > 2**30:
                 raise
-            ridge *= 2
+            patients *= growth if patients < 64 else 2
+
+
+def _turning(factor: Floats, scale: Floats, patients: int) -> Floats:
+    """What to add to a matrix M so that its most negative eigenvalues change sign.
+
+    With S = diag(scale), `factor` is that of M + patients S^2. Subspace iteration finds the largest
+    eigenvalues of S (M + patients S^2)^-1 S, each of which is 1 / (an eigenvalue of M + patients).
+    """
+    axes = (
+        Stream("turning").normal((len(scale), min(_TURNED, int(np.count_nonzero(scale)))))
+        * (scale > 0)[:, None]
+    )
+    for _ in range(_ITERATIONS):
+        half = linalg.solve_lower(factor, scale[:, None] * axes)
+        axes = scale[:, None] * linalg.solve_upper(factor.T, half) * patients
+        axes = linalg.solve_lower(factorise(linalg.matmul(axes.T, axes), np.zeros(axes.shape[1])), axes.T).T
+    half = linalg.solve_lower(factor, scale[:, None] * axes)
+    values, vectors = linalg.eigh(linalg.matmul(half.T, half))
+    below = np.maximum(patients - 1 / np.maximum(values, 1 / patients), 0.0)
+    turned = scale[:, None] * linalg.matmul(axes, vectors) * np.sqrt(2 * below)
+    return linalg.matmul(turned, turned.T)
 
 
 def without_small_cells(curvature: Floats, crossing: Crossing, least: int) -> Floats:
@@ -101,10 +134,14 @@ def without_small_cells(curvature: Floats, crossing: Crossing, least: int) -> Fl
     alone, inner = matrix[:, always], np.flatnonzero((crossing.base != 0) & ~rare)
     within = crossing.flag & (each[:, None] - both < least)
     neither = crossing.flag & crossing.flag[:, None] & (everyone - each - each[:, None] + both < least)
-    by_chance = np.outer(each.astype(np.float64), each) < least * everyone
     replaced = np.select(
         [both < least, within, within.T, neither],
-        [_independent(matrix, crossing.arm) * by_chance, alone, alone.T, alone + alone.T - alone[always]],
+        [
+            _independent(matrix, crossing.arm) * _affinity(both, least),
+            alone,
+            alone.T,
+            alone + alone.T - alone[always],
+        ],
         matrix,
     )
     matrix[np.ix_(inner, inner)] = replaced[np.ix_(inner, inner)]
@@ -121,6 +158,24 @@ def _without_small_arms(curvature: Floats, crossing: Crossing, least: int) -> Fl
     lean = np.where(enough.any(axis=0), enough[1] * 2.0 - 1, usual)
     total = curvature[np.ix_(crossing.base, crossing.base)]
     return np.where(signed & ~enough.all(axis=0), lean * total, curvature)
+
+
+def _affinity(both: NDArray[np.int64], least: int) -> Floats:
+    """Patients over those expected by chance, pooled over the small pairs that expect about as many.
+
+    Rare diagnoses go together, and leaving that out would make a Newton step overshoot. A pool of too few
+    pairs is taken as unrelated, or as exclusive if chance would have filled its cells.
+    """
+    each = np.diagonal(both)
+    expected = np.outer(each, each) / max(both[0, 0], 1)
+    pools = np.frexp(np.maximum(expected * expected, 2.0**-20))[1] + 20
+    small = np.tril(both < least, -1) & (each >= least) & (each >= least)[:, None]
+    pairs, seen, chance = (
+        np.bincount(pools[small], weights, pools.max() + 1)
+        for weights in (None, both[small], expected[small])
+    )
+    pooled = (pairs >= _POOLED_PAIRS) & (seen >= _POOLED_PAIRS * least)
+    return np.where(pooled[pools], coarse(seen / np.maximum(chance, 1.0), 5)[pools], expected < least)
 
 
 def _independent(matrix: Floats, arm: int) -> Floats:
