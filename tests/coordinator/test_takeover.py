@@ -58,6 +58,21 @@ def test_a_driver_that_is_alive_but_cannot_work_is_passed_over(simulated, fault)
         assert (await net.analyst.until(study, within_s=150)).state == "published"
 
 
+def test_a_slow_disk_drives_last_unless_every_disk_is_slow(simulated):
+    @simulated
+    async def _(net):
+        await net.start(THREE)
+        machines = list(net.world.machines.values())
+        for slow, named in (machines[:1], {"a"}), (machines, set()), ([], set()):
+            for machine in machines:
+                machine.disk_s = 0.6 if machine in slow else 0.001
+            await net.analyst.until(await net.analyst.submit(str(len(slow))))
+            await asyncio.sleep(1)
+            assert all(machine.run.coordinator.gossip.slow_disks() == named for machine in machines)
+            drivers = {net.driver_of(str(study)).name for study in range(30)}
+            assert drivers == set("abc") - named
+
+
 def test_sites_that_each_reach_one_coordinator_take_part_though_two_cannot_talk(simulated):
     @simulated
     async def _(net):

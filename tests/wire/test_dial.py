@@ -130,3 +130,24 @@ async def test_a_site_cannot_pose_as_a_coordinator(dial):
     dialler = await dial(sound, role="site", patience_s=0)
     with pytest.raises(Unreachable, match=r"certificate verify failed|no answer"):
         await dialler.fetch(api.SITES)
+
+
+async def says_it_is_slow(request):
+    return web.Response(body=b"slow", headers={api.SLOW_HEADER: "disk"})
+
+
+async def test_a_caller_leaves_a_coordinator_that_says_it_is_slow(dial):
+    dialler = await dial(says_it_is_slow, sound)
+    assert [await dialler.fetch(api.HEALTH) for _ in range(3)] == [b"slow", b"whole", b"whole"]
+
+
+async def test_a_caller_bears_with_a_slow_coordinator_if_it_reaches_no_other(dial):
+    refused = []
+
+    async def refuses(request):
+        refused.append(request.path)
+        return await no_majority(request)
+
+    dialler = await dial(says_it_is_slow, refuses)
+    assert [await dialler.fetch(api.HEALTH) for _ in range(5)] == [b"slow"] * 5
+    assert refused.count(api.HEALTH.path) == 1

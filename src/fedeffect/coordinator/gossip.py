@@ -23,6 +23,8 @@ GONE_S = 1.0
 CLAIMS_AT_ONCE = 64
 GATHER_S = 0.01
 """News waits this long for company, so that a thousand answers do not make a thousand messages."""
+SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
+"""A disk is slow if a write takes this long, and this many times as long as on another coordinator."""
 
 
 class Ask(msgspec.Struct, frozen=True):
@@ -40,6 +42,7 @@ class News(msgspec.Struct, frozen=True):
     busy: tuple[str, ...]
     entries: list[Entry]
     sightings: Sightings
+    write_s: float = 0.0
 
 
 class Peers(Protocol):
@@ -77,6 +80,7 @@ class Gossip:
         self.busy: Collection[str] = ()
         self.changed = Signals()
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
+        self._write_s: dict[str, float] = {}
         self._outboxes: dict[str, deque[_Ballot]] = {peer: deque() for peer in self.others}
         self._posted = Signals()
 
@@ -84,10 +88,16 @@ class Gossip:
         """This coordinator, and the others that have just said that they are ready."""
         return [self.name, *(peer for peer, (at, _) in self._heard.items() if now() - at < GONE_S)]
 
+    def slow_disks(self) -> set[str]:
+        """Those who should leave sites and studies to the others. They are never all of them."""
+        times = {name: self._write_s.get(name, 0.0) for name in self.alive()}
+        limit_s = max(SLOW_WRITE_S, SLOWER_DISK * min(times.values()))
+        return {name for name, write_s in times.items() if write_s > limit_s}
+
     def rank(self, study: str) -> int:
         """This coordinator's turn to drive a study, by rendezvous hashing: a death moves only its share."""
         order = sorted(self.alive(), key=lambda name: hashlib.sha256(f"{study}/{name}".encode()).digest())
-        return order.index(self.name)
+        return sorted(order, key=self.slow_disks().__contains__).index(self.name)
 
     def busy_elsewhere(self, study: str) -> bool:
         return any(study in busy for at, busy in self._heard.values() if now() - at < GONE_S)
@@ -98,7 +108,10 @@ class Gossip:
         await asyncio.sleep(GATHER_S)
         entries = self._board.since(ask.position if ask.run == self._run else 0)
         sightings = self._presence.sightings(now()) if ask.sightings else {}
-        return News(self._run, self._board.position, self.ready, tuple(self.busy), entries, sightings)
+        write_s = self._write_s[self.name] = self._ledger.status().write_s
+        return News(
+            self._run, self._board.position, self.ready, tuple(self.busy), entries, sightings, write_s
+        )
 
     async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
         run, position, sighted_at = "", 0, now() - BEAT_S
@@ -111,7 +124,7 @@ class Gossip:
                 self._heard.pop(peer, None)
                 await asyncio.sleep(BEAT_S)
                 continue
-            run, position = news.run, news.position
+            run, position, self._write_s[peer] = news.run, news.position, news.write_s
             if news.ready:
                 self._heard[peer] = now(), news.busy
             else:

@@ -41,6 +41,8 @@ class Status:
     epoch: int
     waiting_for: str | None
     """Why this replica is not serving, as a sentence."""
+    write_s: float = 0.0
+    """The quickest of its last few writes of records. One stall does not show in it, but a slow disk does."""
 
 
 class View(Protocol):

@@ -140,8 +140,9 @@ class Replica:
 
     def status(self) -> Status:
         serving = self._serving()
+        write_s = min(self._term.writes_s) if self._term else 0.0
         reason = None if serving else self._trouble()
-        return Status(self.mesh.name, self.mesh.names, serving, self.store.installed, reason)
+        return Status(self.mesh.name, self.mesh.names, serving, self.store.installed, reason, write_s)
 
     def _trouble(self) -> str:
         heard, names = self.membership.heard, self.mesh.names

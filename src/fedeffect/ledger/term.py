@@ -1,7 +1,7 @@
 """A replica's work within one installed epoch: majority writes, and learning what is durable."""
 
 import asyncio
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any, Protocol, TypeVar
@@ -56,6 +56,7 @@ class Term:
         self._disk, self._stored = disk, stored
         self._waiting: dict[asyncio.Future[Any], None] = {}
         self._unwritten: list[Record] = []
+        self.writes_s = deque([0.0], maxlen=3)
         self._commit = Shared(mesh.tasks, self._write)
         self._pulls = {name: Shared(mesh.tasks, partial(self._pull, name)) for name in epoch.members}
         self.cursors = dict.fromkeys(epoch.members, 0)
@@ -122,7 +123,11 @@ class Term:
 
     async def _write(self) -> None:
         records, self._unwritten = self._unwritten, []
-        self._stored(await self._disk(self.store.put, self.nonce, records))
+        clock = asyncio.get_running_loop().time
+        began = clock()
+        if new := await self._disk(self.store.put, self.nonce, records):
+            self.writes_s.append(clock() - began)
+        self._stored(new)
 
     def tail(self, after: int) -> list[tuple[int, str]]:
         entries = self.store.rows.after(max(after, self.store.base), TAIL_PAGE)

@@ -26,6 +26,8 @@ MAX_HOLD_S = 3.0
 BEAT_HEADER = "Fedeffect-Beat"
 BEAT_S = (0.55, 3.5)
 """The bounds of that header: how many seconds a site should let a call take before it checks with a ping."""
+SLOW_HEADER = "Fedeffect-Slow"
+"""Present if this coordinator is much slower than another. A caller should try the next one first."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Sentence = Annotated[str, Meta(max_length=1000)]

@@ -5,6 +5,7 @@ is idempotent; the first answer wins, and its coordinator is used from then on.
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Callable, Coroutine, Mapping
 from pathlib import Path
@@ -29,6 +30,8 @@ SECOND_OPINION_S = 1.0
 """A coordinator with a slow disk still answers pings, so a person's overdue call also goes to one other.
 Sites' calls do not: a thousand of them, doubled, would turn a busy spell into an overload."""
 LARGE_BODY_BYTES = 64 << 10
+BEAR_WITH_S = 30.0
+"""A caller leaves a coordinator that says it is slow, but no more often than this: it may reach no other."""
 
 
 class Unreachable(Exception):
@@ -46,7 +49,7 @@ class Dialler:
         random.shuffle(self._urls)  # so that a dead coordinator's callers spread over the others
         self._context = home.client_context()
         self._patience_s = patience_s
-        self._preferred = 0
+        self._preferred, self._left_at = 0, -math.inf
         self._is_site = home.credential().identity.role == "site"
         self._first_beat_s = BEAT_S[1] if self._is_site else BEAT_S[0]
 
@@ -112,14 +115,23 @@ class Dialler:
             lambda line: line.request(method, path, read, **options),
             is_large=len(options["data"] or b"") > LARGE_BODY_BYTES,
         )
+        first = self._preferred
         try:
-            winner, answer = await race.run(self._lines, self._preferred, self._patience_s, due_s)
+            winner, answer = await race.run(self._lines, first, self._patience_s, due_s)
         finally:
             await race.stop()
-        self._preferred = self._lines.index(winner)
+        self._prefer(self._lines.index(winner), first)
         for line in self._lines:
             line.beat_s = winner.beat_s
         return answer.result()
+
+    def _prefer(self, winner: int, first: int) -> None:
+        """A call that was already with a slow coordinator does not bring the next ones back to it."""
+        time = asyncio.get_running_loop().time()
+        if winner != first or not self._lines[winner].is_slow:
+            self._preferred = winner
+        elif winner == self._preferred and time > self._left_at + BEAR_WITH_S:
+            self._preferred, self._left_at = (winner + 1) % len(self._lines), time
 
 
 class _Race(Generic[T]):

@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import BEAT_HEADER, PING, Problem
+from fedeffect.wire.api import BEAT_HEADER, PING, SLOW_HEADER, Problem
 
 T = TypeVar("T")
 Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
@@ -44,6 +44,7 @@ class Line:
     def __init__(self, url: str, session: aiohttp.ClientSession, beat_s: float) -> None:
         self.url, self._session, self.beat_s = url, session, beat_s
         self.pinged_at = -math.inf
+        self.is_slow = False
         self.cuts = 0
         """Pings that were never answered at all."""
         self._clock = asyncio.get_running_loop().time
@@ -62,6 +63,7 @@ class Line:
                 self._connect_s = CONNECT_S[0]
                 self._slowness_s = min(self._slowness_s, self._clock() - began)
                 self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
+                self.is_slow = SLOW_HEADER in response.headers
                 await _raise_for_status(response)
                 return await read(response)
         except (aiohttp.ClientError, TimeoutError) as error:

@@ -23,6 +23,7 @@ _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
 class Door:
     def __init__(self, parts: Parts, metrics: Metrics) -> None:
         self._mirror, self._presence, self._metrics = parts.mirror, parts.presence, metrics
+        self._gossip = parts.gossip
         self._app = web.Application(client_max_size=api.MAX_JSON_BYTES)
 
     def add(self, handlers: Mapping[api.Route, Handler], *, sync_first: bool) -> None:
@@ -88,6 +89,8 @@ class Door:
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
         if held.identity.role == "site":
             response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.2f}"
+        if self._gossip.name in self._gossip.slow_disks():
+            response.headers[api.SLOW_HEADER] = "disk"
         return response
 
     def _require_standing(self, held: pki.Credential) -> None:
