@@ -56,6 +56,8 @@ def report_rounds(logs: Iterable[Path]) -> None:
             sent[event["study"], event["site"]] += event["bytes"]
         elif event["level"] != "INFO" or event["event"] == "straggler":
             complaints[event["event"]] += 1
+            if "exc_info" in event and complaints[event["event"]] == 1:
+                print(event["exc_info"])
     _print_rounds(stages.values())
     if sent:
         print("median kB, by round:", {number: round(median(kb)) for number, kb in sorted(sizes.items())})

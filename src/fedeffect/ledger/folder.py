@@ -6,6 +6,7 @@ import secrets
 import shutil
 import sqlite3
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -47,15 +48,25 @@ def _store(folder: Path) -> Iterator[Store]:
             "pragma journal_mode = wal; pragma synchronous = full; pragma cache_size = -65536;"
             "pragma journal_size_limit = 67108864"
         )
+        reader.execute("pragma cache_size = -65536")
         if writer.execute("select count(*) from sqlite_schema").fetchone() == (0,):
             writer.executescript(SCHEMA)
         if (version := writer.execute("pragma user_version").fetchone()[0]) != FORMAT:
             raise LedgerError(f"{folder} has format {version}, and this version reads format {FORMAT}")
-        if writer.execute("pragma integrity_check(1)").fetchone() != ("ok",):
-            raise Damaged
         for synced in (folder, folder.absolute().parent):
             sync_path(synced)
-        yield Store(writer, reader, secrets.token_hex(12))
+        yield _checked(writer, reader)
+
+
+def _checked(writer: sqlite3.Connection, reader: sqlite3.Connection) -> Store:
+    """SQLite checks its pages while the store checks its records. With years of them, each takes seconds."""
+    with ThreadPoolExecutor(1) as thread:
+        pages = thread.submit(lambda: reader.execute("pragma integrity_check(1)").fetchall())
+        try:
+            return Store(writer, reader, secrets.token_hex(12))
+        finally:
+            if pages.result() != [("ok",)]:
+                raise Damaged
 
 
 def _is_damage(error: Exception) -> bool:

@@ -23,10 +23,14 @@ class Record(Struct, frozen=True, array_like=True):
     working_files: tuple[str, ...] = ()
 
     def fingerprint(self) -> bytes:
-        return hashlib.sha256(msgpack.encode(self)).digest()[:16]
+        return fingerprint_of(msgpack.encode(self))
 
     def needs(self, *, released: bool = False) -> tuple[str, ...]:
         return self.files if released else self.files + self.working_files
+
+
+def fingerprint_of(body: bytes) -> bytes:
+    return hashlib.sha256(body).digest()[:16]
 
 
 def bucket_of(key: str) -> int:

@@ -8,7 +8,7 @@ from typing import Any
 from msgspec import DecodeError, msgpack
 
 from fedeffect.ledger.interface import Unavailable
-from fedeffect.ledger.record import Record
+from fedeffect.ledger.record import Record, fingerprint_of
 
 FORMAT = 1
 SCHEMA = f"""
@@ -56,8 +56,8 @@ class Rows:
 
     def decode(self, fingerprint: bytes, body: bytes) -> Record:
         try:
-            if (record := _DECODER.decode(body)).fingerprint() == fingerprint:
-                return record
+            if fingerprint_of(body) == fingerprint:
+                return _DECODER.decode(body)
         except (DecodeError, TypeError, UnicodeDecodeError):
             pass
         self.damaged = True
