@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
@@ -14,8 +15,9 @@ from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.sample import Sample, each_fold, with_arm
+from fedeffect.estimation.nuisance.search import local
 from fedeffect.estimation.nuisance.terms import Map
-from fedeffect.exact.maths import Floats, expit
+from fedeffect.exact.maths import Floats, expit, logit, total
 from fedeffect.exact.message import Message
 
 _CALIBRATION_ROWS = 32768
@@ -59,6 +61,23 @@ class Predictor:
 
 def correct(request: Message, cohort: Cohort) -> Predictor:
     design = Design.of(request)
+    predictor = _corrected(design, cohort)
+    if own := local.own_terms(design, cohort, partial(_guiding, predictor)):
+        return _corrected(replace(design, own=own), cohort)
+    return predictor
+
+
+def _guiding(predictor: Predictor, rows: Rows) -> Floats:
+    """The guiding models' cross-fitted linear predictors, averaged over the arms."""
+    means, found = predictor.predict(rows).means, []
+    for model in predictor.models:
+        if model.guides:
+            mean = total(means[model.name], axis=0) / 2 if model.by_arm else means[model.name]
+            found.append(logit(mean) if model.link == "logistic" else mean)
+    return np.array(found)
+
+
+def _corrected(design: Design, cohort: Cohort) -> Predictor:
     plan, columns, models = design.plan, design.columns, design.models
     terms = design.terms + seeded_terms(columns, plan.seeded(len(design.learned)), plan.problem.seed)
     head, whole = columns.compile(design.terms), columns.compile(terms)

@@ -56,6 +56,7 @@ class Design:
     candidates: Floats = field(default_factory=lambda: np.zeros((0, 0, 0)))
     departures: tuple[float, ...] = ()
     reach: int = 0
+    own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
 
     @classmethod
     def of(cls, request: Message) -> "Design":
@@ -96,7 +97,10 @@ class Design:
 
     @cached_property
     def terms(self) -> list[Term]:
-        return arrange(self.columns, self.ladders, self.learned, min(self.plan.learned // 4, 96))
+        return [
+            *arrange(self.columns, self.ladders, self.learned, min(self.plan.learned // 4, 96)),
+            *self.own,
+        ]
 
     @cached_property
     def prior(self) -> Prior:

@@ -42,19 +42,18 @@ def grow(
     stream: Stream,
 ) -> dict[Term, float]:
     """Terms, best first, each with its worth."""
-    state = _additive(_share(sample, _LEVELS[0][0]), models, columns, ladders)
-    scope = Scope.of(state, _relevant(state), int(sample.known.max()))
+    state = additive(_share(sample, _LEVELS[0][0]), models, columns, ladders)
+    scope = Scope.of(state, by_relevance(state), int(sample.known.max()))
     if room.units:
         state, scores = with_score(replace(state, sample=_share(sample, _LEVELS[1][0])), sample, scope, room)
         scope, room = replace(scope, scores=scores), room._replace(directions=room.directions // 2)
-    found = _stages(state, sample, scope, room, stream)
+    found = stages(state, sample, scope, room, stream, min(sample.stop // _ROWS_PER_GUESS, _MOST_GUESSES))
     return found.terms | dict.fromkeys(found.guesses[: room.terms - len(found.worth)], 0.0)
 
 
-def _stages(state: State, sample: Sample, scope: Scope, room: Room, stream: Stream) -> Found:
+def stages(state: State, sample: Sample, scope: Scope, room: Room, stream: Stream, guesses: int) -> Found:
     found, offered, stage = Found(state, []), list[Term](), 0
-    guesses = min(sample.stop // _ROWS_PER_GUESS, _MOST_GUESSES)
-    for share, stages, wanted, needed in _LEVELS:
+    for share, most, wanted, needed in _LEVELS:
         rows, known = _share(sample, share), len(directions_of(found.state.learned))
         enough = _PROGRESS + rows.stop / _ROWS_PER_PROGRESS
         again = stage > 0 and found.state.sample.stop == rows.stop
@@ -63,7 +62,7 @@ def _stages(state: State, sample: Sample, scope: Scope, room: Room, stream: Stre
         )
         if again and found.gain < enough and wanted <= 0:
             continue
-        for _ in range(stages):
+        for _ in range(most):
             state = refine(replace(found.state, sample=rows), scope.space)
             new = discover(state, scope.space, wanted, stream) if wanted > 0 else []
             state, offered = scope.offers(state, new, offered, mixed=stage >= _FIRST_MIXED_STAGE)
@@ -78,7 +77,7 @@ def _share(sample: Sample, share: float) -> Sample:
     return sample.first(max(int(share * sample.stop), _LEAST_STAGE_ROWS))
 
 
-def _additive(sample: Sample, models: Sequence[Model], columns: Columns, ladders: Sequence[Term]) -> State:
+def additive(sample: Sample, models: Sequence[Model], columns: Columns, ladders: Sequence[Term]) -> State:
     given = arrange(columns, ladders, [], 0)
     state = State(
         columns, sample, models, given, [], np.zeros((len(models), len(given))), np.ones(len(models))
@@ -88,7 +87,7 @@ def _additive(sample: Sample, models: Sequence[Model], columns: Columns, ladders
     return replace(state, coefficients=result.coefficients, dispersion=result.dispersion)
 
 
-def _relevant(state: State) -> list[int]:
+def by_relevance(state: State) -> list[int]:
     """The columns worth searching, by how much their own terms move the additive model."""
     block = state.features(state.given, 16384)
     mean = block.sum(axis=1) / block.shape[1]

@@ -64,8 +64,12 @@ class State:
         fmap = self.columns.compile(terms)
         return np.hstack([fmap.features(block.codes) for block in self.sample.first(rows)])
 
+    @property
+    def losses(self) -> Floats:
+        return self._pass[0] / LOSS_UNIT
+
     def loss(self, dispersion: Floats) -> float:
-        return float(total(self._pass[0] / LOSS_UNIT / dispersion))
+        return float(total(self.losses / dispersion))
 
     @property
     def _errors(self) -> Sequence[NDArray[np.float32]]:

@@ -1,0 +1,100 @@
+"""Terms for one site alone, such as its own protocols, which no shared map can hold.
+
+The site's fitted predictors stand in for the whole map, as two more covariates, so this search starts
+where the fit ended and costs less than the Map round's. It goes past its first stage only if that removes
+bias: what moves the treatment alone is no confounder, and to model it would only add variance. The terms
+never leave the site.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.basis import ladder_terms
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT, Cohort, Covariate, Rows
+from fedeffect.estimation.nuisance.plan import fit_rows, search_rows
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample
+from fedeffect.estimation.nuisance.search.choose import renew
+from fedeffect.estimation.nuisance.search.grow import additive, by_relevance, stages
+from fedeffect.estimation.nuisance.search.offers import Scope
+from fedeffect.estimation.nuisance.search.state import State
+from fedeffect.estimation.nuisance.terms import Columns, Room, Term, column
+from fedeffect.estimation.protocol import Workspace
+from fedeffect.exact.linalg import dot
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.random import Stream
+
+LEAST_ROWS = 20_000
+
+_TRIAL_ROWS = 131_072
+_LEAST_REMOVED = 70.0  # sites with nothing of their own seldom show 50
+_RUNGS, _MOST_RUNGS = 3, 150
+_ROOM = Room(200, 0, 0)
+_SCALE = 0.75 * CODE_UNIT  # codes to a unit of a predictor
+
+
+@dataclass(frozen=True)
+class _Extended:
+    """A cohort with its linear predictors, about their centres, as further covariates."""
+
+    cohort: Cohort
+    predictors: Callable[[Rows], Floats]
+    centres: Floats
+
+    @property
+    def rows(self) -> int:
+        return self.cohort.rows
+
+    @property
+    def workspace(self) -> Workspace:
+        return self.cohort.workspace
+
+    def read(self, start: int, stop: int) -> Rows:
+        rows = self.cohort.read(start, stop)
+        codes = np.rint((self.predictors(rows) - self.centres[:, None]) * _SCALE).clip(
+            -CODE_LIMIT, CODE_LIMIT
+        )
+        return replace(rows, codes=np.vstack([rows.codes, codes.astype(np.int16)]))
+
+
+def own_terms(design: Design, cohort: Cohort, predictors: Callable[[Rows], Floats]) -> tuple[Term, ...]:
+    """None at a small site, nor at the only site, for which the map was made."""
+    plan, problem = design.plan, design.plan.problem
+    if cohort.rows < LEAST_ROWS or not plan.learned or plan.rows <= min(cohort.rows, fit_rows(problem)):
+        return ()
+    guides = tuple(m for m, model in enumerate(problem.models) if model.guides)
+    leading = predictors(cohort.read(0, BLOCK_ROWS))
+    extended = _Extended(cohort, predictors, total(leading) / leading.shape[1])
+    sample = Sample(extended, guides, min(cohort.rows, search_rows(problem)))
+    trial = sample.first(_TRIAL_ROWS)
+    if trial.known.min() < LEAST_ROWS // 4:
+        return ()
+    columns = Columns([*problem.covariates, *[Covariate()] * len(guides)])
+    added = range(columns.numbers - len(guides), columns.numbers)
+    ladders = ladder_terms(columns, min(_RUNGS * columns.numbers, max(_MOST_RUNGS, columns.numbers)))
+    start = additive(trial, [problem.models[m] for m in guides], columns, ladders)
+    relevant = [index for index in by_relevance(start) if index not in added]
+    if not relevant:
+        return ()
+    scope = Scope.of(start, relevant, int(trial.known.max()))
+    found = renew(*scope.offers(start, [], [], mixed=False), _ROOM.terms)
+    if not found.worth or abs(_removed(start, found.state)) < _LEAST_REMOVED:
+        return ()
+    found = stages(found.state, sample, scope, _ROOM, Stream(problem.seed), guesses=0)
+    original = {column(index): column(index - len(added)) for index in scope.flags}
+    terms = (
+        tuple(a._replace(source=original.get(a.source, a.source)) for a in t) for t in found.state.learned
+    )
+    return tuple(term for term in terms if term not in design.terms)
+
+
+def _removed(before: State, after: State) -> float:
+    """The bias that a stage removed, as a chi-square: the product of its changes to the two models."""
+    product = 0.0
+    for block in before.sample:
+        (old, weight), (new, _) = before.residuals(block), after.residuals(block)
+        change = (old - new * (after.dispersion / before.dispersion)[:, None]) / np.sqrt(weight + 1e-3)
+        product += float(dot(change[0], change[-1]))
+    return product

@@ -1,0 +1,83 @@
+"""What the search for terms finds, and what it leaves alone."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.nuisance.basis import ladder_terms
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.estimation.nuisance.sample import Sample
+from fedeffect.estimation.nuisance.search import local
+from fedeffect.estimation.nuisance.search.choose import renew
+from fedeffect.estimation.nuisance.search.grow import additive
+from fedeffect.estimation.nuisance.search.offers import Scope
+from fedeffect.estimation.nuisance.terms import Columns
+from fedeffect.estimation.protocol import Workspace
+from fedeffect.exact.features import Shape
+from tests.estimation.nuisance.network import make_site, make_sites, predictions, problem, remainder, share
+
+
+def linear(x):
+    return 0.5 * x[0] - 0.4 * x[1] + 0.5 * x[6]
+
+
+def protocol(x):
+    return linear(x) + 0.9 * (x[2] > 0.3) * (x[3] < 0.6) * x[7] - 0.7 * (x[4] > 0) * (x[5] > -0.5)
+
+
+def test_idle_candidates_gain_only_what_chance_gives():
+    """The treatment's score on the arm once leaked into every candidate, and gave gains in the hundreds."""
+    study, site = problem(), make_site(100_000, 0, linear)
+    columns = Columns(study.covariates)
+    state = additive(Sample(site, (0, 1), site.rows), study.models, columns, ladder_terms(columns, 18))
+    scope = Scope.of(state, range(columns.treatment), site.rows)
+    assert 0 < renew(*scope.offers(state, [], [], mixed=False), 100, guesses=40).gain < 25
+
+
+def test_a_pocket_is_found_as_a_product_of_bumps():
+    def pocket(x):
+        return linear(x) + 2 * np.exp(-np.square(x[2:5] - [[0.5], [-0.4], [0]]).sum(axis=0))
+
+    shared = share(problem("identity"), make_sites([60_000], pocket, "identity"))
+    best = Design.of(shared.message).learned[0]
+    assert [(atom.source[0][0], atom.shape) for atom in best] == [(j, Shape.BUMP) for j in (2, 3, 4)]
+    assert [atom.start / CODE_UNIT for atom in best] == pytest.approx([0.5, -0.4, 0], abs=0.1)
+
+
+def test_every_item_of_a_long_score_is_found():
+    def score(x):
+        points = np.digitize(np.abs(x[:6]), [0.7, 1.4]).sum(axis=0)
+        return 0.2 * points + 0.9 * (points >= 4) - 1
+
+    shared = share(problem("identity"), make_sites([100_000], score, "identity"))
+    units = shared.message.arrays["nuisance.units"]
+    for column in range(6):
+        cuts = units[units[:, 0] == column + 1, 2] / CODE_UNIT
+        assert all(np.abs(cuts - cut).min() < 0.02 for cut in (-1.4, -0.7, 0.7, 1.4))
+
+
+@pytest.fixture(scope="module")
+def shared():
+    return share(problem(), make_sites([25_000] * 3, linear))
+
+
+def test_a_site_finds_the_rules_that_are_its_own(shared, monkeypatch):
+    site = make_site(60_000, 7, protocol)
+    means = predictions(shared, site).means
+    threaded = predictions(shared, replace(site, workspace=Workspace(site.workspace.folder, threads=3))).means
+    assert all(np.array_equal(means[name], threaded[name]) for name in means)
+    monkeypatch.setattr(local, "LEAST_ROWS", 10**9)
+    assert abs(remainder(means, site)) < 0.2 * remainder(predictions(shared, site).means, site)
+
+
+def test_a_rule_that_moves_only_the_treatment_is_left_out(shared):
+    plain, swayed = make_site(60_000, 7, linear), make_site(60_000, 7, protocol)
+    labels = np.array([swayed.all_rows.labels[0], plain.all_rows.labels[1]])
+    rng = np.random.default_rng(0)
+    labels[1] = rng.random(plain.rows) < np.where(swayed.all_rows.treated, plain.means[1], plain.means[0])
+    site = plain.changed(treated=swayed.all_rows.treated, labels=labels)
+    sizes = [len(nuisance.correct(shared.message, each).fmap) for each in (plain, site, swayed)]
+    assert sizes[0] == sizes[1] < sizes[2]
