@@ -15,7 +15,7 @@ from tests.end_to_end.hospitals import table, write_sites, write_study
 from tests.end_to_end.network import Network, eventually
 from tests.machine import STROKE_TRIAL, needs_public_data
 
-WAITS_FOR_ALL = {"min_patient_share": 0.5, "required": ["north"], "wait_s": 600}
+WAITS_FOR_ALL = {"min_patient_share": 0.5, "required": ["st_marys"], "wait_s": 600}
 
 
 @pytest.fixture
@@ -47,15 +47,15 @@ def test_a_second_study_cannot_single_out_a_patient(network, tmp_path):
 
 
 def test_a_table_replaced_while_the_data_folder_was_lost_is_never_mixed_in(network, tmp_path):
-    network.kill("north")  # holds the study in its first round
+    network.kill("st_marys")  # the others hold under half of the patients, so the first round must wait
     study = network.json("submit", write_study(tmp_path / "s.toml", coverage=WAITS_FOR_ALL), "--key", "k")[
         "study"
     ]
-    eventually(lambda: network.json("show", study)["waiting_for"] == ["north"])
+    eventually(lambda: network.json("show", study)["waiting_for"] == ["st_marys"])
     network.kill("county")
     shutil.rmtree(network.nodes["county"]["data"])
     pq.write_table(table("county")[:1000], network.sites / "county.parquet")
-    for name in ("county", "north"):
+    for name in ("county", "st_marys"):
         network.restart(name)
     result = network.json("submit", tmp_path / "s.toml", "--key", "k", "--wait")
     (county,) = [site for site in result["sites"] if site["site"] == "county"]
