@@ -41,7 +41,8 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
     left, right = floats(a), floats(b)
     if left.shape[-1] != right.shape[-2]:
         raise ValueError(f"cannot multiply shapes {left.shape} and {right.shape}")
-    stack = np.broadcast_shapes(left.shape[:-2], right.shape[:-2])
+    alike = left.shape[:-2] == right.shape[:-2]  # asking NumPy takes longer than a small product
+    stack = left.shape[:-2] if alike else np.broadcast_shapes(left.shape[:-2], right.shape[:-2])
     product = np.zeros((*stack, left.shape[-2], right.shape[-1]))
     if native.kernels:
         native.kernels.matmul(

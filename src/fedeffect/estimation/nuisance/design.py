@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.basis import arrange, ladder_terms, prior_of, used_by
+from fedeffect.estimation.nuisance.deep.features import Course, Deep, DeepColumns
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.newton import Prior
@@ -17,13 +18,13 @@ from fedeffect.estimation.nuisance.terms import Columns, Term, pack, unpack
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
-Task = Literal["search", "curvature", "gradient", "score"]
+Task = Literal["search", "train", "curvature", "gradient", "score"]
 
 _FEW_FOLLOWERS = 3
 _FOLLOWER_WIDTH = 192
 
 
-class Header(msgspec.Struct, frozen=True):
+class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """Enough to check a summary, without unpacking the map. `sizes` counts each model's pooled terms."""
 
     task: Task
@@ -32,6 +33,7 @@ class Header(msgspec.Struct, frozen=True):
     departures: tuple[float, ...]
     reach: int
     sizes: tuple[int, ...]
+    course: Course | None = None
 
     @classmethod
     def of(cls, request: Message) -> "Header":
@@ -45,7 +47,7 @@ class Design:
     Fold k's coefficients never saw fold k's rows. Only the first `width` terms have pooled coefficients.
     A learned term's `worth` is the bit length of its Wald statistic where it was found, or 0 if it only fills
     out the map. `departures` says for each model how far sites stray from the pooled fit, and `reach` is the
-    power of the search, in rows.
+    power of the search, in rows. `deep` is the network, in the few studies that have one.
     """
 
     task: Task
@@ -56,6 +58,7 @@ class Design:
     candidates: Floats = field(default_factory=lambda: np.zeros((0, 0, 0)))
     departures: tuple[float, ...] = ()
     reach: int = 0
+    deep: Deep | None = None
     own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
 
     @classmethod
@@ -72,14 +75,17 @@ class Design:
             request.arrays["nuisance.candidates"],
             header.departures,
             header.reach,
+            Deep(header.course, request.arrays["nuisance.network"]) if header.course else None,
         )
 
     def message(self) -> Message:
         arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
         arrays |= pack(self.learned, self.columns)
-        sizes = tuple(map(len, self.pooled))
+        if self.deep:
+            arrays["network"] = self.deep.weights
+        sizes, course = tuple(map(len, self.pooled)), self.deep.course if self.deep else None
         header = msgspec.to_builtins(
-            Header(self.task, self.plan, self.width, self.departures, self.reach, sizes)
+            Header(self.task, self.plan, self.width, self.departures, self.reach, sizes, course)
         )
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 
@@ -89,7 +95,8 @@ class Design:
 
     @cached_property
     def columns(self) -> Columns:
-        return Columns(self.plan.problem.covariates)
+        covariates = self.plan.problem.covariates
+        return DeepColumns(covariates, self.deep) if self.deep else Columns(covariates)
 
     @property
     def ladders(self) -> list[Term]:
@@ -97,10 +104,9 @@ class Design:
 
     @cached_property
     def terms(self) -> list[Term]:
-        return [
-            *arrange(self.columns, self.ladders, self.learned, min(self.plan.learned // 4, 96)),
-            *self.own,
-        ]
+        heads = self.columns.terms if isinstance(self.columns, DeepColumns) else []
+        shared = arrange(self.columns, self.ladders, heads + self.learned, min(self.plan.learned // 4, 96))
+        return [*shared, *self.own]
 
     @cached_property
     def prior(self) -> Prior:

@@ -88,7 +88,7 @@ def search_room(columns: Columns, rows: int, limits: Limits) -> Room:
 
 def searching_sites(problem: Problem, sizes: Mapping[str, int]) -> tuple[str, ...]:
     """Several large sites, so that no one shapes the map. Where they are small, more are asked."""
-    ranked = _ranked(problem, sizes, SEARCH_ROWS, "search")
+    ranked = ranked_sites(problem, sizes, SEARCH_ROWS, "search")
     best = min(max(sizes.values(), default=0), SEARCH_ROWS)
     able = [site for site in ranked if sizes[site] >= _LEAST_SEARCH_ROWS]
     able = [site for at, site in enumerate(able) if sizes[site] >= best / (30 if at < 3 else 8)]
@@ -122,7 +122,7 @@ def pooled_width(problem: Problem, folds: int, sizes: Mapping[str, int]) -> int:
 
 def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]:
     """Those that can send a vector so wide, largest first; or else all, as their limits may be looser."""
-    ranked = _ranked(plan.problem, sizes, FIT_ROWS, "fit")
+    ranked = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit")
     return [site for site in ranked if _vector_room(plan.folds, sizes[site]) >= width] or ranked
 
 
@@ -138,7 +138,7 @@ def _vector_room(folds: int, rows: int) -> int:
     return int(0.8 * rows * (1 - 1 / folds) / _USUAL.rows_per_entry)
 
 
-def _ranked(problem: Problem, sizes: Mapping[str, int], enough: int, task: str) -> list[str]:
+def ranked_sites(problem: Problem, sizes: Mapping[str, int], enough: int, task: str) -> list[str]:
     """Largest first, up to `enough` rows. Beyond that, a hash spreads different studies' work over the sites
     and spares those with the most rows to score."""
     return sorted(

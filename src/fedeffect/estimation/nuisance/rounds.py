@@ -1,6 +1,7 @@
 """The coordinator's half of the Map and Fit rounds.
 
     Map   a few sites search their rows for terms; the map is the union of their best
+    Map   where terms cannot follow the models, large sites take turns at training a network
     Fit   a few sites fit the map and send their loss's curvature; its minimum is the pooled fit
     Fit   every site large enough sends its exact score there, for one Newton step
 
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance import plan as planning
 from fedeffect.estimation.nuisance import pooling, triangle
+from fedeffect.estimation.nuisance.deep import relay
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.newton import factorise
@@ -59,7 +61,9 @@ def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -
     design, sizes = Design.of(request), memo.meta["sizes"]
     answers = {site: summaries[site].arrays for site in sorted(summaries)}
     if design.task == "search":
-        return _ask_for_curvature(_with_proposals(design, sizes, answers), sizes)
+        return _ask_for_turn(_with_proposals(design, sizes, answers), sizes, sizes)
+    if design.task == "train":
+        return _after_turn(design, memo, answers)
     if design.task == "gradient":
         return _shared(_stepped(design, memo, list(answers.values())))
     sent = [
@@ -87,7 +91,27 @@ def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[s
     merged, count = merge(list(proposals.values())), design.plan.learned
     reach = planning.reach_of(design.plan.problem, [sizes.get(site, 0) for site in proposals])
     worth = np.array(list(merged.values())[:count], np.uint8)
-    return replace(design, learned=list(merged)[:count], worth=worth, reach=reach)
+    deep = relay.start(design.plan.problem, sizes, list(proposals.values()))
+    return replace(design, learned=list(merged)[:count], worth=worth, reach=reach, deep=deep)
+
+
+def _ask_for_turn(design: Design, sizes: Mapping[str, int], willing: Mapping[str, int]) -> Round | Shared:
+    if not design.deep or design.deep.course.done == design.deep.course.turns:
+        return _ask_for_curvature(design, sizes)
+    asked = relay.trainers(design.plan.problem, willing, design.deep.course.done)
+    memo = Message({"sizes": sizes, "willing": willing, "asked": asked})
+    return Round("map", replace(design, task="train").message(), memo, asked)
+
+
+def _after_turn(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> Round | Shared:
+    """A site that missed its turn is not waited for again. If all did, the training ends where it stands."""
+    results = {site: arrays["weights"] for site, arrays in answers.items() if arrays["weights"].any()}
+    sizes, deep = memo.meta["sizes"], design.deep
+    if not (deep and results):
+        return _ask_for_curvature(replace(design, deep=deep if deep and deep.course.done else None), sizes)
+    missing = set(memo.meta["asked"]) - set(results)
+    willing = {site: rows for site, rows in memo.meta["willing"].items() if site not in missing}
+    return _ask_for_turn(replace(design, deep=relay.averaged(deep, list(results.values()))), sizes, willing)
 
 
 def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shared:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance import triangle
 from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_rare_levels
+from fedeffect.estimation.nuisance.deep.turn import take_turn
 from fedeffect.estimation.nuisance.design import Design, Header
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Index, Likelihood
@@ -41,6 +42,8 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
         return {name: ("int16", shape) for name, shape in packed.items()} | {
             "worth": ("uint8", (plan.room.terms,))
         }
+    if header.task == "train" and header.course:
+        return {"weights": ("int16", (header.course.layout.size,))}
     found = {"weight": ("float64", (models,)), "score": ("float64", (plan.folds, size))}
     if header.task == "curvature":
         found["factor"] = "int16", (sum(map(triangle.entries, header.sizes)),)
@@ -73,6 +76,8 @@ def check(request: Message, site: str, summary: Message) -> None:
 
 def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft:
     design = Design.of(request)
+    if design.task == "train" and design.deep:
+        return take_turn(design.plan.problem, design.deep, cohort, limits)
     arrays: Arrays = {name: np.zeros(shape, dtype) for name, (dtype, shape) in shapes(request, site).items()}
     if design.task == "search":
         return _search(design, site, cohort, limits, arrays)

@@ -7,6 +7,7 @@ typedef ptrdiff_t Size;
 enum { BINS = 4096, CODE_LIMIT = 2047, BLANK = -32768 };
 enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127 };
 enum { LINE, RAMP, WAVE, SIGMOID, BUMP, SHAPES };
+enum { LAYER_ROWS = 64, LAYER_LANES = 16 };
 
 typedef enum { DONE, NO_MEMORY, OUT_OF_RANGE } Status;
 
@@ -57,6 +58,11 @@ typedef struct {
                            const uint8_t *members, Size groups, uint64_t *sums, uint64_t *large);
     Status (*short_product)(const int16_t *left, Size lefts, const double *right, Size rights, Size rows, double *sums);
     Status (*short_gram)(const int16_t *values, Size count, Size rows, int64_t *sums);
+    void (*layer_forward)(const float *weights, Size units, Size inputs, const float *values, Size rows,
+                          const float *mix, float *sums, float *curved);
+    void (*layer_backward)(const float *weights, Size units, Size inputs, const float *errors, Size rows,
+                           const float *mix, const float *sums, float *passed, float *pushes);
+    void (*layer_products)(const float *left, Size lefts, const float *right, Size rights, Size rows, double *sums);
 } Kernels;
 
 extern const Kernels avx512_kernels, avx2_kernels, portable_kernels;

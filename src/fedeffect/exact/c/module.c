@@ -6,7 +6,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 5, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 6, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -168,6 +168,24 @@ FUNCTION(short_product, "hfr dmr dfm!") {
 
 FUNCTION(short_gram, "hfr qff!") { return kernels->short_gram(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1)); }
 
+FUNCTION(layer_forward, "fuk fkr f2 fur! fur!") {
+    if (SIZE('r') % LAYER_ROWS) return OUT_OF_RANGE;
+    kernels->layer_forward(ARRAY(0), SIZE('u'), SIZE('k'), ARRAY(1), SIZE('r'), ARRAY(2), ARRAY(3), ARRAY(4));
+    return DONE;
+}
+
+FUNCTION(layer_backward, "fuk fkr f2 fur fur! f2ul!") {
+    if (SIZE('r') % LAYER_ROWS || SIZE('l') != LAYER_LANES) return OUT_OF_RANGE;
+    kernels->layer_backward(ARRAY(0), SIZE('u'), SIZE('k'), ARRAY(1), SIZE('r'), ARRAY(2), ARRAY(3), ARRAY(4), ARRAY(5));
+    return DONE;
+}
+
+FUNCTION(layer_products, "fur fkr duk!") {
+    if (SIZE('r') % LAYER_ROWS) return OUT_OF_RANGE;
+    kernels->layer_products(ARRAY(0), SIZE('u'), ARRAY(1), SIZE('k'), SIZE('r'), ARRAY(2));
+    return DONE;
+}
+
 /* One matrix of a stack. */
 static double *layer(const Py_buffer *stack, Size at) { return (void *)((char *)stack->buf + at * stack->strides[0]); }
 
@@ -251,7 +269,8 @@ static PyMethodDef methods[] = {
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
     METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
-    METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logistic_errors), {NULL},
+    METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logistic_errors),
+    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -5,6 +5,7 @@
 #include "recipes.h"
 
 #include "feature_map.h"
+#include "layers.h"
 #include "linalg.h"
 #include "maths.h"
 #include "rows.h"
@@ -14,4 +15,5 @@ const Kernels KERNELS = {
     features, predict_codes, predict, accumulate, curvature, weigh, histogram,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logistic_errors, encode,
     take, look_up, choose, rounded_sums, short_product, short_gram,
+    layer_forward, layer_backward, layer_products,
 };

@@ -1,0 +1,66 @@
+"""A site's part: one turn at training the network, on rows that it has not yet shown it."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import replace
+from itertools import islice
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.cells import view, without_rare_levels
+from fedeffect.estimation.nuisance.deep.features import Deep, Reader
+from fedeffect.estimation.nuisance.deep.network import BATCH_ROWS, Network
+from fedeffect.estimation.nuisance.deep.training import Batch, Trainer
+from fedeffect.estimation.nuisance.inputs import Cohort, Problem
+from fedeffect.estimation.nuisance.sample import Sample
+from fedeffect.estimation.nuisance.terms import Columns
+from fedeffect.estimation.protocol import Draft, Limits, Part
+from fedeffect.exact.message import Message
+
+_READ_ROWS = 16 * BATCH_ROWS
+
+
+def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> Draft:
+    """The weights after this site's steps, or zeros if it has too few rows to send them.
+
+    An input has a weight in each first unit, so it is muted unless it holds for enough patients for them all.
+    """
+    course, columns = deep.course, Columns(problem.covariates)
+    guides = tuple(m for m, model in enumerate(problem.models) if model.guides)[:2]
+    sample = Sample(cohort, guides, min(cohort.rows, course.rows))
+    least = max(limits.min_cell, math.ceil(course.units[0] * limits.rows_per_entry))
+    (sample,) = without_rare_levels([sample], problem.covariates, least)
+    allowed = view([sample], columns, [(), *((columns.linear(index),) for index in course.inputs)], least)
+    reader = Reader.of(columns, course.inputs)
+    reader = replace(reader, gains=reader.gains * allowed.own[1:, None])
+    blank, steps = Draft(Message(arrays={"weights": np.zeros_like(deep.weights)})), course.rows // BATCH_ROWS
+    if cohort.rows < _READ_ROWS or not allowed.own[0]:
+        return blank
+    network = Network.unpack(course.layout, deep.weights)
+    trainer = Trainer(
+        network,
+        logistic=problem.models[guides[1]].link == "logistic",
+        settle=course.done > 0,
+    )
+    known = np.zeros(len(guides), np.int64)
+    for step, batch in enumerate(islice(_batches(sample, reader, course.done * course.rows), steps)):
+        trainer.learn(batch, 1 - (course.done + step / steps) / course.turns)
+        if step < cohort.rows // _READ_ROWS * (_READ_ROWS // BATCH_ROWS):  # rows not yet counted
+            known += np.count_nonzero(batch.known, axis=1)
+    part = Part("network", len(deep.weights), int(known.min()))
+    if part.entries * limits.rows_per_entry > part.behind:
+        return blank
+    return Draft(Message(arrays={"weights": network.pack()}), {"inputs": allowed.cells}, (part,))
+
+
+def _batches(sample: Sample, reader: Reader, skipped: int) -> Iterator[Batch]:
+    """Round and round the cohort, from so many rows in."""
+    models, block = list(sample.models), skipped // _READ_ROWS
+    while True:
+        start = block % (sample.cohort.rows // _READ_ROWS) * _READ_ROWS
+        rows, block = sample.cohort.read(start, start + _READ_ROWS), block + 1
+        inputs, arm = reader(rows.codes), 2.0 * rows.treated - 1
+        labels, known = rows.labels[models].astype(np.float32), rows.known[models]
+        for at in range(0, _READ_ROWS, BATCH_ROWS):
+            some = slice(at, at + BATCH_ROWS)
+            yield Batch(inputs[:, some], arm[some], labels[:, some], known[:, some])
