@@ -36,7 +36,8 @@ from fedeffect.wire.room import run_with_room
 log = logging.getLogger(__name__)
 
 MAX_WORKERS = 7
-DRAIN_S = 0.5
+DRAIN_S = 0.1
+"""Held polls never end by themselves, and any call that is cut off is simply made again."""
 BACKLOG = 4096
 KEEP_ALIVE_S = 60.0
 

@@ -28,6 +28,8 @@ PLAN_CACHE_BYTES = 256 << 20
 ESTIMATE_CACHE_BYTES = 64 << 20
 AFTER_DEATH_S = 2.0
 """So that a job which exhausts memory is not started again several times a second."""
+DEATHS_IN_A_ROW = 5
+"""A coordinator with no other to take its studies over then fails them, rather than try for ever."""
 FILES_AT_ONCE = 16
 
 
@@ -38,6 +40,8 @@ class Pool:
         # After kill -9, multiprocessing's helper tidies up, and would say so in the middle of a JSON log.
         os.environ.setdefault("PYTHONWARNINGS", "ignore:resource_tracker")
         self._size = size
+        self.deaths = 0
+        """Since a job last succeeded."""
         self._executor = self._new()
 
     def warm(self) -> None:
@@ -46,15 +50,17 @@ class Pool:
     async def run(self, job: Callable[..., T], *arguments: Any) -> T:
         executor = self._executor
         try:
-            return await asyncio.wrap_future(executor.submit(job, *arguments))
+            result = await asyncio.wrap_future(executor.submit(job, *arguments))
         except BrokenProcessPool as error:
             if executor is self._executor:
                 log.error("a worker process died; is this machine short of memory?")
-                self._executor = self._new()
+                self._executor, self.deaths = self._new(), self.deaths + 1
             await asyncio.sleep(AFTER_DEATH_S)
             raise Unavailable("a worker process died") from error
         except (OSError, MemoryError) as error:
             raise Unavailable(f"a worker could not finish: {error!r}") from error
+        self.deaths = 0
+        return result
 
     def close(self) -> None:
         """Jobs have no effect until a stage is written, so nothing is lost by ending them."""
@@ -126,7 +132,9 @@ class Workers:
     async def _run(self, job: Callable[..., T], *arguments: Any) -> T:
         try:
             return await self._pool.run(job, *arguments)
-        except Unavailable:
+        except Unavailable as error:
+            if self._pool.deaths >= DEATHS_IN_A_ROW and len(self._ledger.status().replicas) == 1:
+                raise ComputeError("the coordinator's workers keep dying; is it short of memory?") from error
             raise
         except Exception as error:
             log.exception("the statistics failed")
