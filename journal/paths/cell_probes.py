@@ -79,7 +79,7 @@ def main(name, rows):
         cohort = stack.enter_context(encoded_cohort(question, encoding, table, Limits(), workspace))
         predictor, every = nuisance.correct(message, cohort), cohort.read(0, rows)
         means = predictor.predict(every).means
-        error = nuisance.gauge(message, cohort, predictor).remainder(every, means).error
+        error = nuisance.gauge(cohort, predictor).remainder(every, means).error
     e, *arms = (table.read(f"true_{k}", 0, rows) / UNIT for k in ("propensity", "control", "treated"))
     control, treated = (np.array(arms) - encoding.outcome.centre) / encoding.outcome.scale - means["outcome"]
     fitted = means["treatment"]

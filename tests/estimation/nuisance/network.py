@@ -108,7 +108,7 @@ def predictions(shared, site):
 def gauged(request, site):
     """The site's gauge, and what it says of each row."""
     predictor = nuisance.correct(request, site)
-    gauge = nuisance.gauge(request, site, predictor)
+    gauge = nuisance.gauge(site, predictor)
     return gauge, gauge.remainder(site.all_rows, predictor.predict(site.all_rows).means)
 
 

@@ -34,6 +34,7 @@ def severity(x):
 class Planted:
     """The true models, less so much of `edge` in each."""
 
+    design: Design
     site: network.Site
     treatment: float
     outcome: float
@@ -50,38 +51,38 @@ class Planted:
 
 
 @pytest.fixture(scope="module")
-def request_():
-    return share(problem(), make_sites([20_000], network.rule)).message
+def design():
+    return Design.of(share(problem(), make_sites([20_000], network.rule)).message)
 
 
-def errors(request, site, predictor):
+def errors(site, predictor):
     rows, means = site.all_rows, predictor.predict(site.all_rows).means
     reading = read(predictor.models, means, rows)
-    return probe.fit_probe(Design.of(request), site, predictor, reading).error(rows, reading), means
+    return probe.fit_probe(site, predictor, reading).error(rows, reading), means
 
 
-def measured(request, site, predictor):
-    error, means = errors(request, site, predictor)
+def measured(site, predictor):
+    error, means = errors(site, predictor)
     e = means["treatment"]
     return np.mean(error * (site.all_rows.treated - e) / (e * (1 - e))), network.remainder(means, site)
 
 
-def test_it_measures_a_bias_that_lies_near_the_maps_terms(request_):
+def test_it_measures_a_bias_that_lies_near_the_maps_terms(design):
     site = make_site(ROWS, 1, severity)
-    found, true = measured(request_, site, Planted(site, 0.8, 0.8))
+    found, true = measured(site, Planted(design, site, 0.8, 0.8))
     assert true > 3 * ERROR
     assert 0.6 * true < found < 1.2 * true
 
 
 @pytest.mark.parametrize("wrong", [(0.0, 0.0), (0.8, 0.0), (0.0, 0.8)])
-def test_it_finds_nothing_unless_both_models_are_wrong(request_, wrong):
+def test_it_finds_nothing_unless_both_models_are_wrong(design, wrong):
     sites = [make_site(ROWS, seed, severity) for seed in range(4)]
-    found = np.array([measured(request_, site, Planted(site, *wrong))[0] for site in sites])
+    found = np.array([measured(site, Planted(design, site, *wrong))[0] for site in sites])
     assert abs(found.mean()) < 0.25 * ERROR
     assert found.std() < 0.35 * ERROR
 
 
-def test_a_patients_own_admissions_are_never_paired(request_):
+def test_a_patients_own_admissions_are_never_paired(design):
     """Here each patient's second treatment copies their first outcome, which is no bias of the models."""
     site = make_site(ROWS, 2, severity)
     rows, twice = site.all_rows, np.arange(ROWS) // 2 * 2
@@ -94,17 +95,17 @@ def test_a_patients_own_admissions_are_never_paired(request_):
         codes=rows.codes[:, twice].copy(), treated=treated, labels=labels, lots=rows.lots[twice]
     )
     strangers = site.changed(lots=rows.lots)
-    assert abs(measured(request_, site, Planted(site, 0, 0))[0]) < 0.5 * ERROR
-    assert measured(request_, strangers, Planted(site, 0, 0))[0] > 0.7 * ERROR
+    assert abs(measured(site, Planted(design, site, 0, 0))[0]) < 0.5 * ERROR
+    assert measured(strangers, Planted(design, site, 0, 0))[0] > 0.7 * ERROR
 
 
-def test_threads_blocks_and_sampled_lots_leave_each_rows_figures_alone(request_, monkeypatch):
+def test_threads_blocks_and_sampled_lots_leave_each_rows_figures_alone(design, monkeypatch):
     site = make_site(30_000, 3, severity)
-    predictor = Planted(site, 0.8, 0.8)
+    predictor = Planted(design, site, 0.8, 0.8)
 
     def remainder(site, start=0, stop=None):
         rows = site.read(start, stop)
-        return nuisance.gauge(request_, site, predictor).remainder(rows, predictor.predict(rows).means)
+        return nuisance.gauge(site, predictor).remainder(rows, predictor.predict(rows).means)
 
     whole, piece = remainder(site), remainder(replace(site, workspace=Workspace(Path(), threads=3)), 777, 790)
     assert whole.error.all()
@@ -114,12 +115,12 @@ def test_threads_blocks_and_sampled_lots_leave_each_rows_figures_alone(request_,
     assert np.array_equal(remainder(site).error, 4 * whole.error * (site.all_rows.lots < 15))
 
 
-def test_the_score_loses_what_was_measured_even_if_it_is_the_loss_of_outcomes_that_is_mismodelled(request_):
+def test_the_score_loses_what_was_measured_even_if_it_is_the_loss_of_outcomes_that_is_mismodelled(design):
     site = make_site(2 * ROWS, 4, severity)
-    rows, predictor = site.all_rows, Planted(site, 0.0, 0.8)
+    rows, predictor = site.all_rows, Planted(design, site, 0.0, 0.8)
     x = np.vstack([rows.codes[:6] / CODE_UNIT, rows.codes[6:]])
     known = np.random.default_rng(0).random(site.rows) < 0.6 + 0.38 * edge(x) * (2 * rows.treated - 1)
-    error, means = errors(request_, site.changed(known=np.array([rows.known[0], known])), predictor)
+    error, means = errors(site.changed(known=np.array([rows.known[0], known])), predictor)
     inverse, chance = 1 / np.array([1 - site.propensity, site.propensity]), np.full((2, 1), 0.6)
     plain = observed_response(rows.labels[1], known, rows.treated, means["outcome"], chance, risk=True)
     remedy = Remedy.of(nuisance.Remainder(error, 0 * error), inverse, rows.treated, known / 0.6)
@@ -139,4 +140,4 @@ def test_degenerate_rows_give_a_finite_probe(link):
     unlabelled = site.changed(known=site.all_rows.known & [[True], [False]])
     wild = site.changed(labels=site.all_rows.labels * [[1], [1 if link == "logistic" else 1e15]])
     for odd in (flat, unlabelled, wild):
-        assert np.isfinite(errors(shared.message, odd, nuisance.correct(shared.message, odd))[0]).all()
+        assert np.isfinite(errors(odd, nuisance.correct(shared.message, odd))[0]).all()

@@ -11,14 +11,12 @@ import numpy as np
 
 from fedeffect.estimation.nuisance import probe
 from fedeffect.estimation.nuisance.correction import Predictor
-from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import LOTS, Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.overlooked import Overlooked, fit_overlooked
 from fedeffect.estimation.nuisance.reading import read
 from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.message import Message
 
 BIAS_TERMS = 2
 
@@ -58,13 +56,13 @@ class Gauge:
         return Remainder(error, overlooked)
 
 
-def gauge(request: Message, cohort: Cohort, predictor: Predictor) -> Gauge:
-    design, rows = Design.of(request), cohort.read(0, _SAMPLE_ROWS)
+def gauge(cohort: Cohort, predictor: Predictor) -> Gauge:
+    design, rows = predictor.design, cohort.read(0, _SAMPLE_ROWS)
     means = predictor.predict(rows).means
     reading = read(predictor.models, means, rows)
     overlooked = fit_overlooked(design, rows, means, reading, cohort.rows)
     worthwhile = cohort.rows >= probe.LEAST_ROWS and overlooked.harshness >= _LEAST_HARSHNESS
-    fitted = probe.fit_probe(design, cohort, predictor, reading) if worthwhile else None
+    fitted = probe.fit_probe(cohort, predictor, reading) if worthwhile else None
     sampled = min(-(-LOTS * _READ_ROWS // cohort.rows), LOTS)
     return Gauge(predictor, fitted, overlooked, sampled)
 

@@ -38,9 +38,13 @@ class Predictions:
 
 @dataclass(frozen=True)
 class Predictor:
+    design: Design
     fmap: Map
-    models: Sequence[Model]
     folds: Sequence[_Fold]
+
+    @property
+    def models(self) -> Sequence[Model]:
+        return self.design.models
 
     def predict(self, rows: Rows) -> Predictions:
         outputs = np.empty((len(self.folds[0].bends), len(rows.lots)))
@@ -105,7 +109,7 @@ def _corrected(design: Design, cohort: Cohort) -> Predictor:
         bends = zip(fit_bends(likelihood, result.coefficients), rows, strict=True)
         return _Fold(Linear(np.concatenate(rows)), [bend for bend, own in bends for _ in own])
 
-    return Predictor(whole, models, each_fold(fold_of, folds, cohort, len(head)))
+    return Predictor(design, whole, each_fold(fold_of, folds, cohort, len(head)))
 
 
 def _fit(design: Design, likelihood: Likelihood, fold: int) -> Fit:

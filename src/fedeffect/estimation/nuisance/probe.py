@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.blocks import each_block
 from fedeffect.estimation.nuisance.correction import Predictor
-from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT, Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Gram, Index, Linear
 from fedeffect.estimation.nuisance.newton import factorise
@@ -72,8 +71,9 @@ class Probe:
         return error.clip(-self.largest, self.largest) * reading.slope
 
 
-def fit_probe(design: Design, cohort: Cohort, predictor: Predictor, leading: Reading) -> Probe:
+def fit_probe(cohort: Cohort, predictor: Predictor, leading: Reading) -> Probe:
     """`leading` is of any sample of the cohort."""
+    design = predictor.design
     stop = min(cohort.rows, fit_rows(design.plan.problem))
     recorded = max(int(leading.known.sum()), 1) / len(leading.known)
     size = min(int(recorded * stop) // _ROWS_PER_FEATURE + 2, _MOST_FEATURES)

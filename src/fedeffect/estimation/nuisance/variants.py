@@ -30,7 +30,7 @@ def probe_map(design: Design, size: int, stream: Stream) -> Map:
     linear = linear_terms(columns)[: size // 8]
     given = [(), *linear, *design.ladders[: size // 8]]
     found = [term for term, worth in zip(design.learned, design.worth, strict=True) if worth]
-    found = found[: max(size // 2 - len(given), 0)]
+    found = [*design.own, *found][: max(size // 2 - len(given), 0)]
     parents = found if len(found) >= _LEAST_PARENTS else [*found, *linear]
     variants = _variants(columns, parents, 2 * size, stream) if parents else []
     return columns.compile(list(dict.fromkeys([*given, *found, *variants]))[:size])

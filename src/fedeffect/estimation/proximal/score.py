@@ -30,7 +30,7 @@ class ProximalScorer:
         predictor, self._models = nuisance.correct(request.message, cohort), cohort.models
         self._expansion = Expansion(self._layout, predictor, cohort)
         self._fit = fit_bridges(self._expansion, cohort, Pool.of(request.message), limits)
-        self._gauge = nuisance.gauge(request.message, cohort, predictor)
+        self._gauge = nuisance.gauge(cohort, predictor)
         self.evidence = self._fit.evidence
 
     def __call__(self, block: Block) -> Scores:

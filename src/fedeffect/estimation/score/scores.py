@@ -147,7 +147,7 @@ def plain_response(
 def plain_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
     """For a binary or continuous outcome, with no hidden confounding."""
     predictor = nuisance.correct(request.message, cohort)
-    gauge = nuisance.gauge(request.message, cohort, predictor)
+    gauge = nuisance.gauge(cohort, predictor)
 
     def score(block: Block) -> Scores:
         rows = block.labelled(cohort.models)

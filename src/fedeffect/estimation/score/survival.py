@@ -45,7 +45,7 @@ Hazards = dict[Ending, Hazard]
 def survival_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
     predictor = nuisance.correct(request.message, cohort)
     fitted, most_weight = _fit(predictor, cohort), 1 / least_chance(cohort.rows)
-    gauge = nuisance.gauge(request.message, cohort, predictor)
+    gauge = nuisance.gauge(cohort, predictor)
 
     def score(block: Block) -> Scores:
         rows = block.labelled(cohort.models)
