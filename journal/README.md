@@ -39,6 +39,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [canonical-rows](canonical-rows.md) | Why does a site sort its table once? |
 | [site-node](site-node.md) | What leaves a site, from which version of its table, and in what order? |
+| [site-cost](site-cost.md) | What does a study cost a site, and what can the next one reuse? |
 | [score-summary](score-summary.md) | What can a very small site release safely? |
 | [differencing](differencing.md) | What stops two studies from revealing the patients between them? |
 | [one-patient](one-patient.md) | How are an extreme cost, a blank and a rare pair of traits hidden without bias? |

@@ -72,3 +72,18 @@ with one digest on all four paths. Much of the fall from 507 s came from changes
 The kernels take about a third of the large study's arithmetic, and the rest is spread over many NumPy lines. Threads
 share those badly. From a ready snapshot, one study took 15.0 s on one thread and 11.4 to 14.5 s on two, whereas two
 processes finished two studies in 15.3 s. A busy site would gain more from a process for each study than from more C.
+
+## A second pass, for the Score round
+
+Sites now [use a second process](site-node.md), but the NumPy lines still cost a third of a large site's time: each made a
+pass over a block larger than the cache. The statistics stayed in Python, and the kernels that were added are general ones.
+
+| Kernel | What it replaced | Share of the 8M-row study, before and after |
+|---|---|---|
+| Sums of rounded products, overall and by group | Making 68 rows of products, rounding them, finding their largest, and BLAS | 13% to 6% |
+| Look-ups, products and a Gram matrix in 16 bits | The effect basis in doubles, then split into bytes | 10% to 6% |
+| A row's logistic loss, residual and weight | Fifteen NumPy calls a block | 4% to 1%, at 440,000 rows |
+| Steps, indicators and the arm as byte masks, over shared products of the other atoms | Floats for all | `predict_codes` 135 to 106 ns a row with AVX-512, and 169 to 165 with AVX2; `features` 98 to 91, and 132 to 121 |
+
+Adding 1.5 x 2^26 rounds a product to steps of 2^-26 and leaves their count in the low bits, so the sums are of integers. A product too
+large for that, as a heavy-tailed score's fourth power may be, is marked and summed by the NumPy definition, so nothing is clipped.

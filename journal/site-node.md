@@ -64,6 +64,33 @@ its place in the queue from round to round.
 The digests were the same. These are single runs, and other work shared both cores. Three studies at once on
 8M rows with 4,000 features peaked at 656 MiB.
 
+## Then a second process
+
+The two lanes shared the interpreter's lock. Under a queue the busiest site kept 1.5 of its two cores busy, and some of that was
+spent handing the lock over.
+
+| Eight studies at once; one 449,000-row site, on two cores that its coordinators shared; two runs | All done, s | Core-seconds a study | Peak, MiB |
+|---|---|---|---|
+| Two lanes in one interpreter | 28.0, 29.2 | 5.2, 5.3 | 430 |
+| **The second in a child process** | 22.3, 23.5 | 4.6, 4.7 | 546, 577 |
+
+The child's peak is added to the node's, so their shared libraries count twice. Setting `helper.LEAST_ROWS` above the table's size gives the first row.
+
+| Option | Why not |
+|---|---|
+| Fork for each task | The node has threads, a database and a lock on its log, which a child must not inherit |
+| A fresh process for each task | Its imports take 0.4 s, as long as a Fit round |
+| Every task in a child | A thousand idle sites on one machine would need a second interpreter each, and one study gains nothing |
+| **One child, started by a second task at a site of 100,000 rows, and ended after two idle minutes** | Chosen |
+
+The child has no keys, history or network. It returns a draft, which goes through the gate like any other. If it dies, the node does
+the task alone. Running out of memory used to decline a study, even when the memory was only what earlier tasks had left in the
+allocator. The node now hands that back after each task, and declines only after a second try, alone and on one thread.
+
+Two rules of order came with it. Beside a Score round, the other lane prefers a round that shapes the models, which every other site
+waits for. And work for a study that has already published takes one lane at most. In a simulated week, oldest-first tied with the
+fair tags, so the tags stay. Nothing is pre-empted: a Profile can still wait for the shorter of two running tasks.
+
 ## What a site costs
 
 On a busy shared machine, each of 40 idle sites forked from one parent held 27 MB and used about 6 ms of CPU a

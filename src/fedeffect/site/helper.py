@@ -165,6 +165,8 @@ def _serve() -> None:
             os._exit(0)
 
     threading.Thread(target=listen, daemon=True).start()
+    with suppress(OSError):  # a system that is out of memory should end this process, and not the node
+        Path("/proc/self/oom_score_adj").write_text("1000")
     threadpoolctl.threadpool_limits(1)
     memory.keep_between_blocks()
     while (order := orders.get()).release == RELEASE:

@@ -68,7 +68,17 @@ class Sample:
     @cached_property
     def known(self) -> NDArray[np.int64]:
         """How many rows have each model's label."""
-        return sum((block.known.sum(axis=1) for block in self), np.zeros(len(self.models), np.int64))
+        counts = np.zeros(len(self.models), np.int64)
+        for span in self._spans():
+            if block := self._kept.get(span):
+                counts += np.count_nonzero(block.known, axis=1)
+            else:  # and it is not kept, as nothing else may need it
+                rows = self.cohort.read(*span)
+                counts += np.count_nonzero(rows.known[list(self.models)] & self._inside(rows), axis=1)
+        return counts
+
+    def _inside(self, rows: Rows) -> NDArray[np.bool_]:
+        return (rows.lots % self.folds != self.held_out) | (self.folds == 1)
 
     @property
     def _stride(self) -> int:
@@ -87,7 +97,7 @@ class Sample:
         if block := self._kept.get((start, stop)):
             return block
         rows, models, number = self.cohort.read(start, stop), list(self.models), start // self._stride
-        kept = np.flatnonzero((rows.lots % self.folds != self.held_out) | (self.folds == 1))
+        kept = np.flatnonzero(self._inside(rows))
         codes = with_arm(rows, kept, rows.treated[kept])
         labels = rows.labels[models].take(kept, axis=1).astype(np.float32)
         block = Block(number, codes, labels, rows.known[models].take(kept, axis=1), rows.first[kept])

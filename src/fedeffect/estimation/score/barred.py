@@ -4,6 +4,8 @@ A smooth model fitted to few rows can miss a rule such as "never over 85". So a 
 level, or an end of a number's range, in which one arm has nobody though it should have had many.
 """
 
+from itertools import compress
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -18,8 +20,15 @@ _LEAST_EXPECTED = 20
 
 def code_counts(encoding: Encoding, codes: Codes, treated: Mask) -> NDArray[np.int64]:
     """Rows by covariate, arm and bin. A level is its own bin, and a blank number has the last."""
-    counts, arm = np.empty((len(codes), 2 * _BINS), np.int64), treated * _BINS
-    for row, column, values in zip(counts, encoding.columns, codes, strict=True):
+    counts, arm = np.zeros((len(codes), 2 * _BINS), np.int64), treated * _BINS
+    flags = np.array(
+        [not isinstance(column, Number) and column.size == 2 for column in encoding.columns], bool
+    )
+    bits = np.packbits(codes != 0, axis=1)[flags]
+    for start, rows in ((0, ~treated), (_BINS, treated)):
+        counts[flags, start + 1] = np.bitwise_count(bits & np.packbits(rows)).sum(1)
+        counts[flags, start] = np.count_nonzero(rows) - counts[flags, start + 1]
+    for row, column, values in compress(zip(counts, encoding.columns, codes, strict=True), ~flags):
         if isinstance(column, Number):
             values = np.where(values == BLANK, _BINS - 1, (values + CODE_LIMIT) >> _SHIFT)
         row[:] = np.bincount(values + arm, minlength=2 * _BINS)

@@ -1,0 +1,75 @@
+# What a study costs a site
+
+## The problem
+
+With 200 Meridian studies an hour, the p95 wait was 152 s against a target of 120, from queues at the largest sites. The aim
+was to halve the CPU time of Profile, Fit and Score, and to fill both of a site's cores. [The node's entry](site-node.md) has
+the second half.
+
+`python -m benchmarks.site_rounds` replays one set of requests at sites of several sizes, and prints each round's time and
+digest. The profile at 8M rows was flat: no line had over 12%.
+
+| Share of 11.3 core-seconds, before | % |
+|---|---:|
+| Fitting: curvature, gradient and the local correction | 25 |
+| Encoding the cohort and writing it to disk | 19 |
+| Predicting each row | 16 |
+| Sums for the estimands | 13 |
+| Sums over the effect basis | 10 |
+| Sketches for the differencing check | 6 |
+| The census, the survey of flags, the checks and reading blocks | 11 |
+
+## Work that is no longer done
+
+| Change | Evidence |
+|---|---|
+| **Flags and conditions are kept as bits** beside the snapshot | A study evaluated its conditions four times, in 6% of its time, and studies repeat one another's |
+| **A number is kept as its distinct values and each row's place** | Meridian's 22 numbers have 6 to 810 values each. Reading and encoding took 2.7 ns a value, and a look-up takes 0.4 |
+| **Rows that are only scored are encoded as they are read** | The encoded cohort was 330 MB. Writing it took 0.3 s into pages that the machine had used before, and 1.4 s into fresh ones. The first 800,000 rows, which are read many times, are still stored |
+| **Working files are not synced** | The first round waited for the disk. The node empties them when it starts instead |
+| **Near-repeats** | A study that differs only in subgroups or modifiers gets stored answers for every round but Score. Title and coverage were never in a request |
+| **Curvature is renewed only after a move of 0.1 logits** | The correction's first step moves predictions by 0.01 to 0.05, so its second curvature and one factorisation in four told it nothing |
+
+Listing a number's values costs about 1 s at 8M rows and saves 0.4 s a study. So it waits for the table's second study, and a
+single cold study does not pay. A column with over 8,192 values is encoded row by row, as before.
+
+Only the last change alters a bit. Over 64 paired draws of eight worlds (`mild`, `products`, `protocols`, `rare`, `varied`,
+`friedman`, `poor-overlap` and `censored`):
+
+| In the oracle's standard errors | Before | After |
+|---|---:|---:|
+| Network error, root mean square | 1.174 | 1.176 |
+| Width over the oracle's | 1.852 | 1.847 |
+| A site's own estimate from its oracle's, root mean square | 0.426 | 0.421 |
+
+The two estimates differed by 0.03, and by under 0.005 in most worlds.
+
+[The kernels' entry](native-kernels.md) has the rest: sums of scores, the basis in 16 bits, and steps made in bytes.
+
+## What did not pay
+
+| Idea | Result |
+|---|---|
+| Keep the encoded numbers for the next study of the same cohort | Not built. Knots come from whichever sites answered Profile, so with sites coming and going they seldom repeat, and a miss writes 270 MB |
+| Blocks that fit the cache | Score took 5.4 s with 32,768 rows, 5.8 with 16,384 and 6.3 with 8,192: the Python around a block costs more than the misses |
+| Keep a large model's penalties if one update would change none by a factor of two | 15% off a small site's Score. But in `meridian` at a hundredth of its size, sites' estimates went from 0.298 to 0.309 standard errors from their oracles' (5 paired draws), and two other worlds leaned the same way |
+| Find a value's piece through a grid ([the code](paths/grid_encode.h)) | 3.4 ns a value against 2.1 for comparing with all 29 knots: values fall on knots, and the branch cannot be predicted |
+
+## A small site
+
+Its cost does not fall with its rows. At 1,500 rows, as at 12,000, it corrects about 700 coefficients in each of two models and
+two folds. Cholesky factors take 20-30% of that and curvature 5-12%, and both kernels already run near the processor's peak. So halving it
+needs a smaller correction, which is a question of accuracy, and a fifth of a second delays no study. **That half of the aim was missed.**
+
+The earlier figure of 1.8 core-seconds a study, and the 17-fold growth for ten times the sites, came from running 1,000
+nodes on one machine. In process, the same two networks took 41 and 378 core-seconds, which is 9.3-fold; their maps were equally wide.
+An idle node uses 2.5 ms a second, and 6 on a crowded machine. There a study's length grows with the sites, so that cost grows
+with their square: 200 to 470 core-seconds of the 1,377, against 3 to 7 of the 82. We put the rest down to 40 processes sharing each core's
+caches, but did not measure that.
+
+## Wrong guesses
+
+- **That there would be one hot spot.** The gain is a dozen changes of 2 to 7% each.
+- **That making steps in bytes would halve the features' cost.** Three atoms in five are steps, indicators or the arm, but the time was in
+  the other two and in the multiplication that follows.
+- **That choosing rows was limited by its instructions.** Shuffles took it only from 7.6 to 5.5 ns a row; a block is larger than the cache.
