@@ -23,8 +23,8 @@ RULE = {"min_site_share": 0.7, "min_patient_share": 0.6, "wait_s": 20}
 
 
 def fixed(limit_s):
-    def expects(pace, site, presence, time):
-        return presence.doing(site, pace._task, time) != "offline" and time - pace._opened < limit_s
+    def expects(pace, site, queued, presence, time):
+        return time - pace._opened < limit_s
 
     return expects
 

@@ -78,15 +78,18 @@ class FileFolder:
         self._drafts.mkdir(parents=True)
         make_shelves(folder)
         self._threads = ThreadPoolExecutor(8, "ledger-files")
+        self._readers = ThreadPoolExecutor(4, "ledger-reads")  # or a read would queue behind eight syncs
         self._unsynced = set(SHELVES)  # an earlier run may have died between a rename and its sync
         self._naming, self._flushing = Lock(), Lock()
 
     def close(self) -> None:
         self._threads.shutdown()
+        self._readers.shutdown()
 
-    async def _run(self, work: Callable[..., T], *arguments: object) -> T:
+    async def _run(self, work: Callable[..., T], *arguments: object, reads: bool = False) -> T:
+        threads = self._readers if reads else self._threads
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._threads, work, *arguments)
+            return await asyncio.get_running_loop().run_in_executor(threads, work, *arguments)
         except OSError as error:
             kind = DiskFull if error.errno in _NO_ROOM else Unavailable
             raise kind(f"a coordinator's disk failed: {error.strerror}") from error
@@ -156,7 +159,7 @@ class FileFolder:
             content = path.read_bytes()
             return content if hashlib.sha256(content).hexdigest() == digest else None
 
-        return await self._run(self._check, digest, sound_content)
+        return await self._run(self._check, digest, sound_content, reads=True)
 
     def _check(self, digest: str, examine: Callable[[Path], T | None]) -> T | None:
         """Deletes a file that fails, unless a sound copy took its place while we looked."""
