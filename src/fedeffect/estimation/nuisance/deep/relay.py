@@ -20,6 +20,7 @@ from fedeffect.exact.rows import Shorts
 
 _UNITS, _MOST_INPUTS = (40, 24), 40
 _TURNS, _TURN_ROWS, _TRAINERS = 6, 2_000_000, 6
+_PASSES = 4  # over its rows, that a smaller site makes in a turn
 _LEAST_ROWS = 1_000_000  # at all the trainers together
 _FAINT, _CROWD = 6, 5  # the bit length of a faint term's Wald statistic; such terms a site that make a crowd
 _STRAY = 3  # times the median site's squared distance from the rest
@@ -39,7 +40,7 @@ def start(
         return None
     columns = Columns(problem.covariates)
     inputs = _inputs(columns, [pair for found in proposals for pair in found])
-    course = Course(inputs, _UNITS, _TURNS, min(_TURN_ROWS, rows[len(rows) // 2]))
+    course = Course(inputs, _UNITS, _TURNS, min(_TURN_ROWS, _PASSES * rows[len(rows) // 2]))
     numbers = sum(index < columns.numbers for index in inputs)
     return Deep(course, initial(course.layout, numbers, Stream(problem.seed, "network")).pack())
 
