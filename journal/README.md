@@ -38,6 +38,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | Entry | Question |
 |---|---|
 | [canonical-rows](canonical-rows.md) | Why does a site sort its table once? |
+| [reading-tables](reading-tables.md) | What makes reading a large or wide table quick? |
 | [site-node](site-node.md) | What leaves a site, from which version of its table, and in what order? |
 | [site-cost](site-cost.md) | What does a study cost a site, and what can the next one reuse? |
 | [score-summary](score-summary.md) | What can a very small site release safely? |

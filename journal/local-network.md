@@ -20,7 +20,7 @@ the alternative; it adds two helper processes that outlive the command, and was 
 Two costs hid behind the imports that we had warmed:
 
 - Arrow's first array imports pandas, wherever that is installed. Each site did so after the fork, and the import
-  profile showed 2.5 s in each under load. The parent now makes one array first.
+  profile showed 2.5 s in each under load. A site now [does without it](reading-tables.md).
 - OpenBLAS starts a thread for each core in each process, when NumPy is imported. The command now sets it to one,
   since nodes bring their own threads.
 

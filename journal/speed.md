@@ -56,8 +56,7 @@ local work 0.67.
   of the question might spread a burst's load. We did not build it.
 - **The interpreter's lock.** From a ready table, one study took 15.0 s on one thread and 11.4-14.5 s on two, while two
   processes did two studies in 15.3 s. A process for each task should raise a site's throughput by half, at a cost in memory.
-- **Wide tables.** With 1,000 covariates, 8M rows take 298 s from the file. Another such table took 44 s once
-  [already read](score-summary.md), on another machine, so most of it is probably the reading and sorting. We did not profile it.
+- **Wide tables.** With 1,000 covariates, 8M rows took 298 s, mostly [in reading](reading-tables.md). They now take 68 s.
 - **A killed coordinator** took the readers' p99 to 55 ms. Each reader that moves pays for a handshake.
 - **An upload** costs the coordinators [about 10 ms](coordinator-scale.md), which shows at 1,000 sites.
 
