@@ -16,6 +16,7 @@ from fedeffect.estimation.protocol import Workspace
 from fedeffect.estimation.score.scores import ALLOWED, REMOVED, Remedy, observed_response
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import make_site, make_sites, problem, share
+from tests.estimation.nuisance.test_deep import after_search, faint_terms, finish, layered, shortened
 
 ROWS = 60_000
 ERROR = 1 / np.sqrt(ROWS)  # about the effect's standard error
@@ -58,7 +59,7 @@ def design():
 def errors(site, predictor):
     rows, means = site.all_rows, predictor.predict(site.all_rows).means
     reading = read(predictor.models, means, rows)
-    return probe.fit_probe(site, predictor, reading).error(rows, reading), means
+    return probe.fit_probe(site, predictor, rows, reading).error(rows, reading), means
 
 
 def measured(site, predictor):
@@ -97,6 +98,26 @@ def test_a_patients_own_admissions_are_never_paired(design):
     strangers = site.changed(lots=rows.lots)
     assert abs(measured(site, Planted(design, site, 0, 0))[0]) < 0.5 * ERROR
     assert measured(strangers, Planted(design, site, 0, 0))[0] > 0.7 * ERROR
+
+
+def test_it_sees_a_networks_errors_along_the_networks_own_units():
+    sites = make_sites([260_000] * 4, layered)
+    turn = shortened(after_search(problem(), sites, faint_terms(30)), rows=40_000, turns=3)
+    site = make_site(3 * ROWS, 9, layered)
+    predictor = nuisance.correct(finish(turn, sites)[0].message, site)
+    blind = replace(predictor, design=replace(predictor.design, deep=None))
+    (found, true), (without, _) = measured(site, predictor), measured(site, blind)
+    assert true > 1 / np.sqrt(site.rows)
+    assert 0.4 * true < found < 1.2 * true
+    assert found > 1.2 * without
+
+
+def test_it_is_faded_where_nothing_was_found_and_enlarged_where_it_sees_much(design):
+    site, plain = make_site(ROWS, 5, severity), make_site(ROWS, 5)
+    right, wrong = (nuisance.gauge(site, Planted(design, site, error, error)) for error in (0.0, 0.8))
+    assert 0.5 < right.gain <= 1
+    assert wrong.gain > 2 * wrong.overlooked.harshness > 0.2
+    assert nuisance.gauge(plain, nuisance.correct(design.message(), plain)).probe is None
 
 
 def test_threads_blocks_and_sampled_lots_leave_each_rows_figures_alone(design, monkeypatch):

@@ -22,6 +22,7 @@ BIAS_TERMS = 2
 
 _SAMPLE_ROWS, _READ_ROWS = 8192, 1_000_000
 _LEAST_HARSHNESS = 0.1
+_USUAL_SHARE, _MOST_GAIN = 0.014, 2.5
 
 
 @dataclass(frozen=True)
@@ -34,15 +35,22 @@ class Remainder:
 
 @dataclass(frozen=True)
 class Gauge:
-    """It reads the first `sampled` lots only, and enlarges them to stand for the rest.
-
-    The probe is made of what the search found. Where that was little, it is mostly noise, and is faded.
-    """
+    """It reads the first `sampled` lots only, and enlarges them to stand for the rest."""
 
     predictor: Predictor
     probe: probe.Probe | None
     overlooked: Overlooked
     sampled: int
+
+    @property
+    def gain(self) -> float:
+        """The probe is made of what the search found. Where that was little, it is faded, as mostly noise.
+
+        Where it sees more than a usual share of all that the models removed, they were learning slowly. Then
+        the probe is slow too, and sees less of what is left.
+        """
+        share = self.probe.sure / self.overlooked.found if self.probe else 0.0
+        return self.overlooked.harshness * min(max(share / _USUAL_SHARE, 1.0), _MOST_GAIN)
 
     def remainder(self, rows: Rows, means: Mapping[str, Floats]) -> Remainder:
         error, overlooked = np.zeros((2, len(rows.lots)))
@@ -52,7 +60,7 @@ class Gauge:
         reading, enlargement = read(self.predictor.models, means, rows), LOTS / self.sampled
         overlooked[members] = self.overlooked.bias(rows, means, reading) * enlargement
         if self.probe:
-            error[members] = self.probe.error(rows, reading) * (enlargement * self.overlooked.harshness)
+            error[members] = self.probe.error(rows, reading) * (enlargement * self.gain)
         return Remainder(error, overlooked)
 
 
@@ -62,7 +70,7 @@ def gauge(cohort: Cohort, predictor: Predictor) -> Gauge:
     reading = read(predictor.models, means, rows)
     overlooked = fit_overlooked(design, rows, means, reading, cohort.rows)
     worthwhile = cohort.rows >= probe.LEAST_ROWS and overlooked.harshness >= _LEAST_HARSHNESS
-    fitted = probe.fit_probe(cohort, predictor, reading) if worthwhile else None
+    fitted = probe.fit_probe(cohort, predictor, rows, reading) if worthwhile else None
     sampled = min(-(-LOTS * _READ_ROWS // cohort.rows), LOTS)
     return Gauge(predictor, fitted, overlooked, sampled)
 

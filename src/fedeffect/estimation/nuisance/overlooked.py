@@ -42,6 +42,7 @@ class Overlooked:
     simpler: Linear  # both predictors' best linear approximations, then their best additive ones
     losses: Mapping[str, Floats]  # each arm's pull on `selection`, by the model of who is lost
     shares: Floats
+    found: float  # the size of the nonlinear confounding that the models removed
     harshness: float  # from 0 where the search found no confounding, towards 1 where it found plenty
 
     def parts(self, rows: Rows, means: Mapping[str, Floats], reading: Reading) -> Floats:
@@ -77,13 +78,15 @@ def fit_overlooked(
     linear[len(terms) - len(design.ladders) :] = False
     fmap, index = design.columns.compile(terms), selection(means, losses)
     simpler = _project(fmap, linear, rows, np.array([index, reading.prognosis]), reading.slope)
-    found = Overlooked(fmap, simpler, losses, np.zeros(2), 0.0)
-    removed, most = total(found.parts(rows, means, reading)) / count, _most(design, means, reading)
+    unset = Overlooked(fmap, simpler, losses, np.zeros(2), 0.0, 0.0)
+    removed, most = total(unset.parts(rows, means, reading)) / count, _most(design, means, reading)
     smallness = _SMALL_REACH / max(design.reach, _LEAST_REACH)
     shares = _SHARES * (1 + smallness * smallness) * _confounded(design, index)
     shares *= most / max(abs(float(linalg.dot(shares, removed))), most) / (1 + site_rows / _PROBED_ROWS)
     searched = abs(float(removed[1]))
-    return replace(found, shares=shares, harshness=searched / (searched + most / 2))
+    return replace(
+        unset, shares=shares, found=float(total(np.abs(removed))), harshness=searched / (searched + most / 2)
+    )
 
 
 def _project(fmap: Map, linear: NDArray[np.bool_], rows: Rows, predictors: Floats, weight: Floats) -> Linear:

@@ -16,14 +16,13 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.blocks import each_block
 from fedeffect.estimation.nuisance.correction import Predictor
-from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT, Cohort, Rows
+from fedeffect.estimation.nuisance.inputs import Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Gram, Index, Linear
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.reading import Reading, read
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS
-from fedeffect.estimation.nuisance.terms import Map
-from fedeffect.estimation.nuisance.variants import probe_map
+from fedeffect.estimation.nuisance.variants import Variants
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, accumulate, take
 from fedeffect.exact.maths import Floats, total
@@ -35,59 +34,42 @@ LEAST_ROWS = 25_000
 _GROUPS = 6
 _MOST_FEATURES, _ROWS_PER_FEATURE, _GRAM_ROWS_PER_FEATURE = 2000, 75, 8
 _RIDGE = 3e-5  # as a share of the constant's curvature
-_WILDEST = (
-    5.0  # in units of the step's expected noise. Beyond it lie rows that the curvature's subsample missed
-)
-_RESIDUAL_UNIT, _WORST_RESIDUAL = 2048, 15.0
-
-
-@dataclass(frozen=True)
-class Features:
-    """The probe's map, and the scale on which it reads the fitted outcome."""
-
-    fmap: Map
-    centre: float
-    spread: float
-
-    def codes(self, rows: Rows, reading: Reading, members: Index) -> NDArray[np.int16]:
-        codes = np.empty((len(rows.codes) + 1, len(members)), np.int16)
-        take(rows.codes, members, codes[:-1])
-        standard = (reading.prognosis[members] - self.centre) * (CODE_UNIT / self.spread)
-        codes[-1] = np.rint(standard).clip(-CODE_LIMIT, CODE_LIMIT)
-        return codes
+_WILDEST = 5.0  # times the step's expected noise; beyond lie rows unlike any that gave the curvature
+_UNIT, _LARGEST = 2048, 15.0  # of residuals and weights, which are summed in 16 bits
 
 
 @dataclass(frozen=True)
 class Probe:
-    features: Features
+    variants: Variants
     steps: list[Linear]  # for each group of patients, fitted to the other groups
     largest: float  # change in the linear predictor
+    sure: float  # the size of the bias seen in the rows that it was fitted to, less one standard error
 
     def error(self, rows: Rows, reading: Reading) -> Floats:
         """The outcome's true mean less its fitted one, in either arm."""
-        error = np.empty(len(rows.lots))
+        error, codes = np.empty(len(rows.lots)), self.variants.codes(rows, reading)
         for step, members in zip(self.steps, _groups(rows), strict=True):
-            error[members] = step.of_codes(self.features.fmap, self.features.codes(rows, reading, members))[0]
+            error[members] = step.of_codes(self.variants.fmap, take(codes, members))[0]
         return error.clip(-self.largest, self.largest) * reading.slope
 
 
-def fit_probe(cohort: Cohort, predictor: Predictor, leading: Reading) -> Probe:
-    """`leading` is of any sample of the cohort."""
-    design = predictor.design
-    stop = min(cohort.rows, fit_rows(design.plan.problem))
-    recorded = max(int(leading.known.sum()), 1) / len(leading.known)
+def fit_probe(cohort: Cohort, predictor: Predictor, sample: Rows, reading: Reading) -> Probe:
+    """The sample may be any of the cohort's rows."""
+    problem, count = predictor.design.plan.problem, len(sample.lots)
+    stop, recorded = min(cohort.rows, fit_rows(problem)), max(int(reading.known.sum()), 1) / count
     size = min(int(recorded * stop) // _ROWS_PER_FEATURE + 2, _MOST_FEATURES)
-    centre = float(total(leading.prognosis)) / len(leading.prognosis)
-    variance = float(total(np.square(leading.prognosis - centre))) / len(leading.prognosis)
-    fmap = probe_map(design, size, Stream(design.plan.problem.seed, "probe", cohort.rows))
-    features = Features(fmap, centre, max(math.sqrt(variance), 1e-6))
-    factor = _curvature(features, cohort, predictor, min(int(_GRAM_ROWS_PER_FEATURE * size / recorded), stop))
-    sums, counts = _scores(features, cohort, predictor, stop)
-    others = (sums.sum(axis=0) - sums) / np.maximum(counts.sum() - counts, 1)[:, None]
-    steps = linalg.solve_factored(factor, others.T / (_RESIDUAL_UNIT * FULL_SCALE)).T
-    slope = max(float(total(leading.slope)) / len(leading.slope), 1e-9)
-    noise = math.sqrt(leading.noise * size / max(int(counts.sum()), 1)) / slope
-    return Probe(features, [Linear(step[None]) for step in steps], _WILDEST * noise)
+    variants = Variants.of(
+        predictor.design, size, Stream(problem.seed, "probe", cohort.rows), sample, reading
+    )
+    factor = _curvature(variants, cohort, predictor, min(int(_GRAM_ROWS_PER_FEATURE * size / recorded), stop))
+    counts, scores, pulls = _sums(variants, cohort, predictor, stop)
+    others = (total(scores, 0) - scores) / np.maximum(total(counts) - counts, 1)[:, None]
+    steps = linalg.solve_factored(factor, others.T).T
+    noise = math.sqrt(reading.noise * size / (recorded * stop))  # of the error, in the outcome's units
+    seen = abs(float(total(linalg.dot(steps, pulls)))) / stop
+    doubt = noise * math.sqrt(float(total(np.square(reading.weight))) / count / stop)
+    largest = _WILDEST * noise / max(float(total(reading.slope)) / count, 1e-9)
+    return Probe(variants, [Linear(step[None]) for step in steps], largest, max(seen - doubt, 0.0))
 
 
 def _groups(rows: Rows) -> Iterator[Index]:
@@ -95,15 +77,15 @@ def _groups(rows: Rows) -> Iterator[Index]:
     return (np.flatnonzero(group == number) for number in range(_GROUPS))
 
 
-def _curvature(features: Features, cohort: Cohort, predictor: Predictor, stop: int) -> Floats:
+def _curvature(variants: Variants, cohort: Cohort, predictor: Predictor, stop: int) -> Floats:
     """The factor of the mean curvature, over those of the leading rows that have an outcome."""
-    gram, count = Gram(len(features.fmap)), 0
+    gram, count = Gram(len(variants.fmap)), 0
     for start in range(0, stop, BLOCK_ROWS):
         rows = cohort.read(start, min(start + BLOCK_ROWS, stop))
         reading = read(predictor.models, predictor.predict(rows).means, rows)
         known = np.flatnonzero(reading.known)
         if len(known):
-            gram.add(features.fmap.features(features.codes(rows, reading, known)), reading.slope[known])
+            gram.add(variants.fmap.features(take(variants.codes(rows, reading), known)), reading.slope[known])
             count += len(known)
     matrix = gram.matrix(1.0, stop)
     del gram
@@ -111,23 +93,27 @@ def _curvature(features: Features, cohort: Cohort, predictor: Predictor, stop: i
     return factorise(matrix, np.full(len(matrix), _RIDGE * max(matrix[0, 0], 1e-6)))
 
 
-def _scores(
-    features: Features, cohort: Cohort, predictor: Predictor, stop: int
-) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """For each group, the exact sums of residual times feature, and how many rows have an outcome."""
+def _sums(
+    variants: Variants, cohort: Cohort, predictor: Predictor, stop: int
+) -> tuple[Floats, Floats, Floats]:
+    """For each group: its rows with an outcome, and each feature's sums of residuals and of weights."""
 
     def sum_block(start: int, end: int) -> NDArray[np.int64]:
         rows = cohort.read(start, end)
         reading = read(predictor.models, predictor.predict(rows).means, rows)
-        whole = np.rint(reading.residual.clip(-_WORST_RESIDUAL, _WORST_RESIDUAL) * _RESIDUAL_UNIT)
-        sums = np.empty((_GROUPS, 1 + len(features.fmap)), np.int64)
-        for row, members in zip(sums, _groups(rows), strict=True):
-            block = features.fmap.features(features.codes(rows, reading, members))
-            row[0] = np.count_nonzero(reading.known[members])
-            row[1:] = accumulate(block, whole[None, members].astype(np.int16))[0]
+        values, codes = (
+            np.array([reading.residual, reading.weight * reading.slope]),
+            variants.codes(rows, reading),
+        )
+        whole = np.rint(values.clip(-_LARGEST, _LARGEST) * _UNIT).astype(np.int16)
+        sums = np.empty((_GROUPS, 2, 1 + len(variants.fmap)), np.int64)
+        for pair, members in zip(sums, _groups(rows), strict=True):
+            pair[:, 0] = np.count_nonzero(reading.known[members])
+            pair[:, 1:] = accumulate(variants.fmap.features(take(codes, members)), whole.take(members, 1))
         return sums
 
     length = _GROUPS * BLOCK_ROWS // 2
     spans = ((start, min(start + length, stop)) for start in range(0, stop, length))
     sums = reduce(np.add, each_block(sum_block, spans, cohort.workspace))
-    return sums[:, 1:], sums[:, 0]
+    scaled = sums[:, :, 1:] / (_UNIT * FULL_SCALE)
+    return sums[:, 0, 0].astype(np.float64), scaled[:, 0], scaled[:, 1]

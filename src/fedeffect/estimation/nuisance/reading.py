@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.nuisance.inputs import Model, Rows
 from fedeffect.exact.maths import Floats, logit, total
 
-_EDGE = 1e-6
+_EDGE, _LEAST_CHANCE = 1e-6, 0.005
 
 
 @dataclass(frozen=True)
@@ -23,6 +23,7 @@ class Reading:
     slope: Floats  # of the outcome's mean in its linear predictor
     residual: Floats  # 0 where not known
     known: NDArray[np.bool_]
+    weight: Floats  # of the residual in the effect's score, roughly
 
     @property
     def noise(self) -> float:
@@ -34,10 +35,11 @@ def read(models: Sequence[Model], means: Mapping[str, Floats], rows: Rows) -> Re
     """The first model is the treatment's, and the second the outcome's."""
     control, treated = means[models[1].name]
     residual = (rows.labels[1] - np.where(rows.treated, treated, control)) * rows.known[1]
-    mean = (control + treated) / 2
+    mean, propensity = (control + treated) / 2, means[models[0].name].clip(_LEAST_CHANCE, 1 - _LEAST_CHANCE)
+    weight = 1 / (propensity - ~rows.treated)
     if models[1].link == "identity":
-        return Reading(mean, np.ones_like(mean), residual, rows.known[1])
-    return Reading(log_odds(mean), mean * (1 - mean), residual, rows.known[1])
+        return Reading(mean, np.ones_like(mean), residual, rows.known[1], weight)
+    return Reading(log_odds(mean), mean * (1 - mean), residual, rows.known[1], weight)
 
 
 def log_odds(chance: Floats) -> Floats:

@@ -44,9 +44,9 @@ class Scores:
 
 Scorer = Callable[[Block], Scores]
 
-REMOVED, ALLOWED = 2.0, 2.0
-"""The probe sees a quarter or more of the bias. So the score loses `REMOVED` times what it measures, and
-the interval allows `ALLOWED` times that either way."""
+REMOVED, ALLOWED = 2.0, 1.5
+"""The bias is usually from 1 to 3 times what the probe measures. So the score loses `REMOVED` times that, and
+the interval allows `ALLOWED` times it either way."""
 
 
 @dataclass(frozen=True)
