@@ -16,6 +16,9 @@ import pyarrow.compute as pc
 from pyarrow import csv
 
 from benchmarks.accuracy.product import memory_table
+from fedeffect.estimation.cohort.selection import STEPS
+from fedeffect.estimation.disclosure import MASKED, is_small, rounded
+from fedeffect.estimation.protocol import Limits
 from fedeffect.site.database import Database
 from fedeffect.site.differencing import TooClose, clear
 from fedeffect.site.history import Clearance, History, Released
@@ -64,6 +67,19 @@ def large_enough(sets: RowSets) -> bool:
     return min(sets.cohort.control.rows, sets.cohort.treated.rows) >= Release().min_cell
 
 
+def repeat_tally(sets: RowSets, clearance: Clearance) -> Counter[str]:
+    """Whether a study lost rows, and whether it shows another count than a site with no past would."""
+    limits, changed = Limits(), False
+    for name, count in clearance.repeats.items():
+        lost = sets.losses[name][0]
+        if name in STEPS:
+            changed |= count != (MASKED if is_small(lost.patients, limits) else lost.rows)
+        else:
+            changed |= bool(rounded(count, limits) != rounded(lost.rows, limits))
+    lost_any = any(lost.rows for lost, _ in sets.losses.values())
+    return Counter({"lost rows": int(lost_any), "counts changed": int(changed)})
+
+
 def ist_in_turn(path: Path) -> None:
     tally: dict[str, Counter[str]] = {name: Counter() for name in IST_STUDIES}
     for studies in ist_sites(path):
@@ -78,6 +94,7 @@ def ist_in_turn(path: Path) -> None:
                 tally[name].update({"declined": 1, "patients lost": sets.cohort.both.rows})
                 continue
             history.record(clearance)
+            tally[name] += repeat_tally(sets, clearance)
             small = clear(name, sets, history, Release(min_difference=1)).withheld
             tally[name].update({f"withheld {subgroup}": 1 for subgroup in clearance.withheld - small})
     for name, counts in tally.items():
@@ -100,6 +117,7 @@ def week_in_turn(scale: float) -> None:
                 continue
             history.record(clearance)
             tally.update({"answered": 1, "subgroups withheld": len(clearance.withheld)})
+            tally += repeat_tally(sets, clearance)
         print(f"{table.rows:,} rows: {dict(tally)}")
 
 

@@ -11,8 +11,13 @@ from fedeffect.estimation.protocol import Limits
 ROWS, DRAWS, GIANT = 400, 20_000, 1000.0
 
 
+def fence_of(values):
+    median = np.sort(values)[len(values) // 2]
+    return Fence.of(median, np.abs(values - median), Limits())
+
+
 def clipped(values, keys):
-    fence = Fence.of(np.sort(values), Limits())
+    fence = fence_of(values)
     return np.minimum(values, fence.median + fence.reach)
 
 
@@ -25,7 +30,7 @@ def averaged(values, keys):
 
 
 def blurred(values, keys):
-    return Fence.of(np.sort(values), Limits()).blur(values, keys)
+    return fence_of(values).blur(values, keys)
 
 
 def main():

@@ -32,6 +32,8 @@ class Limits(Struct, frozen=True, kw_only=True):
     rows_per_entry: float = 3.0
     """The least rows behind each entry of a vector, and the least values behind each entry of a matrix."""
     withheld_subgroups: frozenset[str] = frozenset()
+    repeated_counts: dict[str, int] = {}
+    """Counts of lost rows, released for an earlier cohort, that stand in for this one's."""
 
 
 @dataclass(frozen=True)

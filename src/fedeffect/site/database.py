@@ -31,6 +31,8 @@ CREATE TABLE IF NOT EXISTS recent_sets (
 PRAGMA user_version = {FORMAT};
 COMMIT;
 """
+_ADDED = "CREATE TABLE IF NOT EXISTS repeats (key TEXT PRIMARY KEY, counts TEXT NOT NULL)"
+"""Missing from a file that release 0.1.0 made."""
 
 
 class Database:
@@ -48,6 +50,7 @@ class Database:
             self._connection.executescript(_SCHEMA)
         elif found != FORMAT:
             raise sqlite3.DatabaseError(f"{path} has format {found}, but this release reads format {FORMAT}")
+        self._connection.execute(_ADDED)
 
     def rows(self, query: str, *arguments: object) -> list[Any]:
         with self._lock:

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.disclosure import modifier_name
 from fedeffect.site.history import Clearance, History, Released, events_shelf, recorded_shelf
+from fedeffect.site.losses import with_repeats
 from fedeffect.site.policy import Release
 from fedeffect.site.row_sets import Groups, Name, Outcome, RowSets
 from fedeffect.site.sketch import Arms, Sketch
@@ -67,7 +68,8 @@ def clear(key: str, sets: RowSets, history: History, release: Release) -> Cleara
             raise TooClose(outcome.role.replace("_", " "))
     screen.arms += (arm for outcome in flags for arm in _events(outcome))
     withheld = _withheld(sets, screen, release)
-    return Clearance(key, frozenset(withheld), tuple(screen.sets), tuple(screen.arms))
+    clearance = Clearance(key, frozenset(withheld), tuple(screen.sets), tuple(screen.arms))
+    return with_repeats(clearance, sets, history, release)
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +44,8 @@ class Clearance:
     withheld: frozenset[str]
     sets: tuple[Released, ...] = ()
     arms: tuple[Released, ...] = ()
+    repeats: dict[str, int] = field(default_factory=dict)
+    """See `site.losses`."""
 
 
 class History:
@@ -53,7 +55,10 @@ class History:
     def clearance(self, key: str) -> Clearance | None:
         """The clearance under which the same conditions on the same rows were answered before."""
         withheld = self._database.value("SELECT withheld FROM clearances WHERE key = ?", key)
-        return None if withheld is None else Clearance(key, frozenset(json.loads(withheld)))
+        if withheld is None:
+            return None
+        repeats = self._database.value("SELECT counts FROM repeats WHERE key = ?", key) or "{}"
+        return Clearance(key, frozenset(json.loads(withheld)), repeats=json.loads(repeats))
 
     def outcome_columns(self) -> set[str]:
         """Every column that a released outcome, negative control or follow-up has read."""
@@ -108,3 +113,6 @@ class History:
             )
             withheld = json.dumps(sorted(clearance.withheld))
             database.execute("INSERT OR IGNORE INTO clearances VALUES (?, ?)", (clearance.key, withheld))
+            if clearance.repeats:
+                repeats = json.dumps(clearance.repeats)
+                database.execute("INSERT OR IGNORE INTO repeats VALUES (?, ?)", (clearance.key, repeats))

@@ -173,13 +173,14 @@ class Responder:
         clearance = recorded or self._clear(sets_key, question, table, policy, workspace)
         essence = estimation.essence(request)
         inputs = [essence, snapshot.version, release] if essence else [task.request, sets_key]
-        key = sha256(canonical_json([RELEASE, self._site, *inputs]))
+        key = sha256(canonical_json([RELEASE, self._site, clearance.repeats, *inputs]))
         if self._outbox.answer(key) is not None:
             return Answer(task, pin, request, clearance, key, None)
         limits = Limits(
             min_cell=release.min_cell,
             rows_per_entry=release.rows_per_entry,
             withheld_subgroups=clearance.withheld,
+            repeated_counts=clearance.repeats,
         )
         with aside() if recorded else nullcontext():
             draft = self.cores.answer(request, self._site, snapshot, limits, workspace)

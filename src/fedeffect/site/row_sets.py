@@ -7,7 +7,15 @@ from itertools import chain, repeat, zip_longest
 import numpy as np
 
 from fedeffect.estimation.cohort.absent import WithBlanks
-from fedeffect.estimation.cohort.selection import Ending, Selection, numbers, select, truth
+from fedeffect.estimation.cohort.selection import (
+    STEPS,
+    UNKNOWN_IN_ARM,
+    Ending,
+    Selection,
+    numbers,
+    select,
+    truth,
+)
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.frames import choosing_columns, frame_tables
 from fedeffect.site.levels import Level, modifier_levels
@@ -60,6 +68,8 @@ class RowSets:
     """Empty unless an outcome helps to choose the groups: see `site.frames`."""
     outcomes: tuple[Outcome, ...]
     recorded: tuple[Recorded, ...]
+    losses: Mapping[str, tuple[Sketch, Sketch]]
+    """For each count of lost rows but the first step's: who was lost, and from among whom."""
 
 
 @dataclass(frozen=True)
@@ -103,15 +113,23 @@ def row_sets(
     def groups(by_subgroup: bool = True) -> Groups:
         return Groups(next(each), {name: next(each) for name in names if by_subgroup})
 
-    everyone, eligible = next(each).both, next(each).both
+    assigned, everyone, eligible = next(each).both, next(each).both, next(each).both
     versions = [[groups(), *(groups(one.by_subgroup) for one in records)] for _ in (table, *frames)]
     (whole, *framed), *parts = zip(*versions, strict=True)
     recorded = [
         Recorded(record.columns, part[0], part[1:]) for record, part in zip(records, parts, strict=True)
     ]
     outcomes = tuple(_outcomes(question, whole.cohort, each))
+    known = recorded[1 if question.follow_up else 0].groups.cohort
+    stages = zip(
+        (*STEPS[1:3], *UNKNOWN_IN_ARM, STEPS[3]),
+        (eligible, assigned, *whole.cohort.parts),
+        (assigned, whole.cohort.both, *known.parts),
+        strict=True,
+    )
+    losses = {name: (before - after, before) for name, before, after in stages}
     return RowSets(
-        everyone, eligible, whole.cohort, whole.subgroups, tuple(framed), outcomes, tuple(recorded)
+        everyone, eligible, whole.cohort, whole.subgroups, tuple(framed), outcomes, tuple(recorded), losses
     )
 
 
@@ -159,7 +177,7 @@ def _sketch_block(
     records: list[_Record],
     span: tuple[int, int],
 ) -> list[Arms]:
-    """All rows and the eligible; the groups, in the table and in each frame; then the outcomes."""
+    """Those with a treatment, all rows and the eligible; the groups, also in each frame; the outcomes."""
     start, stop = span
     selection, keys = select(question, table, start, stop), table.keys(start, stop)
     block = Block(keys, selection.treated)
@@ -167,6 +185,8 @@ def _sketch_block(
     groups = _members(question, table, levels, selection.kept, span)
     found = block.sketches([np.ones_like(selection.kept), selection.passed[0], *groups])
     found += _recorded_parts(block, groups, found[2:], recorded)
+    none_left_early = np.array_equal(selection.passed[1], selection.kept)
+    found.insert(0, found[2] if none_left_early else block.sketches([selection.passed[1]])[0])
     for frame in frames:
         framed = select(question, frame, start, stop)
         if (plan := question.follow_up) and plan.treatment_time:  # those who left early stay out

@@ -127,17 +127,17 @@ def test_an_outcome_that_is_no_number_is_counted_and_never_summed(value):
     sites["site_1"]["days"][-1] = value
     estimate = run(sites).estimate
     assert estimate.effect.estimate == pytest.approx(complete.effect.estimate, abs=complete.standard_error)
-    assert [site.attrition[-1].lost for site in estimate.sites] == [22, None]  # 20, to the nearest 11
-    assert estimate.attrition[-1].lost == 22
+    assert [site.attrition[-1].lost for site in estimate.sites] == [20, None]
+    assert estimate.attrition[-1].lost == 20
 
 
 def test_attrition_accounts_for_every_row():
     sites = wards(1000)
     sites["site_0"]["age"][:] = np.where(np.arange(1000) < 110, 10, 50)
-    sites["site_0"]["treated"][100:132] = np.nan
-    sites["site_0"]["days"][120:176] = np.nan
+    sites["site_0"]["treated"][100:130] = np.nan
+    sites["site_0"]["days"][120:170] = np.nan
     steps = run(sites, cohort="age >= 18").estimate.attrition
-    assert [(step.lost, step.remaining) for step in steps] == [(110, 890), (22, 868), (44, 824)]
+    assert [(step.lost, step.remaining) for step in steps] == [(110, 890), (20, 870), (40, 830)]
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""One patient's extreme outcome, or blank, cannot be read from what a site releases."""
+"""One patient's extreme outcome cannot be read from what a site releases."""
 
 import numpy as np
 import pytest
@@ -6,7 +6,7 @@ import pytest
 from fedeffect.estimation.extremes import Fence
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.random import Stream
-from tests.estimation.pipeline.wards import covers, run, wards
+from tests.estimation.pipeline.wards import blur, covers, rows_of, run, wards
 
 UNPROTECTED = {"limits": Limits(min_cell=1)}
 
@@ -33,10 +33,12 @@ def test_an_extreme_outcome_is_known_only_to_within_a_half():
 
 
 def test_other_cohorts_and_seeds_cannot_average_the_blur_away():
-    first = read_cost(1e7)
-    others = [read_cost(1e7, cohort=f"n < {100 * seed}", seed=seed) for seed in (2, 3)]
-    assert others == pytest.approx([first] * 2, rel=0.05)
-    assert first != pytest.approx(1e7, rel=0.05)
+    costs = np.array([1e7, 2e7, 3e7])
+    first = np.array([read_cost(cost) for cost in costs])
+    for seed in (2, 3):
+        others = [read_cost(cost, cohort=f"n < {100 * seed}", seed=seed) for cost in costs]
+        assert others == pytest.approx(first, rel=0.05)
+    assert first != pytest.approx(costs, rel=0.05)  # one draw in ten is this near by chance
 
 
 @pytest.mark.parametrize("cost", [-1e9, 1e4, 1e15])
@@ -62,18 +64,48 @@ def test_the_blur_is_unbiased_whatever_is_known_of_the_patient():
 def test_ordinary_outcomes_are_left_exactly_as_they_are(rows):
     random = np.random.default_rng(0)
     for values in (random.normal(140, 4, rows), random.poisson(3, rows) * 1.0, (np.arange(rows) < 3) * 1.0):
-        assert (Fence.of(np.sort(values), Limits()).blur(values, Stream().bits(rows)) == values).all()
+        assert not blur({"treated": np.ones(rows), "days": values}).any()
 
 
-@pytest.mark.parametrize("column", ["days", "treated"])
-def test_two_cohorts_counts_do_not_show_whether_one_patients_value_is_blank(column):
-    def counts(victim_is_blank, options=None):
-        """The second cohort adds patient 300, and 40 whose values are known to be recorded."""
-        sites = with_one_cost(10.0)
-        blank = (np.arange(400) < 20) | (np.arange(400) == 300) & victim_is_blank
-        sites["site_0"][column] = np.where(blank, np.nan, sites["site_0"][column])
-        studies = (run(sites, options, cohort=text, covariates=[]) for text in ("n < 300", "n <= 340"))
-        return [[step.lost for step in study.estimate.attrition[1:]] for study in studies]
+def test_only_the_extreme_row_changes():
+    columns = with_one_cost(1e7)["site_0"]
+    columns["days"][2] = np.nan
+    assert np.flatnonzero(blur(columns)).tolist() == [1, 2]
+    assert np.isnan(blur(columns)[2])
 
-    assert counts(True, UNPROTECTED) != counts(False, UNPROTECTED)
-    assert counts(True) == counts(False)
+
+def test_two_cohorts_medians_do_not_give_two_equations():
+    """With a factor on the exact distance, the results differed by (1 - factor) times the medians' gap."""
+    values, keys = np.geomspace(2e4, 1e9, 100), Stream().bits(100)
+    first, second = (Fence(median, 100).blur(values, keys) for median in (10, 12))
+    assert (first == second).all()
+    at_an_edge = np.full(2000, 17 * 1024 + 11.0), Stream().bits(2000)
+    first, second = (Fence(median, 100).blur(*at_an_edge) for median in (10, 12))
+    assert abs(np.corrcoef(first, second)[0, 1]) < 0.07
+
+
+def test_knowing_the_patient_and_guessing_the_value_does_not_give_the_blur():
+    columns = with_one_cost(1e7)["site_0"]
+    guesses = [
+        blur(columns | {"days": np.where(columns["n"] == 1, 1e7, columns["days"] + error)})[1]
+        for error in np.arange(40) / 100
+    ]
+    assert np.std(guesses) > 0.2 * 1e7
+
+
+def test_the_blur_is_the_same_in_any_order_of_rows():
+    sites = with_one_cost(1e7)
+    backwards = {"site_0": rows_of(sites["site_0"], slice(None, None, -1))}
+    assert run(sites, covariates=[]).estimate == run(backwards, covariates=[]).estimate
+
+
+def test_a_costly_arm_that_is_rare_in_a_large_site_is_not_blur():
+    treated, noise = np.arange(400_000) < 20, np.random.default_rng(0).normal(size=400_000)
+    days = 10 + noise + 1000 * treated
+    assert not blur({"patient_id": np.arange(400_000), "treated": treated * 1.0, "days": days}).any()
+
+
+def test_a_patient_with_many_extreme_rows_counts_once():
+    columns = with_one_cost(1e7)["site_0"]
+    columns["patient_id"][:30], columns["days"][:30] = 0, 1e7 + np.arange(30)
+    assert np.flatnonzero(blur(columns)).tolist() == list(range(30))

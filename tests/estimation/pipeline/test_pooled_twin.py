@@ -8,7 +8,7 @@ from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.moments import pooled
 from fedeffect.estimation.score.reading import read_summary
-from tests.estimation.pipeline.wards import BINARY, check, covers, joined, run, true_effect, wards
+from tests.estimation.pipeline.wards import BINARY, blur, check, covers, joined, run, true_effect, wards
 
 
 def regress(design, labels, rows, logistic):
@@ -145,14 +145,17 @@ def test_an_outcome_that_the_covariates_nearly_fix_keeps_its_narrow_interval():
     assert run(sites).estimate.standard_error < 1.4 * ratio(twin.g1 - twin.g0, np.ones(400))[1]
 
 
-def test_one_huge_outcome_is_summed_in_full():
+@pytest.mark.parametrize("min_cell", [1, 11])
+def test_one_huge_outcome_is_summed_in_full(min_cell):
     sites = wards(1000, 1000)
     for columns in sites.values():
-        columns["treated"] = np.arange(1000) % 2
+        columns["treated"], columns["patient_id"] = np.arange(1000) % 2, np.arange(1000)
     sites["site_0"]["days"][1] = 1e15
-    federated = run(sites, {"limits": Limits(min_cell=1)}, covariates=[])  # or it would be blurred
+    huge = 1e15 if min_cell == 1 else 1e15 + blur(sites["site_0"])[1]
+    assert huge == pytest.approx(1e15, rel=0.54)
+    federated = run(sites, {"limits": Limits(min_cell=min_cell)}, covariates=[])
     request = ScoreRequest.read(federated.request)
     effect = pooled([read_summary(request, summary).everyone for summary in federated.summaries.values()])
-    assert effect.estimate == pytest.approx(1e15 / 1000, rel=0.1)
+    assert effect.estimate == pytest.approx(huge / 1000, rel=0.1)
     assert effect.degrees_of_freedom == 4
     assert covers(federated.estimate.effect, 0)

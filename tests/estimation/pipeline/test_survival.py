@@ -94,7 +94,7 @@ def test_a_landmark_keeps_those_who_died_before_treatment_out_of_the_controls():
         {"only": columns}, follow_up=plan | {"treatment_time": "day", "landmark": 14}, **changes
     ).estimate
     assert covers(estimate.effect, 0)
-    assert estimate.attrition[2].lost == 11 * round(np.count_nonzero(time <= 14) / 11)
+    assert estimate.attrition[2].lost == np.count_nonzero(time <= 14)
     assert estimate.arms.treated.rows == np.count_nonzero(given & (planned <= 14) & (time > 14))
     assert estimate.survival.curve[0].time == pytest.approx(21.6)
 

@@ -1,8 +1,13 @@
 """Small hospitals with a plain, known law, written for these tests."""
 
+from pathlib import Path
+
 import numpy as np
 from scipy.special import expit
 
+from fedeffect.estimation.cohort.sample import Sample
+from fedeffect.estimation.extremes import cohort_fence
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -52,6 +57,15 @@ def tables(sites):
 
 def run(sites, options=None, **changes):
     return run_study(study(**changes), tables(sites), **options or {})
+
+
+def blur(columns):
+    """How far a site moves each row's `days`, in the order given."""
+    table = MemoryTable.of(columns | {"place": np.arange(len(columns["days"]))})
+    question, whole = study(covariates=[]).question(), (0, table.rows)
+    fence = cohort_fence(question, Sample.of(question, table), Limits(), Workspace(Path()))
+    days = table.read("days", *whole)
+    return (fence.blur(days, table.keys(*whole)) - days)[np.argsort(table.read("place", *whole))]
 
 
 def joined(sites):

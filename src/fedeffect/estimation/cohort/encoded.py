@@ -26,6 +26,7 @@ from fedeffect.estimation.cohort.packing import (
 )
 from fedeffect.estimation.cohort.sample import Sample
 from fedeffect.estimation.cohort.selection import Census, Ending, take_census
+from fedeffect.estimation.extremes import cohort_fence
 from fedeffect.estimation.nuisance.inputs import (
     BLANK,
     CODE_LIMIT,
@@ -45,7 +46,7 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
-_FORMAT = 2
+_FORMAT = 3
 
 
 def problem(question: Question, encoding: Encoding) -> Problem:
@@ -202,7 +203,8 @@ def encoded_cohort(
     if not path.exists():
         census = take_census(question, table, workspace)
         census.check(limits)
-        encoder = Encoder.of(encoding, Sample.of(question, table), limits)
+        sample = Sample.of(question, table)
+        encoder = Encoder.of(encoding, sample, cohort_fence(question, sample, limits, workspace), limits)
         packer = Packer.of(question, encoder, table, sum(census.rows), workspace)
         chunks = blocks.each_block(packer.chunk, spans(table, packer.chunk_rows), workspace)
         spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, encoder)))

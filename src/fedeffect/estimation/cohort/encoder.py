@@ -28,7 +28,7 @@ class Encoder:
     fence: Fence  # of a continuous outcome
 
     @classmethod
-    def of(cls, encoding: Encoding, sample: Sample, limits: Limits) -> "Encoder":
+    def of(cls, encoding: Encoding, sample: Sample, fence: Fence, limits: Limits) -> "Encoder":
         moves, odd = {}, []
         for index, column in enumerate(encoding.described):
             values = sample.read(column.name)
@@ -46,7 +46,7 @@ class Encoder:
                 odd += [index] * (column.typical is not None)
         if encoding.outcome.typical and _move(encoding.outcome.typical, sample.outcome, limits):
             odd.append(len(encoding.described))
-        return cls(encoding, moves, tuple(odd), Fence.of(in_order(sample.outcome), limits))
+        return cls(encoding, moves, tuple(odd), fence)
 
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]

@@ -23,6 +23,8 @@ from fedeffect.study.table import Labels, Table, read_columns, spans
 STEPS = ("outside the cohort", "treatment unknown", "follow-up ended by the landmark", "outcome unknown")
 """Rows leave at the first three steps. Those at the last stay, and others are weighted to stand for them."""
 
+UNKNOWN_IN_ARM = ("outcome unknown, untreated", "outcome unknown, treated")
+
 LARGEST_OUTCOME = 1e18
 """A larger number is a code for missing, as infinity is."""
 
@@ -59,8 +61,13 @@ class Census(Struct, frozen=True):
     lost_patients: tuple[int, ...]
 
     def attrition(self, limits: Limits) -> NDArray[np.int64]:
-        """Rounded, or two cohorts' counts would show whether one patient's value is blank."""
-        return np.where(is_small(self.lost_patients, limits), MASKED, rounded(self.lost, limits))
+        """The first step is rounded: with the table's exact size, other studies could unmask theirs."""
+        lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
+        shown = np.where(is_small(self.lost_patients, limits), MASKED, lost)
+        return np.array(list(map(limits.repeated_counts.get, STEPS, shown)), np.int64)
+
+    def unknown_by_arm(self, limits: Limits) -> NDArray[np.int64]:
+        return rounded(np.array(list(map(limits.repeated_counts.get, UNKNOWN_IN_ARM, self.unknown))), limits)
 
     def cells(self, limits: Limits) -> dict[str, list[int]]:
         shown = [count for count in self.lost_patients if not is_small(count, limits)]

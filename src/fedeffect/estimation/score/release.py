@@ -101,7 +101,7 @@ def draft(
     released, declared = _choose(request, survey, census, limits)
     arrays["released"][:] = [name in released for name in summary.parts(request)]
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
-    arrays["unknown"][:] = rounded(census.unknown, limits)
+    arrays["unknown"][:] = census.unknown_by_arm(limits)
     arrays["reached"][:] = rounded(census.reached, limits) * bool(request.times)
     arrays["odd"][list(cohort.odd_columns)] = 1
     noise, surprise, explained = np.ones(2), 1.0, checks.explained(sums, census)
