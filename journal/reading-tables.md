@@ -45,6 +45,8 @@ Each pair gave the same rows in the same order, by their layout 1 version.
 | The same without `patient_id` | 786,432 | 1.35 | 0.67 |
 | The same with two admissions a patient | 786,432 | 1.41 | 0.86 |
 | Wide, without `patient_id` | 327,680 | 6.7 | 1.2 |
+| 1,000 unrounded numbers | 100,000 | 4.4, and 1,311 MiB | 2.0, and 146 MiB |
+| Ordinary, in 600 small files | 176,400 | 8.5 | 12.0 |
 | Ordinary, CSV | 786,432 | 6.9 | 2.9 |
 | Wide, CSV | 40,000 | 9.1 | 4.3 |
 | 50 unrounded numbers, CSV | 400,000 | 5.6 | 5.1 |
@@ -64,8 +66,8 @@ The wide study took 3.5, 2.7 and 2.7 times as long as the ordinary one before it
 
 They were parsed twice, once to learn which columns hold numbers. Now cells are taken for numbers until a word turns up,
 and the file is read again only if a usable column was misjudged, as with ward codes 01, 2 and, megabytes later, 2a. Trimming,
-folding and parsing are done once for each different cell. That buys nothing for unrounded numbers, and CSV is still
-five times dearer than Parquet or more. All 69 rewritings of a sample gave the same rows or the same message as before.
+folding and parsing are done once for each different cell. That buys nothing for unrounded numbers, and the ordinary 8M rows
+take 24 s as CSV, four times Parquet's. All 69 rewritings of a sample gave the same rows or the same message as before.
 
 ## Around the study
 
@@ -78,7 +80,10 @@ five times dearer than Parquet or more. All 69 rewritings of a sample gave the s
 
 - **We expected one permutation to beat two.** Two that stay in the cache are quicker than one that does not.
 - **The first version made a wide CSV slower**, 11.0 s against 9.1: a 4 MB block has 2,000 of its rows. Blocks are now
-  gathered into parts of 32 MB, which raised the peak for an ordinary CSV from 370 to 440 MiB.
+  gathered into parts of 32 MB, which raised the peak for an ordinary CSV from 370 to 440 MiB at 786,432 rows. It levels off:
+  512 MiB at 3M rows and 520 at 8M. Parts of 16 MB saved only 20 MiB.
+- **We had thought that memory was bounded at any width.** With 1,000 float columns the old reader held a page of each, and passed
+  the 1 GiB that a site may use. The wide scenario hid that, because its flags compress so well.
 - **Renaming a file over another makes ext4 write it out at once.** The sort knew that, but renumbering a text column did not.
 - **A new layout changes the version**, which is a hash of the files. Old snapshots still open, but an operator may empty the
   data folder while upgrading, and every unfinished study would then have been declined. On that one path a site works out
@@ -91,3 +96,5 @@ five times dearer than Parquet or more. All 69 rewritings of a sample gave the s
 
 Two thirds of a wide read is Arrow's, which decodes every flag through a 32-bit integer. A quarter of that is zstd making a
 new context for each small page. Only a Parquet decoder of our own would avoid it.
+
+A folder of tiny files got slower, since each column of each file now opens a reader: 20 ms a file, against 14.
