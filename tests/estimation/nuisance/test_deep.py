@@ -93,7 +93,7 @@ def test_a_trainer_with_its_labels_scrambled_does_not_spoil_it(sites):
 @pytest.mark.parametrize(
     ("sizes", "found"),
     [
-        ([10**6] * 3, [faint_terms(2)] * 3),
+        ([10**6] * 3, [faint_terms(1)] * 3),
         ([10**6] * 3, [faint_terms(30, worth=12)] * 3),
         ([10**6] * 3, [faint_terms(30, columns=(0,))] * 3),
         ([10**6] * 3, [faint_terms(300), [], []]),
@@ -101,7 +101,7 @@ def test_a_trainer_with_its_labels_scrambled_does_not_spoil_it(sites):
         ([30_000] * 40, [faint_terms(30)] * 3),
     ],
 )
-def test_there_is_none_without_rows_enough_and_a_crowd_of_faint_directions_at_most_sites(sizes, found):
+def test_there_is_none_without_rows_enough_and_faint_directions_at_most_sites(sizes, found):
     assert relay.start(problem(), {str(at): rows for at, rows in enumerate(sizes)}, found) is None
 
 

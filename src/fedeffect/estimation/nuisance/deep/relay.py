@@ -18,25 +18,25 @@ from fedeffect.estimation.nuisance.terms import Columns, Term, directions_of
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 
-_UNITS, _MOST_INPUTS = (40, 24), 40
+_UNITS, _MOST_INPUTS = (48, 24), 40
 _TURNS, _TURN_ROWS, _TRAINERS = 6, 2_000_000, 6
 _PASSES = 4  # over its rows, that a smaller site makes in a turn
 _LEAST_ROWS = 1_000_000  # at all the trainers together
-_FAINT, _CROWD = 6, 5  # the bit length of a faint term's Wald statistic; such terms a site that make a crowd
+_FAINT, _LEAST_FAINT = 6, 2  # the bit length of a faint term's Wald statistic, and how many a site must find
 _STRAY = 3  # times the median site's squared distance from the rest
 
 
 def start(
     problem: Problem, sizes: Mapping[str, int], proposals: Sequence[Sequence[tuple[Term, int]]]
 ) -> Deep | None:
-    """An untrained network, if half the sites' searches ended in a crowd of faint terms along directions.
+    """An untrained network, if half the sites' searches ended with faint terms along directions.
 
-    That is the mark of a shape that terms can only nibble at. Elsewhere a network has been of no use.
+    That is the mark of a shape that terms can only nibble at. Elsewhere a network has been of little use.
     """
     faint = [[t for t, worth in found if 0 < worth <= _FAINT and directions_of([t])] for found in proposals]
-    crowded = sum(len(terms) >= _CROWD for terms in faint)
+    strained = sum(len(terms) >= _LEAST_FAINT for terms in faint)
     rows = sorted(sizes[site] for site in trainers(problem, sizes, 0))
-    if 2 * crowded < max(len(proposals), 1) or sum(rows) < _LEAST_ROWS:
+    if 2 * strained < max(len(proposals), 1) or sum(rows) < _LEAST_ROWS:
         return None
     columns = Columns(problem.covariates)
     inputs = _inputs(columns, [pair for found in proposals for pair in found])
