@@ -53,6 +53,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [ledger-arbiters](ledger-arbiters.md) | Should etcd or our own Paxos decide races? |
 | [coordinator-routing](coordinator-routing.md) | How does an answer reach the coordinator that drives its study? |
 | [stragglers](stragglers.md) | Whom does a round wait for? |
+| [week-tail](week-tail.md) | Where do the slowest studies of a busy week lose their time? |
 | [coordinator-scale](coordinator-scale.md) | What does a coordinator cost at 1,000 sites? |
 | [certificates](certificates.md) | Why two roots, and revocation in the ledger? |
 

@@ -32,6 +32,31 @@ All figures are single runs over loopback, on a 32-core machine whose load avera
 The two p99 figures in the first row differ in the wrong direction, so that tail is the machine's. We have no
 figure from a quiet one.
 
+## Readers and the disk
+
+On separate machines, reads had a p99 of 48 ms in a long burst and 101 ms in a short one, and the slowest took 2.6 s. We expected
+to find something that hogs the event loop, and the profile was flat. The wait was for a disk. To be sure that it was fresh, a read
+copied every new record from a majority and synced it, whichever study it was about, and all concurrent reads shared that wait.
+
+A read of one study now asks a majority only which keys are new. If none is its study's, what it has already settled is
+fresh enough. The notebook of answers and reads of files also left the threads that a sync can hold up. With each commit slowed by
+60 ms, four studies running and 300 readers, p99 fell from 54 and 53 ms to 15 and 15. The price is one more kind of round trip: the
+coordinators used 15 to 30% more CPU in those runs. This does not help when their cores are saturated: with twelve toy studies on four shared cores,
+p99 was 85 and 95 ms before, and 47 and 89 after. The load generator now records its own lateness beside each read.
+
+## A slow disk
+
+A coordinator with a slow disk answers every ping, so its sites stayed and it kept its third of the studies. With each sync on one of
+three slowed by 0.45 s, three batches of toy studies took 4, 91 and 56 s. Coordinators now tell each other the quickest of their last three
+commits. One that is five times slower than another drives last, and marks its answers so that callers move on: 5.5, 4.5 and 3.9 s,
+against 4.0 with no slow disk. Refusing calls would have been simpler, but a site may be able to reach no other coordinator.
+
+## The start
+
+With 50,000 past studies the store holds 950,000 records. SQLite's check of its pages took 3.1 s, ours of the records 2.3 and
+loading the studies 1.7. The two checks now run side by side, so the three take 5.3 s and not 7.3. `quick_check` would take 0.5 s, but
+does not compare an index with its table, and a damaged index could hide a record from a reader.
+
 ## What is left
 
 **An upload costs about 10 ms of CPU across three coordinators,** so a round of 1,000 sites takes 3 to 4 s however
@@ -40,6 +65,12 @@ size. The cost barely moved (12 ms before, at 40 sites). The profile is flat, an
 synced three times, fetched by its own request twice, and hashed again in a thread at each step. Packing a round's small
 summaries into one file would remove most of that, but needs a second kind of store. A real study has two or three
 rounds with every site, so we left it.
+
+Measured again with less else running, it is 4.5 ms at 1,000 sites, and a kill delays such a study by 1.3 to 1.4 s. Neither is from a change
+of ours, so the figures above were in good part the machine's.
+
+**One "Unhandled exception" line** was once logged in a run of 1,000 sites, and its traceback was not kept. Another such run did not give
+it, nor did 11,000 callers who hung up in the middle of a request or an answer. The benchmark now prints any traceback that it finds.
 
 **A paused coordinator first cost 2.7 s, not 2.** Two waits were in series that should not have been. Each call waited
 for its own ping, though another had already found the coordinator silent; and a peer fetching a summary asked the

@@ -23,12 +23,29 @@ the patients. No rule waits for an offline site in an earlier round.
 
 Short timeouts are quick because they fit the models without the largest hospitals. 15 s happens to suit these
 sizes and this load; with tables ten times as large it is a short timeout. So we chose the rule with no time scale of
-its own: a site is compared with the five largest that have answered, scaled by rows. It costs 12 s here against the
+its own: a site was compared with the five largest that have answered, scaled by rows. It costs 12 s here against the
 timeouts that lose a quarter of the patients.
 
 The first version's worst case came from its own success. A slow site that is left out goes on to do late Score
 rounds. Those had no peers to compare with, so it stopped being known as slow, and the next study waited politely
 behind its "queue".
+
+## Peers of its own size
+
+With 1,000 sites, four to a core, version 1 then held only 76 to 81% of patients. The five largest sites that have answered are
+not a fair sample: among a hundred of one size, they are those with the fastest machines. A site is now compared with the
+median of the 5 to 20 nearest to it in size, and one that is still working counts as slower than any that has finished. So nobody is
+judged until half of its peers are done. If most of them hang, nine times the largest answered sites' time is the limit.
+
+In a test where a third of 40 machines are six times as fast as the rest, the old rule dropped healthy sites and this one drops none.
+But **our model of the 1,000 sites did not reproduce the loss**: with four sites to a core and machines that differ fourfold, both rules
+kept 97% of patients. So the cause is inferred. The other suspect was that busy sites fell silent for 8 s, and a large network now allows 12.
+With 1,000 real processes, 42 to a core on a busy machine, the new rule named 30 stragglers, of which 26 were healthy. Version 1 still
+had 998 sites, since a round takes every answer that comes while it waits for any other.
+
+A site that had just been found slow used to get its threefold time again in each round. It now gets 1.5 times, counted from the
+round's opening, which is enough for one that has recovered. A factor of 1 was no quicker. [The week](week-tail.md) has what that
+gains and costs.
 
 ## Smaller decisions
 
