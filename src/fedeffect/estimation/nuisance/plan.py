@@ -7,7 +7,7 @@ from itertools import accumulate
 import msgspec
 
 from fedeffect.estimation.nuisance.inputs import Problem
-from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Columns, Room
+from fedeffect.estimation.nuisance.terms import LONGEST_RULE, MOST_ATOMS, Columns, Room
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.random import hash64
 
@@ -80,7 +80,7 @@ def search_room(columns: Columns, rows: int, limits: Limits) -> Room:
     entries = int(min(rows, SEARCH_ROWS) / max(limits.rows_per_entry, 1.0))
     terms = min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS))
     if entries >= _LEAST_DEEP_ENTRIES:
-        return Room(terms, 2 * _MOST_DIRECTIONS, _MOST_UNITS)
+        return Room(terms, 2 * _MOST_DIRECTIONS, _MOST_UNITS, LONGEST_RULE)
     return Room(
         terms, min(_MOST_DIRECTIONS, entries // (2 * columns.mixable), rows // _ROWS_PER_DIRECTION), 0
     )

@@ -1,16 +1,17 @@
 """Terms: the features of a map in a form that can be compared, combined and sent.
 
-A term is a product of up to three atoms. An atom is a line, a ramp, a sigmoid or a wave in one column
+A term is a product of a few atoms. An atom is a line, a ramp, a sigmoid or a wave in one column
 or along a direction. So one form holds rules (products of steps), splines and their tensor products,
 Fourier features, and functions of a severity index.
 
 A direction may also mix *units*: atoms of the columns, used as columns themselves. That second layer holds
-such things as a threshold on a points score.
+such things as a threshold on a points score. It also computes the first cuts of a rule with more than three.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -30,6 +31,9 @@ from fedeffect.exact.features import (
 )
 
 MOST_ATOMS = 3
+"""In one product of the kernels."""
+
+LONGEST_RULE = 5
 MOST_MIXED = 64
 _FIRST_UNIT = 1 << 16
 
@@ -94,7 +98,7 @@ class Columns:
 
     def linear(self, index: int) -> Atom:
         if index >= _FIRST_UNIT:
-            return _atom_of(index)
+            return _term_of(index)[0]
         if index < self.numbers:
             return line(column(index))
         return Atom(column(index), Shape.RAMP, 0, INDICATOR)
@@ -109,6 +113,7 @@ class Columns:
         return len(source) == 1 and source[0][0] >= self.numbers
 
     def compile(self, terms: Sequence[Term]) -> Map:
+        gains, terms = [gain(term) for term in terms], list(map(_folded, terms))
         atoms = _numbered((atom for term in terms for atom in term), 1)
         directions = _numbered(atom.source for atom in atoms if len(atom.source) > 1)
         mixed = _numbered(index for source in directions for index, _ in source)
@@ -130,9 +135,9 @@ class Columns:
             start=np.array([atom.start for atom in atoms], np.float32),
             slope=np.array([1 / atom.width for atom in atoms], np.float32),
             factors=np.array(factors, np.int32).reshape(-1, MOST_ATOMS),
-            gain=np.array([FULL_SCALE * gain(term) for term in terms], np.float32),
+            gain=FULL_SCALE * np.array(gains, np.float32),
         )
-        inner = self.compile([(_atom_of(index),) for index in units]).outer if units else None
+        inner = self.compile(list(map(_term_of, units))).outer if units else None
         return Map(outer, inner, np.array([_unit_scale(index) for index in units], np.int16)[:, None])
 
 
@@ -173,22 +178,39 @@ def gain(term: Term) -> int:
     return 1 << max(wide_atoms(term) - 1, 0)
 
 
-def unit(atom: Atom) -> int:
-    """An atom's index as a column. It spells out the atom, so it is the same at every site."""
-    numbers = [*atom[1:], *(number for pair in atom.source for number in pair), 1]
-    return int.from_bytes(np.array(numbers, "<i2").tobytes(), "little")
+def is_cut(atom: Atom) -> bool:
+    """Whether it is a step in one column, or an indicator."""
+    return len(atom.source) == 1 and atom.shape == Shape.RAMP and abs(atom.width) < REACH
+
+
+def unit(*atoms: Atom) -> int:
+    """The atoms' product as the index of a column. It spells them out, so it is the same at every site."""
+    numbers = [n for atom in atoms for n in (len(atom.source), *atom[1:], *chain(*atom.source))]
+    return int.from_bytes(np.array([*numbers, 1], "<i2").tobytes(), "little")
 
 
 @lru_cache(maxsize=1024)
-def _atom_of(index: int) -> Atom:
-    shape, start, width, *pairs, _ = np.frombuffer(
-        index.to_bytes(index.bit_length() // 8 + 2, "little"), "<i2"
-    ).tolist()
-    return Atom(tuple(zip(pairs[::2], pairs[1::2], strict=True)), shape, start, width)
+def _term_of(index: int) -> Term:
+    *numbers, _ = np.frombuffer(index.to_bytes(index.bit_length() // 8 + 2, "little"), "<i2").tolist()
+    atoms = []
+    while numbers:
+        (size, shape, start, width), pairs = numbers[:4], numbers[4 : 4 + 2 * numbers[0]]
+        atoms.append(Atom(tuple(zip(pairs[::2], pairs[1::2], strict=True)), shape, start, width))
+        del numbers[: 4 + 2 * size]
+    return tuple(atoms)
 
 
 def _unit_scale(index: int) -> int:
-    return 16 if wide_atoms((_atom_of(index),)) else 4
+    return 16 if wide_atoms(_term_of(index)) else 4
+
+
+def _folded(term: Term) -> Term:
+    """A long term with its leading atoms made one unit. Cuts go first, as eight bits hold them exactly."""
+    if len(term) <= MOST_ATOMS:
+        return term
+    *inner, second, third = sorted(term, key=lambda atom: (len(atom.source) > 1, not is_cut(atom)))
+    index = unit(*inner)
+    return Atom(column(index), Shape.LINE, 0, FULL_SCALE * _unit_scale(index) * gain(tuple(inner))), second, third
 
 
 class Room(NamedTuple):
@@ -197,10 +219,11 @@ class Room(NamedTuple):
     terms: int
     directions: int
     units: int
+    atoms: int = MOST_ATOMS  # in a term
 
     def shapes(self, columns: Columns) -> dict[str, tuple[int, ...]]:
         return {
-            "terms": (self.terms, MOST_ATOMS, 4),
+            "terms": (self.terms, self.atoms, 4),
             "directions": (self.directions, MOST_MIXED if self.units else columns.mixable, 2),
             "units": (self.units, 4),
         }
@@ -213,8 +236,9 @@ def pack(terms: Sequence[Term], columns: Columns, room: Room | None = None) -> d
     a column, or -unit - 1, and its weight.
     """
     units = _numbered(index for source in directions_of(terms) for index, _ in source if index >= _FIRST_UNIT)
-    found = _numbered(directions_of([*terms, *((_atom_of(index),) for index in units)]))
-    shapes = (room or Room(len(terms), len(found), len(units))).shapes(columns)
+    found = _numbered(directions_of([*terms, *map(_term_of, units)]))
+    longest = max([MOST_ATOMS, *map(len, terms)])
+    shapes = (room or Room(len(terms), len(found), len(units), longest)).shapes(columns)
     arrays = {name: np.zeros(shape, np.int16) for name, shape in shapes.items()}
 
     def packed(atom: Atom) -> tuple[int, ...]:
@@ -226,7 +250,7 @@ def pack(terms: Sequence[Term], columns: Columns, room: Room | None = None) -> d
     for source, at in found.items():
         arrays["directions"][at, : len(source)] = [(-units[i] - 1 if i in units else i, w) for i, w in source]
     for index, at in units.items():
-        arrays["units"][at] = packed(_atom_of(index))
+        arrays["units"][at] = packed(*_term_of(index))
     return arrays
 
 
@@ -250,7 +274,10 @@ def unpack(arrays: Mapping[str, NDArray[np.int16]], columns: Columns) -> list[Te
     resolve()  # before any unit is known, so that units cannot hold units
     inputs |= {-at - 1: unit(atom(*row)) for at, row in enumerate(arrays["units"].tolist()) if row[0]}
     resolve()
-    return [product(*(atom(*row) for row in term if row[0])) for term in arrays["terms"].tolist()]
+    terms = [product(*(atom(*row) for row in term if row[0])) for term in arrays["terms"].tolist()]
+    if any(len(term) > MOST_ATOMS and sum(len(atom.source) > 1 for atom in term) > 1 for term in terms):
+        raise ValueError("a long term has more than one direction")
+    return terms
 
 
 def directions_of(terms: Iterable[Term]) -> list[Source]:

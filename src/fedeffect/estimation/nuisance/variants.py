@@ -128,7 +128,7 @@ def _variants(columns: Columns, parents: list[Term], count: int, stream: Stream)
         if kind < 2 and not columns.is_indicator(term[place].source):
             term[place] = _wave(term[place].source, _QUICK * pace, phase)
         elif kind < 4:
-            if len(term) == MOST_ATOMS:
+            if len(term) >= MOST_ATOMS:
                 del term[place]
             plain = kind == 2 or columns.is_indicator(other.source)
             term.append(other if plain else _wave(other.source, _SLOW * pace, phase))

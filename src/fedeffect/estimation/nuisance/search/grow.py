@@ -43,7 +43,7 @@ def grow(
 ) -> dict[Term, float]:
     """Terms, best first, each with its worth."""
     state = additive(_share(sample, _LEVELS[0][0]), models, columns, ladders)
-    scope = Scope.of(state, by_relevance(state), int(sample.known.max()))
+    scope = Scope.of(state, by_relevance(state), int(sample.known.max()), room.atoms)
     if room.units:
         state, scores = with_score(replace(state, sample=_share(sample, _LEVELS[1][0])), sample, scope, room)
         scope, room = replace(scope, scores=scores), room._replace(directions=room.directions // 2)

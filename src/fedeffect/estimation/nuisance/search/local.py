@@ -20,7 +20,7 @@ from fedeffect.estimation.nuisance.search.choose import renew
 from fedeffect.estimation.nuisance.search.grow import additive, by_relevance, stages
 from fedeffect.estimation.nuisance.search.offers import Scope
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.terms import Columns, Room, Term, column
+from fedeffect.estimation.nuisance.terms import LONGEST_RULE, Columns, Room, Term, column
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, total
@@ -78,7 +78,7 @@ def own_terms(design: Design, cohort: Cohort, predictors: Callable[[Rows], Float
     relevant = [index for index in by_relevance(start) if index not in added]
     if not relevant:
         return ()
-    scope = Scope.of(start, relevant, int(trial.known.max()))
+    scope = Scope.of(start, relevant, int(trial.known.max()), LONGEST_RULE)
     found = renew(*scope.offers(start, [], [], mixed=False), _ROOM.terms)
     if not found.worth or abs(_removed(start, found.state)) < _LEAST_REMOVED:
         return ()

@@ -7,7 +7,7 @@ from fedeffect.estimation.nuisance.search.cuts import sharpen
 from fedeffect.estimation.nuisance.search.directions import Space
 from fedeffect.estimation.nuisance.search.screen import candidates, functions_of, variants
 from fedeffect.estimation.nuisance.search.state import State
-from fedeffect.estimation.nuisance.terms import Source, Term, column, directions_of
+from fedeffect.estimation.nuisance.terms import MOST_ATOMS, Source, Term, column, directions_of
 
 _LEAST_POOL, _MOST_POOL = 250, 350
 _LEADS = 60
@@ -23,10 +23,11 @@ class Scope:
     flags: Sequence[int]
     space: Space
     pool: int  # products offered at a stage
+    longest: int  # atoms in a term
     scores: Mapping[Source, int] = field(default_factory=dict)
 
     @classmethod
-    def of(cls, state: State, relevant: Sequence[int], rows: int) -> "Scope":
+    def of(cls, state: State, relevant: Sequence[int], rows: int, longest: int = MOST_ATOMS) -> "Scope":
         columns = state.columns
         return cls(
             relevant,
@@ -34,6 +35,7 @@ class Scope:
             [index for index in relevant if index >= columns.numbers],
             Space.of(state, sorted(relevant[: columns.mixable])),
             min(max(rows // 100, _LEAST_POOL), _MOST_POOL),
+            longest,
         )
 
     def offers(
@@ -49,7 +51,7 @@ class Scope:
         sources = {**self.numbers, **directions} if mixed else self.numbers
         curved = [*list(self.numbers)[:_ALWAYS_CURVED], *(term[0].source for term in jumps if len(term) == 1)]
         offered = [
-            *candidates(state, sources, self.flags, leads, self.pool),
+            *candidates(state, sources, self.flags, leads, self.pool, self.longest),
             *jumps,
             *variants(state.learned)[: self.pool],
             *functions_of(dict.fromkeys(curved, 0) | directions),

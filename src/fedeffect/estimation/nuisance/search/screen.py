@@ -16,6 +16,7 @@ from fedeffect.estimation.nuisance.terms import (
     Atom,
     Source,
     Term,
+    is_cut,
     line,
     opposite,
     product,
@@ -51,7 +52,7 @@ def family(source: Source, centre: int) -> list[Atom]:
 
 
 def candidates(
-    state: State, centres: Mapping[Source, int], flags: Sequence[int], leads: Sequence[Term], count: int
+    state: State, centres: Mapping[Source, int], flags: Sequence[int], leads: Sequence[Term], count: int, longest: int
 ) -> list[Term]:
     """About `count` products, best first.
 
@@ -60,7 +61,7 @@ def candidates(
     """
     families = [family(source, centre) for source, centre in centres.items()]
     families += [[state.columns.linear(index)] for index in flags]
-    parents = _parents(state.learned, families, leads)
+    parents = _parents(state.learned, families, leads, longest)
     gain = _gains(state, parents, families)
     found: dict[Term, None] = {}
     for flat in np.argsort(-gain, axis=None, kind="stable")[: 4 * count].tolist():
@@ -120,13 +121,14 @@ def _reshaped(atom: Atom) -> list[Atom]:
 
 
 def _parents(
-    learned: Sequence[Term], families: Sequence[Sequence[Atom]], leads: Sequence[Term]
+    learned: Sequence[Term], families: Sequence[Sequence[Atom]], leads: Sequence[Term], longest: int
 ) -> list[Term]:
+    """Only a rule may grow beyond three atoms."""
     singles = [atoms[at] for atoms in families for at in _PARENT_ATOMS if at < len(atoms)]
     parts = [
         part for term in learned for part in (term, *(term[:at] + term[at + 1 :] for at in range(len(term))))
     ]
-    grown = [term for term in dict.fromkeys([*leads, *parts]) if len(term) < MOST_ATOMS]
+    grown = [term for term in dict.fromkeys([*leads, *parts]) if len(term) < (longest if all(map(is_cut, term)) else MOST_ATOMS)]
     return list(dict.fromkeys([(), *((atom,) for atom in singles), *grown[:_MOST_PARENTS]]))
 
 
