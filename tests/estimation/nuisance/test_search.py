@@ -9,12 +9,13 @@ from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.basis import ladder_terms
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.estimation.nuisance.proposals import seconded
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search import local
 from fedeffect.estimation.nuisance.search.choose import renew
 from fedeffect.estimation.nuisance.search.grow import additive
 from fedeffect.estimation.nuisance.search.offers import Scope
-from fedeffect.estimation.nuisance.terms import Columns
+from fedeffect.estimation.nuisance.terms import Columns, column, line
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.features import Shape
 from tests.estimation.nuisance.network import make_site, make_sites, predictions, problem, remainder, share
@@ -81,3 +82,29 @@ def test_a_rule_that_moves_only_the_treatment_is_left_out(shared):
     site = plain.changed(treated=swayed.all_rows.treated, labels=labels)
     sizes = [len(nuisance.correct(shared.message, each).fmap) for each in (plain, site, swayed)]
     assert sizes[0] == sizes[1] < sizes[2]
+
+
+def test_a_rule_of_five_cuts_is_found_whole_and_survives_packing():
+    def rule(x):
+        return linear(x) + 2 * (x[:4] > -0.6).all(axis=0) * x[7]
+
+    site = make_site(60_000, 0, rule, "identity")
+    design = Design.of(share(problem("identity"), {"site": site}).message)
+    (found,) = [term for term in design.learned if [a.source[0][0] for a in term] == [0, 1, 2, 3, 7]][:1]
+    codes = np.vstack([site.all_rows.codes, site.all_rows.treated]).astype(np.int16)
+    whole, *atoms = design.columns.compile([found, *((atom,) for atom in found)]).features(codes)
+    assert np.array_equal(whole, np.min(atoms, axis=0))
+    assert [atom.start / CODE_UNIT for atom in found[:4]] == pytest.approx([-0.6] * 4, abs=0.02)
+
+
+def test_a_small_study_keeps_only_the_guesses_that_three_sites_share():
+    def term(*columns):
+        return tuple(line(column(index)) for index in columns)
+
+    proposals = [[(term(0, 1), 0), (term(2, 3), 0), (term(4), 5)], [(term(0, 1, 5), 0), (term(2, 3), 0)]]
+    assert seconded(proposals[:1]) == proposals[:1]
+    assert seconded([*proposals, [(term(0, 1), 6)]]) == [
+        [(term(0, 1), 0), (term(4), 5)],
+        [(term(0, 1, 5), 0)],
+        [(term(0, 1), 6)],
+    ]

@@ -7,6 +7,7 @@ A vote is the logarithm of a term's worth, so a site with bad data cannot outvot
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from itertools import combinations
 
 from fedeffect.estimation.nuisance.terms import Source, Term
 
@@ -15,6 +16,30 @@ Proposal = Sequence[tuple[Term, int]]
 
 _GUESS_VOTE = 2
 _MOST_VOTE = 16
+_QUORUM = 3
+
+
+def seconded(proposals: Sequence[Proposal]) -> list[Proposal]:
+    """Without the guesses that fewer than three sites bear out, by joining two of the same covariates.
+
+    A small study cannot afford them: they are fitted to much the same rows that chose them.
+    """
+    quorum = min(len(proposals), _QUORUM)
+    named = Counter(
+        pair for proposal in proposals for pair in {p for term, _ in proposal for p in _pairs(term)}
+    )
+    return [
+        [
+            (term, worth)
+            for term, worth in proposal
+            if worth or any(named[pair] >= quorum for pair in _pairs(term))
+        ]
+        for proposal in proposals
+    ]
+
+
+def _pairs(term: Term) -> list[tuple[Source, ...]]:
+    return list(combinations((atom.source for atom in term), min(len(term), 2)))
 
 
 def merge(proposals: Sequence[Proposal]) -> dict[Term, int]:

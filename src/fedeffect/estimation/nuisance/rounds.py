@@ -22,13 +22,14 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.pooling import Expansion
-from fedeffect.estimation.nuisance.proposals import merge
+from fedeffect.estimation.nuisance.proposals import merge, seconded
 from fedeffect.estimation.nuisance.terms import unpack
 from fedeffect.exact.message import Message
 
 Arrays = Mapping[str, NDArray[Any]]
 
 _HOPEFUL_WIDTH = 96
+_SMALL_REACH = 8000
 _LEAST_WEIGHT = 1e-3
 _LEAST_DEPARTURE, _USUAL_DEPARTURE = 0.003, 0.03
 
@@ -88,8 +89,9 @@ def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[s
         if any(terms):
             pairs = zip(terms, arrays["worth"].tolist(), strict=True)
             proposals[site] = [(term, worth) for term, worth in pairs if term not in given]
-    merged, count = merge(list(proposals.values())), design.plan.learned
     reach = planning.reach_of(design.plan.problem, [sizes.get(site, 0) for site in proposals])
+    offers = seconded(list(proposals.values())) if reach < _SMALL_REACH else list(proposals.values())
+    merged, count = merge(offers), design.plan.learned
     worth = np.array(list(merged.values())[:count], np.uint8)
     deep = relay.start(design.plan.problem, sizes, list(proposals.values()))
     return replace(design, learned=list(merged)[:count], worth=worth, reach=reach, deep=deep)

@@ -210,7 +210,11 @@ def _folded(term: Term) -> Term:
         return term
     *inner, second, third = sorted(term, key=lambda atom: (len(atom.source) > 1, not is_cut(atom)))
     index = unit(*inner)
-    return Atom(column(index), Shape.LINE, 0, FULL_SCALE * _unit_scale(index) * gain(tuple(inner))), second, third
+    return (
+        Atom(column(index), Shape.LINE, 0, FULL_SCALE * _unit_scale(index) * gain(tuple(inner))),
+        second,
+        third,
+    )
 
 
 class Room(NamedTuple):

@@ -29,7 +29,7 @@ _LEVELS = ((0.1, 3, 6, 0), (0.33, 2, 4, 0), (1.0, 3, 3, 3))
 _LEAST_STAGE_ROWS = 49152
 _FIRST_MIXED_STAGE = 2  # until directions are well aimed, products with them would only patch their errors
 _MOST_SCREENED = 96
-_MOST_GUESSES, _ROWS_PER_GUESS = 40, 250
+_MOST_GUESSES, _ROWS_PER_GUESS = 40, 100
 _PROGRESS, _ROWS_PER_PROGRESS = 20.0, 10_000  # the more rows a stage reads, the more it must gain
 
 

@@ -52,7 +52,12 @@ def family(source: Source, centre: int) -> list[Atom]:
 
 
 def candidates(
-    state: State, centres: Mapping[Source, int], flags: Sequence[int], leads: Sequence[Term], count: int, longest: int
+    state: State,
+    centres: Mapping[Source, int],
+    flags: Sequence[int],
+    leads: Sequence[Term],
+    count: int,
+    longest: int,
 ) -> list[Term]:
     """About `count` products, best first.
 
@@ -128,7 +133,11 @@ def _parents(
     parts = [
         part for term in learned for part in (term, *(term[:at] + term[at + 1 :] for at in range(len(term))))
     ]
-    grown = [term for term in dict.fromkeys([*leads, *parts]) if len(term) < (longest if all(map(is_cut, term)) else MOST_ATOMS)]
+    grown = [
+        term
+        for term in dict.fromkeys([*leads, *parts])
+        if len(term) < (longest if all(map(is_cut, term)) else MOST_ATOMS)
+    ]
     return list(dict.fromkeys([(), *((atom,) for atom in singles), *grown[:_MOST_PARENTS]]))
 
 
