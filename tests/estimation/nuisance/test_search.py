@@ -15,10 +15,18 @@ from fedeffect.estimation.nuisance.search import local
 from fedeffect.estimation.nuisance.search.choose import renew
 from fedeffect.estimation.nuisance.search.grow import additive
 from fedeffect.estimation.nuisance.search.offers import Scope
-from fedeffect.estimation.nuisance.terms import Columns, column, line
+from fedeffect.estimation.nuisance.terms import Atom, Columns, column, line, pack, product, unpack
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.features import Shape
-from tests.estimation.nuisance.network import make_site, make_sites, predictions, problem, remainder, share
+from tests.estimation.nuisance.network import (
+    make_site,
+    make_sites,
+    outcome_error,
+    predictions,
+    problem,
+    remainder,
+    share,
+)
 
 
 def linear(x):
@@ -55,8 +63,8 @@ def test_every_item_of_a_long_score_is_found():
 
     shared = share(problem("identity"), make_sites([100_000], score, "identity"))
     units = shared.message.arrays["nuisance.units"]
-    for column in range(6):
-        cuts = units[units[:, 0] == column + 1, 2] / CODE_UNIT
+    for index in range(6):
+        cuts = units[units[:, 0] == index + 1, 2] / CODE_UNIT
         assert all(np.abs(cuts - cut).min() < 0.02 for cut in (-1.4, -0.7, 0.7, 1.4))
 
 
@@ -84,17 +92,31 @@ def test_a_rule_that_moves_only_the_treatment_is_left_out(shared):
     assert sizes[0] == sizes[1] < sizes[2]
 
 
-def test_a_rule_of_five_cuts_is_found_whole_and_survives_packing():
-    def rule(x):
-        return linear(x) + 2 * (x[:4] > -0.6).all(axis=0) * x[7]
+def test_a_tree_four_cuts_deep_is_followed_by_long_rules(monkeypatch):
+    def tree(x):
+        left = np.where(x[1] > 0.2, x[2] > -0.3, x[3] > 0.4) * (x[4] > -0.2)
+        return (
+            np.where(x[0] > 0.1, 1.5 * left, (x[3] > 0.4) * (x[5] < 0.5) * (x[1] > 0.2) * -1.5) + 0.3 * x[6]
+        )
 
-    site = make_site(60_000, 0, rule, "identity")
-    design = Design.of(share(problem("identity"), {"site": site}).message)
-    (found,) = [term for term in design.learned if [a.source[0][0] for a in term] == [0, 1, 2, 3, 7]][:1]
+    site = make_site(60_000, 0, tree, "identity")
+    long = outcome_error(share(problem("identity"), {"site": site}), site)
+    monkeypatch.setattr("fedeffect.estimation.nuisance.plan.LONGEST_RULE", 3)
+    assert long < 0.7 * outcome_error(share(problem("identity"), {"site": site}), site)
+
+
+def test_a_long_term_is_its_atoms_product_and_survives_packing():
+    columns, site = Columns(problem().covariates), make_site(2000, 0)
+    steps = [Atom(column(index), Shape.RAMP, -300, 1) for index in range(3)]
+    term = product(*steps, Atom(column(3), Shape.SIGMOID, 0, 400), columns.linear(7))
+    assert unpack(pack([term, term[:1]], columns), columns) == [term, term[:1]]
     codes = np.vstack([site.all_rows.codes, site.all_rows.treated]).astype(np.int16)
-    whole, *atoms = design.columns.compile([found, *((atom,) for atom in found)]).features(codes)
+    whole, *atoms = columns.compile([term, *((atom,) for atom in term)]).features(codes)
+    assert whole.any()
     assert np.array_equal(whole, np.min(atoms, axis=0))
-    assert [atom.start / CODE_UNIT for atom in found[:4]] == pytest.approx([-0.6] * 4, abs=0.02)
+    mixed = [line(((0, 200), (1, weight))) for weight in (100, -100)]
+    with pytest.raises(ValueError, match="more than one direction"):
+        unpack(pack([product(*steps, *mixed)], columns), columns)
 
 
 def test_a_small_study_keeps_only_the_guesses_that_three_sites_share():

@@ -31,10 +31,11 @@ from fedeffect.exact.features import Shape
 _ITEM_STAGES, _SCORE_STAGES = 3, 5
 _LEAST_UNITS, _ITEM_WORTH = 4, 25.0
 _LEAST_GAIN = 60.0  # as a chi-square, for a stage to be followed by another
-_LEAST_SHARE = 0.2  # of the items' worth. Less is what any sum of rules shows
+_LEAST_SHARE = 0.15  # of the items' worth. Less is what any sum of rules shows
 _NEAR = 3 * CODE_UNIT // 2  # the width of a bump that holds the totals within a point or so of a threshold
 _MOST_EDGES, _MOST_CURVES = 2, 8
 _REFINES = 2
+_TOLL = 20.0  # what the best of many idle products gains
 
 
 def with_score(state: State, sample: Sample, scope: Scope, room: Room) -> tuple[State, dict[Source, int]]:
@@ -49,8 +50,12 @@ def with_score(state: State, sample: Sample, scope: Scope, room: Room) -> tuple[
     state = replace(items.state, given=items.state.terms, learned=[])
     space = _space(state, scope, room, (), [unit(atom) for (atom,) in items.state.learned])
     found = _first_curves(state, space)
-    if _gain(state, found.state) <= _LEAST_SHARE * sum(items.worth):
+    if (gain := _gain(state, found.state)) <= _LEAST_SHARE * sum(items.worth):
         return items.state, {}
+    # With a threshold between every two totals, a sum can mimic any few rules. So products must do worse.
+    rival = renew(*scope.offers(items.state, [], [], mixed=False), room.terms // 2).state
+    if _gain(items.state, rival) - _TOLL * (len(rival.learned) - len(items.worth)) > gain:
+        return rival, {}
     state = found.state
     for _ in range(_SCORE_STAGES):
         before, (score,) = state, directions_of(state.learned)

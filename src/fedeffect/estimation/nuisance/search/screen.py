@@ -38,6 +38,7 @@ _FAMILY = (
 )
 _PROBES = 6  # the line and the steps, which nearly span the rest of a family
 _PARENT_ATOMS = (0, 1, 6)  # the line, and the central step and hinge
+_NEAR = 175  # under half of the way to the next step of a family
 _MOMENT_ROWS = 4096
 _MOST_PARENTS = 110
 
@@ -64,7 +65,8 @@ def candidates(
     `centres` gives the numeric sources. `leads` are pairs that looked promising before: a conjunction
     of three may have no pair good enough to keep.
     """
-    families = [family(source, centre) for source, centre in centres.items()]
+    known = _cuts(state.learned)
+    families = [[_snapped(a, known) for a in family(source, centre)] for source, centre in centres.items()]
     families += [[state.columns.linear(index)] for index in flags]
     parents = _parents(state.learned, families, leads, longest)
     gain = _gains(state, parents, families)
@@ -90,8 +92,9 @@ def functions_of(centres: Mapping[Source, int]) -> list[Term]:
 
 def variants(terms: Sequence[Term]) -> list[Term]:
     """Terms with one atom dropped, turned round or given another shape."""
-    found = []
+    found, known = [], _cuts(terms)
     for term in terms:
+        found.append(product(*(_snapped(atom, known) for atom in term)))
         for at, atom in enumerate(term):
             others = term[:at] + term[at + 1 :]
             if others:
@@ -100,6 +103,22 @@ def variants(terms: Sequence[Term]) -> list[Term]:
                     *(product(*others, changed) for changed in (opposite(atom), *_reshaped(atom))),
                 ]
     return list(dict.fromkeys(found))
+
+
+def _cuts(terms: Sequence[Term]) -> dict[Source, list[int]]:
+    """The codes after which the terms step, best first. A cut is placed best in a term with few atoms."""
+    cuts = defaultdict(list)
+    for term in sorted(terms, key=len):
+        for atom in term:
+            if abs(atom.width) == 1:
+                cuts[atom.source].append(min(atom.start, atom.start + atom.width))
+    return cuts
+
+
+def _snapped(atom: Atom, known: Mapping[Source, Sequence[int]]) -> Atom:
+    """A step moved to the best known cut near it, since rules tend to share their thresholds."""
+    near = [cut for cut in known.get(atom.source, ()) if abs(cut - atom.start) < _NEAR]
+    return atom._replace(start=near[0] + (atom.width < 0)) if near and abs(atom.width) == 1 else atom
 
 
 def _reshaped(atom: Atom) -> list[Atom]:
