@@ -63,11 +63,10 @@ def _running_sums(
     """For each, (2, models, BINS): the residual and weight sums over all codes up to each one."""
     directions = list(dict.fromkeys(source for _, source in profiles if len(source) > 1))
     lines = [(Atom(source, Shape.LINE, centres[source], _GRAIN * FULL_SCALE),) for source in directions]
-    fmap, covariates = (
-        state.columns.compile([*lines, *(rest for rest, _ in profiles)]),
-        state.columns.covariate,
-    )
-    places = [directions.index(s) if len(s) > 1 else len(lines) + covariates[s[0][0]] for _, s in profiles]
+    fmap = state.columns.compile([*lines, *(rest for rest, _ in profiles)])
+    numbers = list(dict.fromkeys(source for _, source in profiles if len(source) == 1))
+    covariates = state.columns.covariate[[source[0][0] for source in numbers]]
+    places = np.array([[*directions, *numbers].index(source) for _, source in profiles], np.int32)
     sums = np.zeros((len(profiles), BINS, 2, len(state.models)), np.int64)
     scale = _UNIT * state.dispersion[:, None]
 
@@ -75,7 +74,7 @@ def _running_sums(
         codes: NDArray[np.int16], errors: Floats
     ) -> tuple[NDArray[np.int16], Features, NDArray[np.int16]]:
         along, rests = np.split(fmap.features(codes), [len(lines)])
-        codes = np.vstack([along * np.int16(_GRAIN) + np.int16(_GRAIN // 2), codes])
+        codes = np.vstack([along * np.int16(_GRAIN) + np.int16(_GRAIN // 2), codes[covariates]])
         return codes, rests, np.rint(errors * scale).astype(np.int16)
 
     blocks = state.each(work)
@@ -83,7 +82,7 @@ def _running_sums(
         codes, block, (residuals, weights) = (
             np.concatenate(part, axis=-1) for part in zip(*batch, strict=True)
         )
-        exact.histogram(codes, np.array(places, np.int32), block, residuals, weights, sums)
+        exact.histogram(codes, places, block, residuals, weights, sums)
     unit = scale * np.array([FULL_SCALE, FULL_SCALE**2])[:, None, None]
     return dict(zip(profiles, sums.cumsum(axis=1).transpose(0, 2, 3, 1) / unit, strict=True))
 
