@@ -49,6 +49,9 @@ gains and costs.
 
 ## Smaller decisions
 
+- **A coordinator that missed a round's opening gives its sites a minute.** On its return it hears all the answers at once, so they
+  seem to have taken no time, and every site still working looks like a straggler. Any coordinator may close a round, so one
+  restart was enough to drop healthy sites. Release 0.1.0 timed such rounds in the same way.
 - **Past `wait_s`, a healthy site is still waited for.** Read literally, a study that had queued for longer than
   `wait_s` would publish as soon as its shares were met, always without its largest hospitals, and then publish again.
 - **Earlier rounds ignore `required`, but need half of the patients.** The Score request stands alone, so a required site

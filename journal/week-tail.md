@@ -25,8 +25,8 @@ With 0.1.0's rules and costs:
 | And one of them killed at the peak | 88, 180 | 65, 154 |
 
 **We had expected faults to be the cause, and a network with no fault missed the target.** A study is five barriers, each as slow as
-the longest queue among its sites, and a large site on a slow machine was busy about 70% of the time. The kill cannot be seen. A frozen
-site costs 4 s once, since no round waits for a site that is already silent, and it makes the others' queues no longer.
+the longest queue among its sites, and by these costs a large site on a slow machine is busy about 70% of the time. The kill cannot be seen. A frozen
+site costs 4 s once, since no round waits for a site that is already silent.
 
 ## What helped
 

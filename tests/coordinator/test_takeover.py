@@ -100,6 +100,23 @@ def test_an_outage_of_the_coordinators_is_not_held_against_the_sites(simulated):
         assert (await net.analyst.result(study, 1))["bystanders"] == []
 
 
+@pytest.mark.parametrize("fault", ["restart", "cut"])
+def test_a_coordinator_that_missed_a_rounds_start_takes_no_healthy_site_for_a_straggler(simulated, fault):
+    @simulated
+    async def _(net):
+        await net.start({f"s{n}": {"rows": 1000, "took_s": 20 if n == 0 else 10} for n in range(5)})
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.5, "wait_s": 0})
+        await asyncio.sleep(15)
+        machine = net.world.machines["a"]
+        links = [("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]
+        machine.crash() if fault == "restart" else net.world.network.cut.update(links)
+        net.analyst.reaches.remove("a")
+        await net.analyst.until(study, lambda status: status.progress.step == "score")
+        await net.analyst.until(study, lambda status: status.waiting_for == ("s0",))
+        machine.boot() if fault == "restart" else net.world.network.cut.clear()
+        assert (await net.analyst.until(study)).closed
+
+
 def test_only_what_an_audit_needs_is_kept_and_no_record_is_per_site(simulated):
     @simulated
     async def _(net):

@@ -7,6 +7,7 @@ that is dead, paused or merely unable to write is passed over in the same way.
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -44,7 +45,7 @@ class Driver:
 
     async def run(self) -> None:
         parts = self._parts
-        last_sound, alive = now(), 1
+        last_sound, alive = -math.inf, 1
         try:
             while True:
                 await self._nudge.wait(TICK_S)
@@ -52,13 +53,25 @@ class Driver:
                 if not parts.gossip.ready:
                     continue
                 were_alive, alive = alive, len(parts.gossip.alive())
-                if now() - last_sound > TURN_S or alive < were_alive:
+                was_away = now() - last_sound > TURN_S
+                if was_away and not await self._catch_up(last_sound):
+                    continue
+                if was_away or alive < were_alive:
                     parts.presence.was_deaf(last_sound, now())
                 last_sound = now()
                 self._survey()
         finally:
             for _, task in self._working.values():
                 task.cancel()
+
+    async def _catch_up(self, away_since: float) -> bool:
+        """Learn of the rounds that opened meanwhile. Their answers will seem to have taken no time at all."""
+        try:
+            await self._parts.mirror.sync()
+        except Unavailable:
+            return False
+        self._parts.presence.away = away_since, now() + TICK_S
+        return True
 
     def _survey(self) -> None:
         parts, time = self._parts, now()

@@ -24,6 +24,8 @@ PEERS = (5, 20)
 """A site is compared with an eighth of those asked, within these bounds."""
 GRACE_S = (2.0, 15.0)
 """Every online site gets a quarter of the study's `wait_s` in each round, within these bounds."""
+UNTIMED_GRACE_S = 60.0
+"""For a round whose opening this coordinator missed. Any coordinator that saw it may close it sooner."""
 KNOWN_SLOW_GRACE_S = 1.0
 REPORT_LAG_S = 0.5
 """A site may have been computing for this long while it was still thought to be busy with another study."""
@@ -53,6 +55,8 @@ class Pace:
 
     def expects_any(self, silent: Collection[str], presence: Presence, now: float) -> bool:
         """Whether any of these sites is worth waiting for. Call it often: it also keeps their timers."""
+        if presence.away[0] < self._opened <= presence.away[1]:
+            self._grace_s = UNTIMED_GRACE_S
         doing = {site: presence.doing(site, self._task, now) for site in silent}
         self._started.update((site, now) for site in silent if doing[site] != "computing")
         online = [site for site in silent if doing[site] in ("computing", "queued")]

@@ -41,6 +41,8 @@ class Presence:
         self._slow: dict[str, float] = {}
         self._started = now
         self._deaf = (now, now)
+        self.away = (now, now)
+        """When this coordinator was last out itself. It cannot time a round that it first saw then."""
 
     @property
     def hold_s(self) -> float:
