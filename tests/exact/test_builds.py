@@ -64,9 +64,8 @@ def test_the_kernels_pass_their_tests_under_sanitizers(tmp_path):
         .stdout.split()[1]
         .startswith(target)
     )
-    tests = python(
-        "-m", "pytest", "-qs", "-p", "no:cacheprovider", "tests/exact/test_kernels.py", **variables
-    )
+    files = "tests/exact/test_kernels.py", "tests/exact/test_layers.py"
+    tests = python("-m", "pytest", "-qs", "-p", "no:cacheprovider", *files, **variables)
     assert tests.returncode == 0 and "skipped" not in tests.stdout, tests.stdout + tests.stderr
 
 

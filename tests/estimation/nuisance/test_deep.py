@@ -157,6 +157,17 @@ def test_a_rare_flag_or_level_leaves_no_trace_in_the_weights(turn, covariate, us
     assert first.arrays["weights"].any() and first.encode() == second.encode()
 
 
+def test_a_flag_that_few_treated_patients_have_leaves_no_trace_either(turn):
+    site = make_site(40_000, 0, layered)
+    without, flagged = site.all_rows.codes.copy(), site.all_rows.codes.copy()
+    without[6] = 0
+    flagged[6, np.flatnonzero(site.all_rows.treated & (flagged[6] == 1))[5:]] = 0
+    first, second = (
+        checked_answer(turn.request, "site 0", site.changed(codes=c)) for c in (without, flagged)
+    )
+    assert first.arrays["weights"].any() and first.encode() == second.encode()
+
+
 @pytest.mark.parametrize(
     ("rows", "recorded", "limits"),
     [(5000, 1, Limits()), (40_000, 0.05, Limits()), (40_000, 1, Limits(rows_per_entry=50))],

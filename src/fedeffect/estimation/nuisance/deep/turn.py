@@ -13,7 +13,7 @@ from fedeffect.estimation.nuisance.deep.network import BATCH_ROWS, Network
 from fedeffect.estimation.nuisance.deep.training import Batch, Trainer
 from fedeffect.estimation.nuisance.inputs import Cohort, Problem
 from fedeffect.estimation.nuisance.sample import Sample
-from fedeffect.estimation.nuisance.terms import Columns
+from fedeffect.estimation.nuisance.terms import Columns, Term, product
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.exact.message import Message
 
@@ -21,27 +21,22 @@ _READ_ROWS = 16 * BATCH_ROWS
 
 
 def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> Draft:
-    """The weights after this site's steps, or zeros if it has too few rows to send them.
-
-    An input has a weight in each first unit, so it is muted unless it holds for enough patients for them all.
-    """
+    """The weights after this site's steps, or zeros if it has too few rows to send them."""
     course, columns = deep.course, Columns(problem.covariates)
-    guides = tuple(m for m, model in enumerate(problem.models) if model.guides)[:2]
-    sample = Sample(cohort, guides, min(cohort.rows, course.rows))
+    guides = tuple(m for m, model in enumerate(problem.models) if model.guides)
+    # An indicator has a weight in each first unit, so it must hold for enough patients for them all.
     least = max(limits.min_cell, math.ceil(course.units[0] * limits.rows_per_entry))
-    (sample,) = without_rare_levels([sample], problem.covariates, least)
-    allowed = view([sample], columns, [(), *((columns.linear(index),) for index in course.inputs)], least)
-    reader = Reader.of(columns, course.inputs)
-    reader = replace(reader, gains=reader.gains * allowed.own[1:, None])
+    (sample,) = without_rare_levels([Sample(cohort, guides, course.rows)], problem.covariates, least)
+    terms: list[Term] = [(), *((columns.linear(index),) for index in course.inputs)]
+    overall = view([sample], columns, terms, least)
+    by_arm = view([sample], columns, [(), *(product(*term, columns.arm) for term in terms)], limits.min_cell)
+    allowed = overall.own & by_arm.own[1:]
     blank, steps = Draft(Message(arrays={"weights": np.zeros_like(deep.weights)})), course.rows // BATCH_ROWS
-    if cohort.rows < _READ_ROWS or not allowed.own[0]:
+    if cohort.rows < _READ_ROWS or not allowed[0]:
         return blank
-    network = Network.unpack(course.layout, deep.weights)
-    trainer = Trainer(
-        network,
-        logistic=problem.models[guides[1]].link == "logistic",
-        settle=course.done > 0,
-    )
+    reader, network = Reader.of(columns, course.inputs), Network.unpack(course.layout, deep.weights)
+    reader = replace(reader, gains=reader.gains * allowed[1:, None])
+    trainer = Trainer(network, logistic=problem.models[guides[1]].link == "logistic", settle=course.done > 0)
     known = np.zeros(len(guides), np.int64)
     for step, batch in enumerate(islice(_batches(sample, reader, course.done * course.rows), steps)):
         trainer.learn(batch, 1 - (course.done + step / steps) / course.turns)
@@ -50,7 +45,9 @@ def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> D
     part = Part("network", len(deep.weights), int(known.min()))
     if part.entries * limits.rows_per_entry > part.behind:
         return blank
-    return Draft(Message(arrays={"weights": network.pack()}), {"inputs": allowed.cells}, (part,))
+    return Draft(
+        Message(arrays={"weights": network.pack()}), {"inputs": overall.cells, "arms": by_arm.cells}, (part,)
+    )
 
 
 def _batches(sample: Sample, reader: Reader, skipped: int) -> Iterator[Batch]:
