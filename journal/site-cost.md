@@ -19,6 +19,29 @@ digest. The profile at 8M rows was flat: no line had over 12%.
 | Sketches for the differencing check | 6 |
 | The census, the survey of flags, the checks and reading blocks | 11 |
 
+## Where it ended
+
+On a quiet machine, `634c8c0` and `e537303` took turns three times on the same requests. Figures are core-seconds on one thread for the
+sketches, Profile, the gradient and Score, as median (worst). Both are from before the bias probe and a site's own terms were added.
+
+| Rows | The table's first study, before | After | Its third, before | After |
+|---:|---|---|---|---|
+| 8M | 15.1 (16.1) | 10.9 (11.4) | 13.4 (13.5) | 8.7 (9.2) |
+| 440,000 | 2.9 (3.3) | 2.0 (2.1) | 3.0 (3.1) | 1.7 (1.9) |
+| 12,000 | 0.57 (0.70) | 0.42 (0.56) | 0.44 (0.59) | 0.37 (0.38) |
+
+**So the aim was missed:** the time fell by 35 to 40% at large sites, and by 15 to 25% at small ones. What is left at 8M rows is a fifth
+in predicting each row, a fifth in fitting, and a long tail. With the second process, throughput did nearly double:
+
+| `benchmarks.speed burst FOLDER --sites 10 --studies 8`, each site on its own two cores | Before | After |
+|---|---|---|
+| All done, s | 166 (167) | 92 (93) |
+| Core-seconds a study at the busiest site, with the Map round | 30.9 (30.9) | 21.4 (21.9) |
+| Cores that it kept busy | 1.5 | 1.9 |
+| Peak MiB, with the helper's peak added to the node's | 812 (826) | 894 (908) |
+
+Not tried: the leading rows are predicted up to four times in a Score round, and keeping those predictions might save a tenth at 440,000 rows.
+
 ## Work that is no longer done
 
 | Change | Evidence |
@@ -53,13 +76,14 @@ The two estimates differed by 0.03, and by under 0.005 in most worlds.
 | Keep the encoded numbers for the next study of the same cohort | Not built. Knots come from whichever sites answered Profile, so with sites coming and going they seldom repeat, and a miss writes 270 MB |
 | Blocks that fit the cache | Score took 5.4 s with 32,768 rows, 5.8 with 16,384 and 6.3 with 8,192: the Python around a block costs more than the misses |
 | Keep a large model's penalties if one update would change none by a factor of two | 15% off a small site's Score. But in `meridian` at a hundredth of its size, sites' estimates went from 0.298 to 0.309 standard errors from their oracles' (5 paired draws), and two other worlds leaned the same way |
+| Tiles of 16 vectors for features, now that masks are small | 3 to 6% off the kernel, which is 1% of a study |
 | Find a value's piece through a grid ([the code](paths/grid_encode.h)) | 3.4 ns a value against 2.1 for comparing with all 29 knots: values fall on knots, and the branch cannot be predicted |
 
 ## A small site
 
 Its cost does not fall with its rows. At 1,500 rows, as at 12,000, it corrects about 700 coefficients in each of two models and
 two folds. Cholesky factors take 20-30% of that and curvature 5-12%, and both kernels already run near the processor's peak. So halving it
-needs a smaller correction, which is a question of accuracy, and a fifth of a second delays no study. **That half of the aim was missed.**
+needs a smaller correction, which is a question of accuracy, and a fifth of a second delays no study.
 
 The earlier figure of 1.8 core-seconds a study, and the 17-fold growth for ten times the sites, came from running 1,000
 nodes on one machine. In process, the same two networks took 41 and 378 core-seconds, which is 9.3-fold; their maps were equally wide.
