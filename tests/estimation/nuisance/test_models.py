@@ -7,7 +7,6 @@ from scipy.special import expit
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.reading import read
 from fedeffect.estimation.nuisance.terms import directions_of
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
@@ -58,12 +57,24 @@ def test_the_nonlinear_part_measures_the_bias_that_it_removed():
     shared, plain = (share(problem(features=count), sites) for count in (None, 1))
     fitted, additive = predictions(shared, site), predictions(plain, site)
     removed = network.remainder(additive.means, site) - network.remainder(fitted.means, site)
-    reading = read(problem().models, fitted.means, site.all_rows)
-    curved = (
-        gauged(shared.message, site)[0].overlooked.parts(site.all_rows, fitted.means, reading).sum(0).mean()
-    )
+    curved = gauged(shared.message, site)[0].overlooked.found
     assert removed > 0.01
     assert curved == pytest.approx(removed, rel=0.3)
+
+
+def test_a_few_strong_terms_call_for_little_allowance_and_a_crowd_of_faint_ones_for_much():
+    def strong(x):
+        return network.linear(x) + 0.4 * x[2] * x[3]
+
+    def crowd(x):
+        return network.linear(x) + 0.06 * (np.triu(np.ones((6, 6)), 1) @ x[:6] * x[:6]).sum(axis=0)
+
+    few, many = (
+        gauged(share(problem(), sites).message, sites["site 0"])[1].overlooked.mean() * np.sqrt(40_000)
+        for sites in (make_sites([10_000] * 4, severity) for severity in (strong, crowd))
+    )
+    assert abs(few) < 0.5
+    assert many > 1
 
 
 def test_the_allowance_is_slight_where_confounding_is_linear():

@@ -110,13 +110,17 @@ def test_it_sees_a_networks_errors_along_the_networks_own_units():
     assert true > 1 / np.sqrt(site.rows)
     assert 0.4 * true < found < 1.2 * true
     assert found > 1.2 * without
+    gauge = nuisance.gauge(site, predictor)
+    slow = replace(gauge, overlooked=replace(gauge.overlooked, found=20 * gauge.probe.sure))
+    quick = replace(gauge, overlooked=replace(gauge.overlooked, found=200 * gauge.probe.sure))
+    assert gauge.probe.sure == pytest.approx(found, rel=0.3)
+    assert slow.gain > 2 * quick.gain
 
 
-def test_it_is_faded_where_nothing_was_found_and_enlarged_where_it_sees_much(design):
+def test_it_is_faded_where_little_was_found_and_skipped_where_nothing_was(design):
     site, plain = make_site(ROWS, 5, severity), make_site(ROWS, 5)
-    right, wrong = (nuisance.gauge(site, Planted(design, site, error, error)) for error in (0.0, 0.8))
-    assert 0.5 < right.gain <= 1
-    assert wrong.gain > 2 * wrong.overlooked.harshness > 0.2
+    more, less = (nuisance.gauge(site, Planted(design, site, error, error)).gain for error in (0.0, 0.8))
+    assert 0.1 < less < more < 1
     assert nuisance.gauge(plain, nuisance.correct(design.message(), plain)).probe is None
 
 
@@ -132,7 +136,7 @@ def test_threads_blocks_and_sampled_lots_leave_each_rows_figures_alone(design, m
     assert whole.error.all()
     assert np.array_equal(piece.error, whole.error[777:790])
     assert np.array_equal(piece.overlooked, whole.overlooked[777:790])
-    monkeypatch.setattr(bias, "_READ_ROWS", 7500)
+    monkeypatch.setattr(bias, "_PROBED_ROWS", 7500)
     assert np.array_equal(remainder(site).error, 4 * whole.error * (site.all_rows.lots < 15))
 
 

@@ -4,7 +4,7 @@ That bias is the product of the weights' error and the outcome model's. A large 
 a probe. A small study can only judge by what its search found. Neither gives a bound.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,13 +14,14 @@ from fedeffect.estimation.nuisance.correction import Predictor
 from fedeffect.estimation.nuisance.inputs import LOTS, Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.overlooked import Overlooked, fit_overlooked
-from fedeffect.estimation.nuisance.reading import read
+from fedeffect.estimation.nuisance.reading import Reading, read
 from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats
 
 BIAS_TERMS = 2
 
-_SAMPLE_ROWS, _READ_ROWS = 8192, 1_000_000
+_SAMPLE_ROWS = 8192
+_PROBED_ROWS, _JUDGED_ROWS = 1_000_000, 100_000  # about the most that the probe and the prior read
 _LEAST_HARSHNESS = 0.1
 _USUAL_SHARE, _MOST_GAIN = 0.014, 2.5
 
@@ -35,33 +36,37 @@ class Remainder:
 
 @dataclass(frozen=True)
 class Gauge:
-    """It reads the first `sampled` lots only, and enlarges them to stand for the rest."""
-
     predictor: Predictor
     probe: probe.Probe | None
     overlooked: Overlooked
-    sampled: int
+    rows: int  # the site's
 
     @property
     def gain(self) -> float:
         """The probe is made of what the search found. Where that was little, it is faded, as mostly noise.
 
-        Where it sees more than a usual share of all that the models removed, they were learning slowly. Then
-        the probe is slow too, and sees less of what is left.
+        Where it sees more than a usual share of all that a network removed, the network was learning slowly.
+        Then the probe is slow too, and sees less of what is left.
         """
-        share = self.probe.sure / self.overlooked.found if self.probe else 0.0
+        share = self.probe.sure / self.overlooked.found if self.probe and self.predictor.design.deep else 0.0
         return self.overlooked.harshness * min(max(share / _USUAL_SHARE, 1.0), _MOST_GAIN)
 
     def remainder(self, rows: Rows, means: Mapping[str, Floats]) -> Remainder:
-        error, overlooked = np.zeros((2, len(rows.lots)))
-        members = np.flatnonzero(rows.lots < self.sampled)
+        overlooked = self._sampled(self.overlooked.bias, _JUDGED_ROWS, rows, means)
+        if self.probe is None:
+            return Remainder(np.zeros_like(overlooked), overlooked)
+        return Remainder(self._sampled(self.probe.error, _PROBED_ROWS, rows, means) * self.gain, overlooked)
+
+    def _sampled(
+        self, measure: Callable[[Rows, Reading], Floats], wanted: int, rows: Rows, means: Mapping[str, Floats]
+    ) -> Floats:
+        """In as many lots as hold the rows wanted, enlarged to stand for the rest, where it is zero."""
+        lots, values = min(-(-LOTS * wanted // self.rows), LOTS), np.zeros(len(rows.lots))
+        members = np.flatnonzero(rows.lots < lots)
         if len(members) < len(rows.lots):
             rows, means = _some(rows, members), {name: mean.take(members, -1) for name, mean in means.items()}
-        reading, enlargement = read(self.predictor.models, means, rows), LOTS / self.sampled
-        overlooked[members] = self.overlooked.bias(rows, means, reading) * enlargement
-        if self.probe:
-            error[members] = self.probe.error(rows, reading) * (enlargement * self.gain)
-        return Remainder(error, overlooked)
+        values[members] = measure(rows, read(self.predictor.models, means, rows)) * (LOTS / lots)
+        return values
 
 
 def gauge(cohort: Cohort, predictor: Predictor) -> Gauge:
@@ -71,8 +76,7 @@ def gauge(cohort: Cohort, predictor: Predictor) -> Gauge:
     overlooked = fit_overlooked(design, rows, means, reading, cohort.rows)
     worthwhile = cohort.rows >= probe.LEAST_ROWS and overlooked.harshness >= _LEAST_HARSHNESS
     fitted = probe.fit_probe(cohort, predictor, rows, reading) if worthwhile else None
-    sampled = min(-(-LOTS * _READ_ROWS // cohort.rows), LOTS)
-    return Gauge(predictor, fitted, overlooked, sampled)
+    return Gauge(predictor, fitted, overlooked, cohort.rows)
 
 
 def _some(rows: Rows, members: Index) -> Rows:
