@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.request import METHOD
 from fedeffect.estimation.transfer.evidence import Sums
 
 NAMED = 3
@@ -39,4 +40,21 @@ def draw(seed, sites=24, shifts=0.0, bias=0.0, largest=8000):
         score = effect + slip + rng.normal(size=n)
         parts.append((score.mean(), score.var() / n, psi.sum(0), psi.T @ psi, psi.T @ score, effect.mean()))
     *sums, truth = map(np.array, zip(*parts, strict=True))
-    return Draw(Sums(rows, *sums, NAMED), truth)
+    return Draw(Sums(rows, *sums, NAMED, METHOD), truth)
+
+
+def summed(seed, rows, shifts=0.0, bias=0.0, sign=1.0):
+    """The like for sites of any size: a thousand patients give the mix, and the noise is drawn at once.
+
+    The effect is a little off the basis, which millions of rows can show. `sign` flips what is recorded.
+    """
+    rng, rows = np.random.default_rng(seed), np.round(rows)
+    parts = []
+    for n, shift, slip, flip in np.broadcast(rows, shifts, bias, sign):
+        x = rng.normal(size=2) * 0.6 + rng.normal(size=(1000, 2))
+        psi, effect = basis(x), common_effect(x) + 0.02 * np.sin(2 * x[:, 1]) - 0.1 + shift
+        gram = psi.T @ psi * n / 1000
+        pull = psi.T @ (flip * effect + slip) * n / 1000 + np.linalg.cholesky(gram) @ rng.normal(size=7)
+        parts.append((pull[0] / n, 1 / n, gram[0], gram, pull, effect.mean()))
+    *sums, truth = map(np.array, zip(*parts, strict=True))
+    return Draw(Sums(rows, *sums, NAMED, METHOD), truth)

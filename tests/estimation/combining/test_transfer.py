@@ -9,7 +9,7 @@ from fedeffect.estimation.transfer.families import FIRST_RIDGE, fit_families, fo
 from fedeffect.estimation.transfer.kinship import family_priors
 from fedeffect.estimation.transfer.posterior import borrow
 from tests.estimation.combining import sums as network
-from tests.estimation.combining.sums import basis, common_effect, draw
+from tests.estimation.combining.sums import basis, common_effect, draw, summed
 
 SMALL = slice(16, None)
 SMALL_FAMILY = 0.2 * (np.arange(24) >= 16)
@@ -103,6 +103,21 @@ def test_a_biased_largest_site_is_outvoted_and_does_not_donate(slip):
 def test_a_lone_small_site_is_hardly_harmed_among_three():
     draws = [draw(seed, sites=3, shifts=[0, 0, 0.15]) for seed in range(60)]
     assert error_ratio(draws, slice(2, None)) < 1.2
+
+
+@pytest.mark.parametrize(("sites", "odd", "errors"), [(12, 1, 3.5), (12, 4, 2.2), (24, 8, 2.2)])
+def test_the_smallest_third_is_hardly_harmed_when_only_small_sites_stray(sites, odd, errors):
+    """Method 1 gave 1.3 to 1.6 here."""
+    rows, rank = np.geomspace(30_000, 400, sites), np.arange(sites)
+    shifts = errors / np.sqrt(rows) * (rank >= sites - odd) * (-1) ** rank
+    draws = [summed(seed, rows, (-1) ** seed * shifts) for seed in range(2400 // sites)]
+    assert error_ratio(draws, slice(sites - sites // 3, None)) < 1.1
+
+
+def test_one_gross_small_site_does_not_stop_the_others_borrowing():
+    rows = np.geomspace(30_000, 400, 30)
+    draws = [summed(seed, rows, bias=1.0 * (np.arange(30) == 29)) for seed in range(20)]
+    assert error_ratio(draws, slice(20, 29)) < 0.3
 
 
 def test_sites_that_sent_only_their_mean_still_borrow():

@@ -1,4 +1,4 @@
-"""The contributing sites, who among them is discordant, and the rule by which every figure is stated.
+"""The contributing sites, and the rule by which every figure is stated.
 
 A biased site and a truly different one give the same data. So where a few sites are discordant each
 figure has two readings, with them and without, and its interval spans both.
@@ -11,6 +11,7 @@ from functools import cached_property
 
 import numpy as np
 
+from fedeffect.estimation.estimate.discord import Discord, judge
 from fedeffect.estimation.estimate.intervals import UPPER_95, around, interval, reach, spanning, within
 from fedeffect.estimation.estimate.types import Interval
 from fedeffect.estimation.request import ScoreRequest
@@ -19,12 +20,8 @@ from fedeffect.estimation.score.view import SiteSums
 from fedeffect.estimation.transfer.evidence import Flags, Sums
 from fedeffect.estimation.transfer.posterior import Borrowing, borrow
 from fedeffect.exact.linalg import dot
-from fedeffect.exact.maths import Floats, normal_quantile, t_quantile, total
+from fedeffect.exact.maths import Floats, normal_quantile, total
 
-MARGIN = 0.003
-"""A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
-FALSE_ALARM = 0.005
-"""The most, over all sites, by which chance alone may make a gap look real."""
 _LEAST_WEIGHT = 1e-3  # of a patient
 
 Pick = Callable[[SiteSums], Effect | None]
@@ -36,30 +33,26 @@ class Network:
     names: tuple[str, ...]
     sums: tuple[SiteSums, ...]
     borrowing: Borrowing
-    unlike: Flags
-    """Sites whose effect is surely and materially unlike what the main family implies for their patients."""
+    discord: Discord
 
     @classmethod
     def of(cls, request: ScoreRequest, sums: Mapping[str, SiteSums]) -> "Network":
         names = tuple(sorted(sums))
         ordered = tuple(sums[name] for name in names)
-        borrowing = borrow(_stack(request, ordered))
-        return cls(request, names, ordered, borrowing, _unlike(borrowing, [s.everyone for s in ordered]))
+        stacked = _stack(request, ordered)
+        borrowing = borrow(stacked)
+        discord = judge(borrowing, [site.everyone for site in ordered])
+        if (discord.discordant & ~borrowing.outside).any():  # such a site had a say in its own replacement
+            borrowing = borrow(stacked, barred=discord.discordant)
+        return cls(request, names, ordered, borrowing, discord)
 
     @property
     def is_risk(self) -> bool:
         return self.request.question.outcome_type != "continuous"
 
-    @cached_property
-    def has_majority(self) -> bool:
-        """At least 80% of sites agree, and they hold most of the patients."""
-        rows = self.borrowing.evidence.rows
-        dissent = self.unlike | ((self.borrowing.family > 0) & self._material)
-        return bool(5 * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows))
-
-    @cached_property
+    @property
     def discordant(self) -> Flags:
-        return self.unlike & self.has_majority
+        return self.discord.discordant
 
     @cached_property
     def everyone(self) -> Effect:
@@ -68,13 +61,6 @@ class Network:
     @property
     def agreeing(self) -> list[SiteSums]:
         return [site for site, out in zip(self.sums, self.discordant, strict=True) if not out]
-
-    @property
-    def _material(self) -> Flags:
-        return (
-            np.abs(self.borrowing.effect - self.borrowing.implied)
-            > MARGIN * self.borrowing.evidence.scaling.unit
-        )
 
     def possible(self, found: Interval) -> Interval:
         return within(found, -1.0, 1.0) if self.is_risk else found
@@ -157,23 +143,5 @@ def _stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> Sums:
                 gram[index], pull[index] = site.basis.gram, site.basis.scores
     effects = [site.everyone for site in sites]
     rows, own, variance = np.array([(e.rows, e.estimate, e.variance) for e in effects]).T
-    return Sums(rows, own, variance, mix, gram, pull, int(np.count_nonzero(request.basis.blocks < 2)))
-
-
-def _unlike(borrowing: Borrowing, effects: Sequence[Effect]) -> Flags:
-    """Outside the main core by more than sites differ, than chance or bias explains, and than matters."""
-    own, error, degrees, allowance = np.array(
-        [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
-    ).T
-    gap, rows = np.abs(own - borrowing.implied), borrowing.evidence.rows
-    suspect = borrowing.outside & (gap > MARGIN * borrowing.evidence.scaling.unit + allowance)
-    # Half of the error rate is spent by rows, since a large site that is missed does the most harm.
-    level = FALSE_ALARM * (1 / len(rows) + rows / total(rows)) / 2
-    beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * len(rows)), degrees) * error
-    found = np.zeros(len(rows), bool)
-    while True:
-        # Each site found eases the test, as in a false discovery rate. The first must pass unaided.
-        passing = suspect & beyond_chance & (borrowing.surprise < level * (1 + 2 * np.count_nonzero(found)))
-        if np.array_equal(passing, found):
-            return found
-        found = passing
+    named = int(np.count_nonzero(request.basis.blocks < 2))
+    return Sums(rows, own, variance, mix, gram, pull, named, request.method)

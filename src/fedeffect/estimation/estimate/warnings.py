@@ -40,7 +40,7 @@ def _missing(network: Network, sites: Sequence[Site]) -> Iterator[str]:
 
 def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
     discordant = [site.site for site in sites if site.status == "discordant"]
-    unlike = [name for name, odd in zip(network.names, network.unlike, strict=True) if odd]
+    unlike = [name for name, odd in zip(network.names, network.discord.unlike, strict=True) if odd]
     families = len({site.family for site in sites if site.family is not None})
     if discordant:
         yield (
@@ -49,7 +49,7 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
             "face_value, which takes every site as it reports. "
             "The data cannot tell bias from a true difference."
         )
-    elif families > 1 and not network.has_majority:
+    elif families > 1 and not network.discord.has_majority:
         yield (
             f"The sites form {families} families with different effects for like patients. Nobody is "
             "replaced, and the headline averages over them: read each site's own effect."

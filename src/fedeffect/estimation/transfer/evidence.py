@@ -39,6 +39,7 @@ class Sums:
     """Sum of psi times the score; all zero where `gram` is."""
     named: int
     """Columns before the first Fourier term, the intercept included."""
+    method: int
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,9 @@ class Evidence:
     """(part, site, packed upper triangle)."""
     degrees: Floats
     """(part, site): the directions in which the site has evidence."""
+    method: int
+    barred: Flags | None = None
+    """Sites that are known to be in the tail."""
 
     @property
     def sites(self) -> int:
@@ -134,7 +138,7 @@ def weigh_evidence(sums: Sums) -> Evidence:
             form, degrees[part, some] = eliminate(rest, block)
             forms[part, some] = form[:, upper[0], upper[1]]
     variance = sums.variance / (scaling.unit * scaling.unit)
-    return Evidence(scaling, sums.named, sums.rows, own, variance, mix, known, forms, degrees)
+    return Evidence(scaling, sums.named, sums.rows, own, variance, mix, known, forms, degrees, sums.method)
 
 
 def choose_scaling(gram: Floats, unit: float) -> Scaling:

@@ -147,12 +147,12 @@ def forecast(evidence: Evidence, families: Families) -> Forecast:
     residual = evidence.own[:, None] - fitted
     misfit[LEVEL] = residual * residual
     doubt /= others
-    doubt[LEVEL] += _unknown_mix(evidence, fitted)
+    doubt[LEVEL] += unknown_mix(evidence, fitted)
     level = evidence.own[:, None] - residual / others[LEVEL]
     return Forecast(level, 1 - others[LEVEL], misfit / (others * others), doubt)
 
 
-def _unknown_mix(evidence: Evidence, fitted: Floats) -> Floats:
+def unknown_mix(evidence: Evidence, fitted: Floats) -> Floats:
     """A site that could not describe its patients may differ by as much as mix moves the others."""
     known = fitted[evidence.mix_known]
     count = max(len(known), 1)

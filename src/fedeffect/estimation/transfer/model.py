@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, Evidence
+from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, Evidence, median
 from fedeffect.estimation.transfer.families import Families, Forecast, fit_families, forecast
 from fedeffect.estimation.transfer.kinship import family_priors
 from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
@@ -21,6 +21,7 @@ _TAIL_WEIGHT = np.array([0.0, 0.35, 0.3, 0.2, 0.1, 0.04, 0.01])
 _ODD_SHAPE_WEIGHT = 0.1 * _TAIL_WEIGHT + 0.2 * (_TAIL_SD == 0)
 """A few extreme scores make a small site's shape look odd, so that alone says little about its level."""
 _GRID_POINTS = 28
+_ORDINARY_MISFIT = 1.5 * 1.5
 NO_SPREAD = 0.5
 """The prior probability that like patients respond alike at every core site."""
 
@@ -70,6 +71,8 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
     gain = _log_likelihood(evidence, predicted, grid) - now[..., None]
     belief = shares(total(site_spread_likelihood(log_core, log_tail, gain), -2) + log(spread_prior()))
     spread = exp(total(belief * log(grid)))
+    if evidence.method > 1:
+        spread = np.maximum(spread, _least_spread(evidence, predicted))
     # Judge again: a core chosen under a wide spread would let odd sites donate under a narrow one.
     then, next_core, _, log_evidence = _judge(evidence, guess, predicted, spread)
     in_core = exp(np.maximum(next_core, -200.0))
@@ -85,12 +88,25 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
     return Model(guess, families, predicted, log_core, log_tail, grid, gain[LEVEL], following)
 
 
+def _least_spread(evidence: Evidence, predicted: Forecast) -> Floats:
+    """Each part's spread at which the middle site is 1.5 standard deviations out.
+
+    While a grossly biased site still bends the fit, every site misses it. A spread that fell at once
+    would put them all in the tail, and leave nobody to fit to.
+    """
+    misfit = predicted.misfit / np.maximum(evidence.degrees, 1.0)[:, :, None]
+    needed = np.min(misfit / _ORDINARY_MISFIT - predicted.doubt, -1) - evidence.variance
+    return np.array([median(part) for part in needed])
+
+
 def _judge(
     evidence: Evidence, guess: Guess, predicted: Forecast, spread: Floats
 ) -> tuple[Floats, Floats, Floats, float]:
     """Each part's log likelihood in the core; log probabilities of core and tail; and the log evidence."""
     parts = _log_likelihood(evidence, predicted, spread[:, None, None])[..., 0]
     core = total(parts, 0) + log(1 - guess.tail_share)
+    if evidence.barred is not None:
+        core -= 1e6 * evidence.barred[:, None]
     tail = _tail(evidence, predicted, spread, parts) + log(guess.tail_share)
     either = log_add(core, log_total(tail))
     prior, log_evidence = _family_priors(evidence, guess, either)

@@ -1,15 +1,18 @@
 """Each site's effect after borrowing, and the exact weights behind it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.transfer.evidence import LEVEL, Evidence, Flags, Sums, weigh_evidence
+from fedeffect.estimation.transfer.families import unknown_mix
 from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
 from fedeffect.estimation.transfer.model import Model, site_spread_likelihood, spread_prior, tail_spreads
+from fedeffect.estimation.transfer.restraint import allowed_share
 from fedeffect.estimation.transfer.search import fit
-from fedeffect.exact.linalg import dot, matmul, transpose
+from fedeffect.estimation.transfer.strays import stray_chances
+from fedeffect.exact.linalg import dot, matmul, matvec, transpose
 from fedeffect.exact.maths import Floats, log, normal_cdf, total
 
 SPLIT_CAUTION = 3.5
@@ -22,11 +25,6 @@ GROSS = 6.0
 """A site this many standard deviations out is no evidence on how far ordinary sites differ."""
 WARY = 0.1
 """When a site is on trial, the prior probability that the others do not differ at all."""
-SITES_PER_ERROR, LEAST_CAP, MOST_CAP = 6, 0.5, 2.4
-"""Borrowing moves a site by at most one of its own standard errors for every six sites, within these caps.
-
-No data can show that a lone small site is slightly unlike the rest, so the harm of assuming not is limited.
-"""
 
 
 @dataclass(frozen=True)
@@ -64,7 +62,7 @@ class Borrowing:
     evidence: Evidence
     shrinkages: tuple[Shrinkage, ...]
     influence: Floats
-    """(model, site): the model's probability, times the share of the site's move that the cap allows."""
+    """(model, site): the model's probability, times the share of the site's move that is allowed."""
     labels: NDArray[np.intp]
     """The model's index of each family, from the one with most sites down."""
     family: NDArray[np.intp]
@@ -77,14 +75,27 @@ class Borrowing:
     implied_variance: Floats
     outside: Flags
     """Nine to one, the site is not in the main family's core."""
-    surprise: Floats
-    """The chance of a gap from `implied` as wide as the site's, by the spread that the others show."""
     spread: float
     """The SD of core sites' effects about their family's prediction."""
 
     @property
     def model(self) -> Model:
         return self.shrinkages[0].model
+
+    @property
+    def stray(self) -> Floats:
+        """The chance that the site's level is a stray, with the main family's slopes carrying patient mix."""
+        evidence = self.evidence
+        beta, covariance = self.model.families.function(int(self.labels[0]))
+        fitted = matvec(evidence.mix, beta)
+        unusual = evidence.mix - total(evidence.mix, 0) / evidence.sites
+        doubt = dot(matmul(unusual, covariance), unusual) + unknown_mix(evidence, fitted[:, None])[:, 0]
+        return stray_chances(evidence.own - fitted, evidence.variance + np.abs(doubt), evidence.rows)
+
+    @property
+    def surprise(self) -> Floats:
+        """The chance of a gap from `implied` as wide as the site's, by the spread that the others show."""
+        return _surprise(self.evidence, self.model, int(self.labels[0]))
 
     def weights(self) -> Floats:
         """W[s, t]: how far site s's effect moves if all of site t's scores move by one.
@@ -107,17 +118,17 @@ class Borrowing:
         return unit * dot(rows, beta), unit * unit * dot(matmul(rows, covariance), rows)
 
 
-def borrow(sums: Sums) -> Borrowing:
-    """The sites must come in a canonical order."""
-    evidence = weigh_evidence(sums)
+def borrow(sums: Sums, barred: Flags | None = None) -> Borrowing:
+    """The sites must come in a canonical order. `barred` sites are kept out of every core."""
+    evidence = replace(weigh_evidence(sums), barred=barred)
     fitted = fit(evidence)
     scores = np.array([(score, score + SPLIT_CAUTION * (m.families.count > 1)) for score, m in fitted])
     chance, cautious = shares(transpose(scores))[..., None]
     shrinkages = tuple(_shrink(evidence, model) for _, model in fitted)
     effects, variances = np.array([(each.effect, each.variance) for each in shrinkages]).swapaxes(0, 1)
     move = total(chance * effects, 0) - evidence.own
-    cap = min(max(evidence.sites / SITES_PER_ERROR, LEAST_CAP), MOST_CAP) * np.sqrt(evidence.variance)
-    allowed = cap / np.maximum(np.abs(move), cap)
+    lean = total(chance * np.array([total(each.borrowed) for each in shrinkages]), 0)
+    allowed = allowed_share(evidence, move, lean)
     effect = evidence.own + allowed * move
     variance = MARGIN * total(cautious * (variances + (effects - effect) * (effects - effect)), 0)
 
@@ -136,7 +147,6 @@ def borrow(sums: Sums) -> Borrowing:
         implied=unit * predicted.level[:, main],
         implied_variance=unit * unit * predicted.doubt[LEVEL, :, main],
         outside=best.model.next.core[:, main] < 0.1,
-        surprise=_surprise(evidence, best.model, int(main)),
         spread=unit * float(np.sqrt(best.model.guess.spread[LEVEL])),
     )
 

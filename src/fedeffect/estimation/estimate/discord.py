@@ -1,0 +1,80 @@
+"""Which sites are unlike the rest, and whether the rest are enough to overrule them."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.score.moments import Effect
+from fedeffect.estimation.transfer.evidence import Flags
+from fedeffect.estimation.transfer.posterior import Borrowing
+from fedeffect.exact.linalg import dot
+from fedeffect.exact.maths import Floats, t_quantile, total
+
+MARGIN = 0.003
+"""A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
+SLIGHT, SLIGHT_SHARE = 0.02, 0.2
+"""A gap under this many score SDs, and this share of the widest gap, does not break a majority."""
+FALSE_ALARM = 0.005
+"""The most, over all sites, by which sampling error alone may make a gap look real."""
+STRAY = 0.7
+"""A site must be this likely to be a stray."""
+
+
+@dataclass(frozen=True)
+class Discord:
+    unlike: Flags
+    """Sites whose effect is surely and materially unlike what the main family implies for their patients."""
+    has_majority: bool
+    """At least 80% of sites agree, and they hold most of the patients."""
+
+    @property
+    def discordant(self) -> Flags:
+        return self.unlike & self.has_majority
+
+
+def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discord:
+    """Unlike sites are out by more than sites differ, than chance or bias explains, and than matters."""
+    own, error, degrees, allowance = np.array(
+        [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
+    ).T
+    evidence, gap = borrowing.evidence, np.abs(own - borrowing.implied)
+    unit = evidence.scaling.unit
+    beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error
+    suspect = beyond_chance & (gap > MARGIN * unit + allowance)
+    unlike = _surprising(borrowing, suspect) if evidence.method == 1 else suspect & (borrowing.stray > STRAY)
+    dissent = unlike | (borrowing.family > 0) & (np.abs(borrowing.effect - borrowing.implied) > MARGIN * unit)
+    if evidence.method > 1:
+        slight = gap < min(SLIGHT * unit, SLIGHT_SHARE * float(np.max(gap * unlike)))
+        dissent = _excusing(dissent, slight, gap, evidence.rows)
+    return Discord(unlike & dissent, _is_minority(dissent, evidence.rows))
+
+
+def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags:
+    """Less the slight gaps that move the headline least, if that leaves a minority.
+
+    With millions of rows a sound site can be surely but slightly out. That must not shield a gross one.
+    """
+    left, order = dissent.copy(), np.argsort(gap * rows, kind="stable")
+    for site in order[(dissent & slight)[order]]:
+        if _is_minority(left, rows):
+            break
+        left[site] = False
+    return left if _is_minority(left, rows) else dissent
+
+
+def _is_minority(dissent: Flags, rows: Floats) -> bool:
+    return bool(5 * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows))
+
+
+def _surprising(borrowing: Borrowing, suspect: Flags) -> Flags:
+    """Method 1's test of each site by itself. Half of its error rate is spent by rows."""
+    rows, surprise = borrowing.evidence.rows, borrowing.surprise
+    level = FALSE_ALARM * (1 / len(rows) + rows / total(rows)) / 2
+    found = np.zeros(len(rows), bool)
+    while True:
+        # Each site found eases the test, as in a false discovery rate. The first must pass unaided.
+        passing = suspect & borrowing.outside & (surprise < level * (1 + 2 * np.count_nonzero(found)))
+        if np.array_equal(passing, found):
+            return found
+        found = passing

@@ -1,0 +1,44 @@
+"""Which method makes an estimate, while a network is upgraded and after."""
+
+import pytest
+from msgspec import structs
+
+from fedeffect.estimation.bundle import AuditError, audit, read_bundle, write_bundle
+from fedeffect.estimation.estimate import METHOD, combine
+from fedeffect.exact.message import Message
+from tests.estimation.combining.studies import sound
+from tests.fixtures.make_bundles import FOLDER
+
+
+def audited(folder, estimate, request, summaries):
+    encoded = {site: summary.encode() for site, summary in summaries.items()}
+    write_bundle(folder / "bundle", estimate.encode(), request.encode(), encoded, study="s", version=1)
+    return audit(folder / "bundle").estimate
+
+
+def test_a_new_study_uses_the_newest_method():
+    assert sound().estimate.method == sound().request.meta["method"] == METHOD
+
+
+def test_a_late_version_of_an_old_study_keeps_its_method():
+    old = read_bundle(FOLDER / "method1-families.zip")
+    assert combine(old.request, old.summaries, []).digest() == old.digest
+    assert combine(old.request, dict([*old.summaries.items()][1:]), []).method == 1
+
+
+def test_what_an_older_coordinator_makes_of_a_new_request_passes_its_audit(tmp_path):
+    run = sound()
+    older = combine(run.request, run.summaries, [], method=1)
+    assert audited(tmp_path, older, run.request, run.summaries).method == 1
+
+
+def test_a_request_from_a_later_release_gets_the_newest_method_known(tmp_path):
+    run = sound()
+    later = Message({**run.request.meta, "method": METHOD + 1}, run.request.arrays)
+    assert audited(tmp_path, combine(later, run.summaries, []), later, run.summaries).method == METHOD
+
+
+def test_an_estimate_cannot_claim_a_method_that_its_request_did_not_allow(tmp_path):
+    old = read_bundle(FOLDER / "method1-families.zip")
+    with pytest.raises(AuditError, match="not method 2"):
+        audited(tmp_path, structs.replace(old.estimate, method=2), old.request, old.summaries)
