@@ -141,6 +141,13 @@ CASES: dict[str, list[Check]] = {
             peers=True,
         ),
         *_each(
+            ("strays",),
+            _NO_HARM,
+            _small_sites("own", m.own, 1.1),
+            _covers("site borrowed", m.sites("borrowed")),
+            peers=True,
+        ),
+        *_each(
             ("bedside", "jagged", "heavy-tails", "tangle"), _NO_HARM, *_BESIDE_PEERS, draws=40, peers=True
         ),
     ],

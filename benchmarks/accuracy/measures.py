@@ -124,6 +124,12 @@ def borrowing(draw: Draw, site: str) -> float:
     return interval.estimate if interval else math.nan
 
 
+def own(draw: Draw, site: str) -> float:
+    """The product's estimate before borrowing: a harder rival than site-alone, as its models are shared."""
+    interval = draw.product.sites[site].own.interval
+    return interval.estimate if interval else math.nan
+
+
 def alone(draw: Draw, site: str) -> float:
     return _peers(draw).alone[site].estimate
 

@@ -131,6 +131,7 @@ SCENARIOS = {
     ),
     "varied": _twisted(_REGIONAL, "Hospitals vary around one effect function", twists.sites_vary),
     "family": _twisted(_REGIONAL, "The smallest third has an effect of its own", twists.small_family),
+    "strays": _twisted(_MILD, "Only the smallest third of hospitals vary", twists.small_strays),
     "corrupt": _twisted(
         _REGIONAL, "The largest hospital and a tenth of the rest are corrupt", twists.corrupt
     ),

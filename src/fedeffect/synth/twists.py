@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from dataclasses import replace
 from functools import partial
 
@@ -13,6 +14,8 @@ from fedeffect.synth.patients import FACTORS
 
 # The standard deviation of hospitals' departures from the common effect, in recovery points.
 SITE_SPREAD = 0.6
+# About that of a row's doubly robust score for the recovery score, under mild confounding.
+_SCORE_SD = 10.5
 
 
 def continuous(world: World) -> World:
@@ -51,6 +54,20 @@ def small_family(world: World) -> World:
         return 0.02 + 0.015 * np.tanh(0.7 * rows["z.age"]) if rows.site in family else common(rows)
 
     return _marking(continuous(world.having({"effect": effect})), "family", family)
+
+
+def small_strays(world: World) -> World:
+    """Only the smallest third depart, up or down by about 2.2 standard errors: the worst case for borrowing.
+
+    The large hospitals agree exactly, and no small one is far enough out to be seen by itself.
+    """
+    strays, common = world.sites[-(len(world.sites) // 3) :], world.variables["effect"]
+
+    def effect(rows: Rows) -> Array:
+        points = (rows.site in strays) * (-1) ** rows.site.rank * 2.2 * _SCORE_SD / math.sqrt(rows.site.rows)
+        return common(rows) + points / POINTS_PER_RISK
+
+    return _marking(continuous(world.having({"effect": effect})), "strays", strays)
 
 
 def jagged_effect(world: World) -> World:
