@@ -9,6 +9,7 @@ import numpy as np
 from fedeffect.estimation.estimate.intervals import around, spanning, with_bias
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.types import Heterogeneity, Interval, ModifierPoint
+from fedeffect.estimation.score import off_basis
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.estimation.transfer.curve import (
     Curve,
@@ -20,7 +21,11 @@ from fedeffect.estimation.transfer.curve import (
 )
 from fedeffect.estimation.transfer.regression import regression_effect
 from fedeffect.exact.linalg import dot, matvec
-from fedeffect.exact.maths import Z_95, Floats, chi2_tail, total
+from fedeffect.exact.maths import Z_95, Floats, chi2_tail, normal_quantile, total
+
+_LEAST_Z, _CHANCE = 1.5, 0.25
+"""A grid counts from so many standard errors, or more among many grids, and in full from one more."""
+_UNSEEN = 1.6
 
 
 @dataclass(frozen=True)
@@ -107,4 +112,21 @@ def _pool(network: Network, sites: Sequence[SiteSums]) -> Pooled | None:
     if not parts:
         return None
     gram, pull, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))
-    return Pooled(gram, pull, noise, bias, named)
+    return Pooled(gram, pull, noise, bias, named, _missed(sites) if network.request.method > 1 else 0.0)
+
+
+def _missed(sites: Sequence[SiteSums]) -> float:
+    """The most that any grid surely shows off the basis, enlarged for what no one grid can show."""
+    measured = [
+        (min(site.rows, off_basis.ROWS), site.basis.off_basis)
+        for site in sites
+        if site.basis is not None and site.basis.off_basis is not None
+    ]
+    if not measured:
+        return 0.0
+    rows = sum(count for count, _ in measured)
+    parts = np.array([count / rows * found for count, found in measured])
+    variance, error = total(parts[..., 0], 0), np.sqrt(total(parts[..., 1] * parts[..., 1], 0))
+    least = max(_LEAST_Z, float(normal_quantile(1 - _CHANCE / len(variance))))
+    sure = np.clip(variance / np.maximum(error, 1e-100) - least, 0.0, 1.0)
+    return _UNSEEN * float(np.max(sure * variance))

@@ -112,14 +112,19 @@ def _sensitivity(block: Block, scores: Scores, effect: Floats) -> Integers:
     return product_totals(linear, _with_products(4))[0]
 
 
+def effect_scores(block: Block, scores: Scores) -> Floats:
+    signed = in_own_arm(scores.inverse * [[-1.0], [1.0]], block.treated)
+    return scores.outcome.means[1] - scores.outcome.means[0] + signed * scores.outcome.residual
+
+
 def basis_sums(block: Block, scores: Scores, basis: Basis, survey: Survey, start: int) -> dict[str, Integers]:
     psi = basis.shorts(
         {index: block.codes[index] for index in basis.covariates}, block.subgroups, survey.levelled
     )
     outcome = scores.outcome
-    signed = in_own_arm(scores.inverse * [[-1.0], [1.0]], block.treated)
-    effect = outcome.means[1] - outcome.means[0] + signed * outcome.residual
-    sums = {"vectors": product(psi, fixed(np.array([effect, *outcome.bias])), LARGEST).T}
+    sums = {
+        "vectors": product(psi, fixed(np.array([effect_scores(block, scores), *outcome.bias])), LARGEST).T
+    }
     sums["gram"] = gram(psi).astype(object)
     if basis.by_arm:
         sums["regressions"] = np.array(

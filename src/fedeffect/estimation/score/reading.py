@@ -86,7 +86,9 @@ def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSu
     matrices, units, arms = released["matrices"], np.r_[np.ones(vectors.shape[1]), scale], None
     if released["regressions"]:
         arms = layout.square(summary.arrays["regressions"]) * units * units[:, None]
+    missed = summary.arrays.get("off_basis")
     return BasisSums(
+        off_basis=missed * (scale * scale) if missed is not None and missed.any() else None,
         arms=arms,
         mix=vectors[0],
         scores=vectors[1] * scale,

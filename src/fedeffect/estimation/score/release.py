@@ -14,7 +14,7 @@ from fedeffect.estimation.disclosure import coarse, fits, rounded
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import checks, summary
+from fedeffect.estimation.score import checks, off_basis, summary
 from fedeffect.estimation.score.basis import UNIT
 from fedeffect.estimation.score.estimands import EXPECTED, FOURTH, ROOT_GAIN, SHAPE_ROWS, SQUARED_WEIGHTS
 from fedeffect.estimation.score.fixed import ONE
@@ -24,7 +24,7 @@ from fedeffect.exact.message import Message
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.roles import uses
 
-_AFTER_VECTORS = {"matrices", "regressions"}
+_AFTER_VECTORS = {"matrices", "regressions", "off_basis"}
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
 """An effect is a vector of totals, and a matrix of their products and expected products."""
 
@@ -53,6 +53,8 @@ def _offers(request: ScoreRequest, survey: Survey, census: Census) -> Iterator[t
         ["matrices"],
         [Part(name, size * (size + 1) // 2, rows * max(len(sources), 1)) for name in ("A", "C")],
     )
+    if grids := off_basis.grids(request):
+        yield ["off_basis"], [Part("off the basis", 2 * len(grids), rows)]
     if request.basis.by_arm and survey.arms_cross_safely:
         entries = (size + 1) * (size + 2) // 2
         yield (
@@ -124,6 +126,7 @@ def draft(
         "vectors": np.vstack([sums["gram"][0] / (UNIT * UNIT), sums["vectors"] / (UNIT * ONE)]),
         "matrices": layout.triangle(np.array([sums["gram"], variance])) / (UNIT * UNIT),
         "proxies": sums.get("proxies"),
+        "off_basis": sums.get("off_basis"),
         "explained": explained,
         "support": checks.support(sums, request.encoding, census, limits),
         "histogram": rounded(sums["histogram"], limits),

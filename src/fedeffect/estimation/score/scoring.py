@@ -5,7 +5,7 @@ from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
 from fedeffect.estimation.proximal.score import ProximalScorer
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import checks, estimands, release
+from fedeffect.estimation.score import checks, estimands, off_basis, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
@@ -16,6 +16,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     survey, survival = take_survey(request, cohort, limits, workspace), bool(request.times)
     proximal = ProximalScorer(request, cohort, limits) if request.question.proxies else None
     scorer = proximal or (survival_scorer if survival else plain_scorer)(request, cohort, survey)
+    gridded, first_rows = bool(off_basis.grids(request)), dict[int, off_basis.Scored]()
 
     def sum_block(start: int, stop: int) -> dict[str, Integers]:
         block = cohort.block(start, stop)
@@ -25,9 +26,16 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         sums |= checks.support_sums(block, scores, cohort.census, survival)
         if start < checks.BALANCE_ROWS:
             sums |= checks.balance_sums(block, scores, request.encoding, start)
+        if gridded and start < off_basis.ROWS:
+            first_rows[start] = off_basis.Scored.of(
+                block, estimands.effect_scores(block, scores), request.basis
+            )
         return sums
 
     sums = add_up(blocks.each_block(sum_block, cohort.spans(), workspace))
+    if gridded:
+        parts = [first_rows[start] for start in sorted(first_rows)]
+        sums["off_basis"] = off_basis.measure(request, parts, survey.levelled)
     if proximal:
         sums["proxies"] = proximal.evidence
     return release.draft(request, cohort, survey, sums, limits)

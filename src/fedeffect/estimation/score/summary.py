@@ -10,6 +10,7 @@ from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score import off_basis
 from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
 from fedeffect.estimation.score.estimands import (
     ARM_ROWS,
@@ -34,6 +35,8 @@ OTHER_PARTS = (
     "histogram",
     "balance",
 )
+LATER_ARRAYS = frozenset({"off_basis"})
+"""A site of the first release leaves these out, whatever the request's method."""
 _LARGEST = 1e100
 
 
@@ -43,8 +46,9 @@ def parts(request: ScoreRequest) -> tuple[str, ...]:
 
 
 def shapes(request: ScoreRequest) -> layout.Shapes:
-    size = request.basis.size
+    size, grids = request.basis.size, len(off_basis.grids(request))
     return {
+        **({"off_basis": ("float64", (grids, 2))} if grids else {}),
         "released": ("uint8", (len(parts(request)),)),
         "rows": ("int64", (2,)),
         "events": ("int64", (2,)),
@@ -84,6 +88,8 @@ def check(request: ScoreRequest, summary: Message) -> None:
         ("explained", -9 * THOUSAND, THOUSAND),
     ]:
         layout.check_range(summary, name, low, high)
+    if "off_basis" in arrays:
+        layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
     layout.check_range(summary, "events", 0, arrays["rows"])
     layout.require((arrays["support"][8:] < len(arrays["odd"])).all(), "it names a column that is not there")
     released, effects = dict(zip(parts(request), arrays["released"], strict=True)), arrays["effects"]

@@ -25,6 +25,7 @@ class BasisSums:
     variance: Floats | None  # C = sum psi psi' v(x), for the score variance v that the models predict
     levelled: tuple[int, ...]
     arms: Floats | None = None  # sum z z' in each arm, with z = (psi, Y - a centre); (2, q + 1, q + 1)
+    off_basis: Floats | None = None  # the variance of the effect that psi misses, and its error; (grids, 2)
 
 
 @dataclass(frozen=True)

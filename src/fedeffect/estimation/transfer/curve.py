@@ -37,6 +37,8 @@ class Pooled:
     """The covariance of `pull`, were the effect the same for everyone."""
     bias: Floats
     named: int
+    missed: float = 0.0
+    """The variance of the effect that sites measured off the basis, on the outcome's scale."""
 
 
 @dataclass(frozen=True)
@@ -89,7 +91,7 @@ def pooled_curve(sums: Pooled) -> Curve:
     scatter = np.pad(slopes, ((0, 0), (1, 0))) - slope
     covariance = matmul(matmul(bread, noise + prior), bread) + matmul((chance * scatter).T, scatter)
     bias = matmul(scaling.sums(sums.bias), bread) / scaling.unit
-    omitted = _omitted(gram, pull, named)
+    omitted = max(_omitted(gram, pull, named), sums.missed / (scaling.unit * scaling.unit))
     return Curve(scaling, np.zeros(columns), slope, covariance, float(pull[0] / rows), omitted, bias)
 
 

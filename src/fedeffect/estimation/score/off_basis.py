@@ -1,0 +1,107 @@
+"""How much of the effect's variation the basis misses, which no sum over the basis can show.
+
+Each half of the patients has its scores regressed on the basis. Cut one or two modifiers into a grid of
+cells: if the halves' residuals rise and fall together over the cells, that is effect and not noise. With
+A and B their sums in a cell of a + b = n rows, sum(A B / n) / sum(a b / n) estimates its variance.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from itertools import combinations
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.cohort.encoded import Block
+from fedeffect.estimation.disclosure import coarse
+from fedeffect.estimation.nuisance.inputs import BLANK, CODE_UNIT
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.basis import LARGEST, UNIT, Basis
+from fedeffect.estimation.score.fixed import ONE, fixed, product
+from fedeffect.exact.linalg import solve
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.rows import Shorts
+from fedeffect.exact.whole import gram
+from fedeffect.study.conditions import Mask
+
+ROWS = 1 << 16
+"""It is measured on a site's first rows, which are a random sample."""
+LEAST_ROWS, ROWS_PER_TERM = 300, 8
+_MOST_SINGLES, _MOST_PAIRS = 6, 10
+_FINE, _COARSE = 36, 12  # a number's cells, from -2.4 to 2.4 normal scores. One more holds the blanks
+_BITS = 4
+
+
+@dataclass(frozen=True)
+class Scored:
+    """Rows as `measure` needs them. The last axis of each array runs over them."""
+
+    codes: Shorts  # of the basis's covariates
+    subgroups: Mask
+    half: Mask
+    effect: Floats
+
+    @classmethod
+    def of(cls, block: Block, effect: Floats, basis: Basis) -> "Scored":
+        return cls(block.codes[basis.covariates], block.subgroups, block.lots % 2 == 0, effect)
+
+
+def grids(request: ScoreRequest) -> list[tuple[int, ...]]:
+    """Each grid's covariates: a number alone, or any two. Modifiers that were listed first come first."""
+    if request.method == 1:
+        return []
+    terms = [term for term in request.basis.terms if term.kind != "subgroup"]
+    sources = list(dict.fromkeys(term.source for term in terms))
+    pairs = sorted(combinations(range(len(sources)), 2), key=sum)[:_MOST_PAIRS]
+    singles = [(term.source,) for term in terms if term.kind == "number"][:_MOST_SINGLES]
+    return [*singles, *((sources[first], sources[second]) for first, second in pairs)]
+
+
+def measure(request: ScoreRequest, parts: Sequence[Scored], levelled: Mapping[int, float]) -> Floats:
+    """(grid, 2): the variance that is missed and its standard error, to four bits; or zeros, if withheld."""
+    basis, asked = request.basis, grids(request)
+    coded, subgroups, half, effect = (
+        np.concatenate([getattr(part, name) for part in parts], -1)[..., :ROWS]
+        for name in ("codes", "subgroups", "half", "effect")
+    )
+    # A site that hides a number from the basis must not describe it here.
+    if len(effect) < max(LEAST_ROWS, ROWS_PER_TERM * basis.size) or set(levelled) - set(basis.flag_columns):
+        return np.zeros((len(asked), 2))
+    codes = dict(zip(basis.covariates, coded, strict=True))
+    psi, residual = basis.shorts(codes, subgroups, levelled), np.empty(len(effect))
+    for members in (half, ~half):
+        residual[members] = _residuals(psi.compress(members, 1), effect[members])
+    numbers = {term.source for term in basis.terms if term.kind == "number"}
+    found = [_agreement(_cells(grid, codes, numbers), half, residual) for grid in asked]
+    return coarse(np.clip(found, -1e100, 1e100), _BITS)
+
+
+def _residuals(psi: Shorts, effect: Floats) -> Floats:
+    pull = product(psi, fixed(effect[None].copy()), LARGEST)[:, 0].astype(float) / ONE
+    beta = solve(gram(psi) + 1e-3 * UNIT * UNIT * np.eye(len(psi)), pull[:, None])[:, 0]
+    residual = effect.copy()
+    for coefficient, column in zip(beta, psi, strict=True):
+        residual -= coefficient * column
+    return residual
+
+
+def _cells(grid: tuple[int, ...], codes: Mapping[int, Shorts], numbers: set[int]) -> NDArray[np.intp]:
+    count = _FINE if len(grid) == 1 else _COARSE
+    width, cells = round(4.8 * CODE_UNIT / count), np.zeros(1, np.intp)
+    for source in grid:
+        code = codes[source]
+        along = np.clip(code // width + count // 2 if source in numbers else code, 0, count - 1)
+        cells = cells * (count + 1) + np.where(code == BLANK, count, along)
+    return cells
+
+
+def _agreement(cells: NDArray[np.intp], half: Mask, residual: Floats) -> tuple[float, float]:
+    """Rows are added in their fixed order."""
+    place, places = 2 * cells + half, 2 * int(cells.max()) + 2
+    rows, sums, squares = (
+        np.bincount(place, values, places).reshape(-1, 2) for values in (None, residual, residual * residual)
+    )
+    both = np.maximum(rows[:, 0] + rows[:, 1], 1)
+    weight = max(float(total(rows[:, 0] * rows[:, 1] / both)), 1.0)
+    variance = total(squares[:, 0] * squares[:, 1] / (both * both))
+    return float(total(sums[:, 0] * sums[:, 1] / both)) / weight, float(np.sqrt(variance)) / weight
