@@ -28,8 +28,11 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [bias-allowance](bias-allowance.md) | How does an interval allow for the bias that is left? |
 | [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |
 | [transfer-model](transfer-model.md) | Who borrows from whom? |
+| [restraint](restraint.md) | How far may small sites borrow, if only they differ? |
+| [discordant-sites](discordant-sites.md) | How is a corrupt site found, beside others and at any size? |
 | [profile-intervals](profile-intervals.md) | How wide is one patient's interval when the basis may miss the truth? |
 | [stating-the-result](stating-the-result.md) | What is the headline when bias and a true difference look alike? |
+| [methods](methods.md) | How can the statistics change while old estimates still audit? |
 | [censoring](censoring.md) | How do censored outcomes fit into the same rounds? |
 | [proximal-bridges](proximal-bridges.md) | How are bridges for a hidden confounder fitted from sums? |
 

@@ -64,3 +64,19 @@ standard errors:
 Loss itself adds noise of about 0.7 to each run, so none of these differences is sure. The features that matter are
 those in the outcome model, which does guide the search, and an error common to both arms largely cancels in their
 difference. Making it a third guide would add about half to the cost of such studies. It was not tested at 60M rows.
+
+## Two misses that were chance
+
+`repeated` covered 91% and `latent` 93%, on seeds 0 to 199. I suspected the clustering, and the folds of a patient with
+several admissions. The quick test was to score the same draws with the true models and a variance clustered by patient,
+which cannot be wrong. The table has the SD of error over standard error, then the coverage.
+
+| | Oracle, seeds 0-199 | Oracle, fresh seeds | Product, fresh seeds | Oracle on those |
+|---|---|---|---|---|
+| `repeated` | 1.08, 91.5% | 1.00, 95.4% (5,000) | 1.02, 93.2% (367) | 1.00, 93.7% |
+| `latent` | 1.07, 94.5% | 1.02, 94.4% (1,000) | 1.00, 95.3% (170) | 0.96, 97.1% |
+
+The product follows the oracle draw by draw: it is -0.02 ± 0.26 of the oracle's standard errors away in `repeated`, and
+-0.02 ± 0.32 in `latent`, and reports a standard error 3-4% larger. So the seeds were unlucky. An exact 95% interval
+falls under 93% in about one set of 200 draws in thirteen, and the benchmark has dozens of such sets. The width of 1.6 in
+`repeated` is against an oracle that ignores clustering.

@@ -22,8 +22,31 @@ it leaves no trace to extrapolate. No multiplier fixes that, so products of modi
 gave 94-100%. Of all 99 settings, 94 then covered at least 90%, and the worst 81%. The allowance is still a guess, and
 the manual says so.
 
-A direct estimate is possible, from products of scores within fine cells of the modifiers. It needs another pass and
-another release from sites, and fails with many modifiers. We did not build it.
+## Ripples that leave no trace
+
+Those eleven shapes flattered the guess. A generator written to other tastes had the effect sin 3x cos 2y, and profiles
+covered 47%. Any ripple faster than the waves, or oblique to them, is orthogonal to the whole basis. Faster joint waves
+(1.8 radians an SD, for 0.7) only moved the holes: sin(2x + 2y) went from 25% to 61%, and sin 3x cos 2y stayed at 42%.
+
+We had rejected a direct measure as needing another pass and failing with many modifiers. It needs neither. The first
+65,536 rows are enough, and take 20 ms. Grids over one or two modifiers at a time see most of what matters. Subtracting
+the noise from an analysis of variance would need each cell's leverage and the patients' clustering; the product of two
+halves' residuals is unbiased with neither.
+
+Coverage by the guess, then with the measure: 12 sites, a ripple of 0.7 under score noise of 4.5, ten draws.
+
+| Ripple | 2 numeric modifiers, 20,000 rows | 60,000 | 300,000 | 4 modifiers, 60,000 |
+|---|---|---|---|---|
+| sin 4x | 63%, 100% | 53%, 100% | 56%, 100% | 27%, 100% |
+| sin 2x sin 2y | 63%, 74% | 47%, 97% | 48%, 100% | 43%, 95% |
+| sin 3x cos 2y | 50%, 67% | 35%, 98% | 27%, 100% | 32%, 95% |
+| sin(2x + 2y) | 52%, 88% | 26%, 100% | 23%, 100% | 23%, 100% |
+| The sign of xy | 97%, 97% | 85%, 100% | 84%, 100% | 51%, 100% |
+| A box | 95%, 96% | 92%, 95% | 92%, 96% | 81%, 89% |
+| None: the added width | 30% | 4% | 0% | 0% |
+
+At 20,000 rows a two-way ripple is only about two standard errors of the measure. Allowing for all that such rows
+cannot rule out would widen every small study's intervals several times, so those remain misses.
 
 ## IHDP: 150 patients and 25 modifiers
 

@@ -23,6 +23,7 @@ from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, normal_quantile, total
 
 _LEAST_WEIGHT = 1e-3  # of a patient
+_LEAST_SWAY = 0.02
 
 Pick = Callable[[SiteSums], Effect | None]
 
@@ -42,8 +43,10 @@ class Network:
         stacked = _stack(request, ordered)
         borrowing = borrow(stacked)
         discord = judge(borrowing, [site.everyone for site in ordered])
-        if (discord.discordant & ~borrowing.outside).any():  # such a site had a say in its own replacement
-            borrowing = borrow(stacked, barred=discord.discordant)
+        if request.method > 1 and (out := discord.discordant).any():
+            # A discordant site that sways the sound ones also sways what replaces it.
+            swaying = out & (np.max(np.abs(borrowing.weights()[~out]), 0) > _LEAST_SWAY)
+            borrowing = borrow(stacked, barred=swaying) if swaying.any() else borrowing
         return cls(request, names, ordered, borrowing, discord)
 
     @property

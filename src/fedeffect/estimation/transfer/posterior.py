@@ -131,6 +131,8 @@ def borrow(sums: Sums, barred: Flags | None = None) -> Borrowing:
     allowed = allowed_share(evidence, move, lean)
     effect = evidence.own + allowed * move
     variance = MARGIN * total(cautious * (variances + (effects - effect) * (effects - effect)), 0)
+    if evidence.method > 1:  # a restrained site keeps the part of its own noise that it could not shed
+        variance = np.maximum(variance, MARGIN * (1 - allowed * lean) * evidence.variance)
 
     best, unit = shrinkages[0], evidence.scaling.unit
     labels = np.argsort(-total(best.in_core, 0), kind="stable")

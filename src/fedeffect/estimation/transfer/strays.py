@@ -14,6 +14,7 @@ from fedeffect.estimation.transfer.logspace import shares
 from fedeffect.exact.maths import Floats, exp, log, total
 
 STRAY_SHARE = 0.12
+_SHARE_A_SITE = 0.011  # less in a network so small that all the sites but one may lie close by luck
 NO_SPREAD = 0.3
 _SPREADS, _CENTRES = 12, 31
 _ANY_SLIP = 6.0
@@ -35,7 +36,7 @@ def stray_chances(level: Floats, variance: Floats, rows: Floats) -> Floats:
     centres = min(middle, 0.0) - reach + step * np.arange(_CENTRES)
     noise = variance + spreads[:, None, None] + step * step / 4
     # Half of the prior goes by rows, since a large site that is missed does the most harm.
-    often = STRAY_SHARE * (1 + np.minimum(sites * rows / total(rows), 4.0)) / 2
+    often = min(STRAY_SHARE, _SHARE_A_SITE * sites) * (1 + np.minimum(sites * rows / total(rows), 4.0)) / 2
     seldom = often * min(8 / sites, 1.0)
     sound = _normal(level - centres[:, None], noise)  # (spread, centre, site)
 
