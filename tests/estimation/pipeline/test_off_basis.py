@@ -75,3 +75,14 @@ def test_a_site_of_the_first_release_may_leave_the_measure_out_but_none_may_send
     for wrong in (-measured, measured[1:], measured * 1e200):
         with pytest.raises(BadSummary, match="off_basis"):
             estimation.check_summary(run.request, "middle", Message({}, arrays | {"off_basis": wrong}))
+
+
+def test_a_level_that_few_patients_have_is_in_no_grid():
+    rng, tables = np.random.default_rng(2), {}
+    for name, holders in {"common": 900, "rare": 4}.items():
+        x, treated = rng.normal(size=3000), 1.0 * (rng.random(3000) < 0.5)
+        columns = {"x": x, "z": 1.0 * (np.arange(3000) < holders), "treated": treated}
+        tables[name] = MemoryTable.of(columns | {"y": x + treated + rng.normal(size=3000)})
+    summaries = run_study(parse_study(STUDY), tables).summaries
+    assert summaries["common"].arrays["off_basis"][:, 1].all()
+    assert (summaries["rare"].arrays["off_basis"][:, 1] > 0).tolist() == [True, False]

@@ -124,9 +124,10 @@ def _missed(sites: Sequence[SiteSums]) -> float:
     ]
     if not measured:
         return 0.0
-    rows = sum(count for count, _ in measured)
-    parts = np.array([count / rows * found for count, found in measured])
-    variance, error = total(parts[..., 0], 0), np.sqrt(total(parts[..., 1] * parts[..., 1], 0))
+    rows = np.array([count * (found[:, 1] > 0) for count, found in measured])  # a withheld grid is zeros
+    shares = rows / np.maximum(total(rows, 0), 1)
+    variances, errors = shares * np.array([found.T for _, found in measured]).swapaxes(0, 1)
+    variance, error = total(variances, 0), np.sqrt(total(errors * errors, 0))
     least = max(_LEAST_Z, float(normal_quantile(1 - _CHANCE / len(variance))))
     sure = np.clip(variance / np.maximum(error, 1e-100) - least, 0.0, 1.0)
     return _UNSEEN * float(np.max(sure * variance))

@@ -64,7 +64,7 @@ def measure(request: ScoreRequest, parts: Sequence[Scored], levelled: Mapping[in
         np.concatenate([getattr(part, name) for part in parts], -1)[..., :ROWS]
         for name in ("codes", "subgroups", "half", "effect")
     )
-    # A site that hides a number from the basis must not describe it here.
+    # What a site hides from the basis stays out of the grids. A hidden number would show in them all.
     if len(effect) < max(LEAST_ROWS, ROWS_PER_TERM * basis.size) or set(levelled) - set(basis.flag_columns):
         return np.zeros((len(asked), 2))
     codes = dict(zip(basis.covariates, coded, strict=True))
@@ -72,7 +72,11 @@ def measure(request: ScoreRequest, parts: Sequence[Scored], levelled: Mapping[in
     for members in (half, ~half):
         residual[members] = _residuals(psi.compress(members, 1), effect[members])
     numbers = {term.source for term in basis.terms if term.kind == "number"}
-    found = [_agreement(_cells(grid, codes, numbers), half, residual) for grid in asked]
+    hidden = {term.source for column in levelled if (term := basis.terms[column - 1]).kind != "subgroup"}
+    found = [
+        _agreement(_cells(grid, codes, numbers), half, residual) if hidden.isdisjoint(grid) else (0.0, 0.0)
+        for grid in asked
+    ]
     return coarse(np.clip(found, -1e100, 1e100), _BITS)
 
 
