@@ -14,8 +14,8 @@ MOST_MOVE = 2.4
 """In the site's own standard errors, like the next."""
 FREE_MOVE = 0.4
 """Always allowed: it can raise the error by a factor of no more than sqrt(1 + 0.4^2) = 1.08."""
-CHANCE_MISS, LESS_NOISIEST = 2.1, 1.9
-"""A third of m like sites borrows freely while its squared z scores sum to under 2.1 m - 1.9.
+CHANCE_MISS, LESS_NOISIEST = 2.3, 2.5
+"""A third of m like sites borrows freely while its squared z scores sum to under 2.3 m - 2.5.
 
 That is the widest bound found which keeps its error within 1.1 times site-alone.
 """
@@ -42,5 +42,5 @@ def _most_lean(evidence: Evidence, z: Floats) -> Floats:
     third = np.minimum(rank // max(evidence.sites // 3, 1), 2)
     members = weight * (third == np.arange(3)[:, None])
     bound = CHANCE_MISS * total(members) - LESS_NOISIEST * np.max(members, 1)
-    ratio = np.minimum(bound / (total(members * near * near) + 1e-100), 1.0)
+    ratio = np.clip(bound / (total(members * near * near) + 1e-100), 0.0, 1.0)
     return (ratio * ratio)[third]
