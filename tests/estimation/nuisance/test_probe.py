@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -122,6 +123,25 @@ def test_it_is_faded_where_little_was_found_and_skipped_where_nothing_was(design
     more, less = (nuisance.gauge(site, Planted(design, site, error, error)).gain for error in (0.0, 0.8))
     assert 0.1 < less < more < 1
     assert nuisance.gauge(plain, nuisance.correct(design.message(), plain)).probe is None
+
+
+def test_rare_events_get_fewer_features_and_then_none(design):
+    site = make_site(3 * ROWS, 6, severity)
+
+    def probe_at(risk):
+        def predict(rows):
+            means = Planted(design, site, 0.0, 0.0).predict(rows).means
+            return nuisance.Predictions(means | {"outcome": risk * means["outcome"]})
+
+        events = site.all_rows.labels * [
+            np.ones(site.rows),
+            np.random.default_rng(0).random(site.rows) < risk,
+        ]
+        predictor = SimpleNamespace(design=design, models=design.models, predict=predict)
+        return nuisance.gauge(site.changed(labels=events), predictor).probe
+
+    assert len(probe_at(0.06).variants.fmap) < 0.06 * site.all_rows.labels[1].sum() / 7
+    assert probe_at(0.01) is None
 
 
 def test_threads_blocks_and_sampled_lots_leave_each_rows_figures_alone(design, monkeypatch):

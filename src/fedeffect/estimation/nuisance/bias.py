@@ -14,6 +14,7 @@ from fedeffect.estimation.nuisance.correction import Predictor
 from fedeffect.estimation.nuisance.inputs import LOTS, Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.overlooked import Overlooked, fit_overlooked
+from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.reading import Reading, read
 from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats
@@ -74,7 +75,8 @@ def gauge(cohort: Cohort, predictor: Predictor) -> Gauge:
     means = predictor.predict(rows).means
     reading = read(predictor.models, means, rows)
     overlooked = fit_overlooked(design, rows, means, reading, cohort.rows)
-    worthwhile = cohort.rows >= probe.LEAST_ROWS and overlooked.harshness >= _LEAST_HARSHNESS
+    rows_worth = min(cohort.rows, fit_rows(design.plan.problem)) * reading.worth
+    worthwhile = rows_worth >= probe.LEAST_ROWS and overlooked.harshness >= _LEAST_HARSHNESS
     fitted = probe.fit_probe(cohort, predictor, rows, reading) if worthwhile else None
     return Gauge(predictor, fitted, overlooked, cohort.rows)
 

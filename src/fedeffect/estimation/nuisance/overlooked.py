@@ -25,6 +25,7 @@ from fedeffect.exact.features import FULL_SCALE, accumulate
 from fedeffect.exact.maths import Floats, total
 
 _CROWD, _FAINT = 5.5, 16.0  # the faintest terms count so many times, and those of this chi-square half that
+_FLAG_SHARE = 0.3  # flags are shrunk, not missed
 _PLENTY = 325.0  # of confounding, as a chi-square
 _PROBED_ROWS = 100_000  # a site's, at which the probe has taken over half of the allowance
 _NOISE, _NOISE_PER_TERM = 300, 20  # over the study's rows, what chance adds to the logit's variance
@@ -58,9 +59,10 @@ def fit_overlooked(
     reach, spread = max(design.reach, _LEAST_REACH), float(total(propensity * (1 - propensity))) / count
     information = reach * max(spread, 1e-9) / slope, reach * slope / max(reading.noise, 1e-12)
     strength = (information[0] * first * first + information[1] * second * second) / _FAINT
-    counts = _CROWD / (1 + strength * strength) * _confounded(design, index) / (1 + site_rows / _PROBED_ROWS)
+    unprobed = 1 / (1 + site_rows * math.sqrt(reading.worth) / _PROBED_ROWS)
+    counts = _CROWD / (1 + strength * strength) * _confounded(design, index) * unprobed
     # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
-    counts[: len(linear)] *= prior_of(design.columns, linear[:_MOST_TERMS]).group == SPARSE
+    counts[: len(linear)] *= _FLAG_SHARE * (prior_of(design.columns, linear[:_MOST_TERMS]).group == SPARSE)
     faint = linalg.solve_upper(factor.T, (np.array([first, second]) * np.sqrt(counts)).T).T
     removed, fixed = first * second, len(linear) + len(design.ladders)
     curves, searched = (

@@ -29,7 +29,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 LEAST_ROWS = 25_000
-"""At a smaller site, the features that the noise allows would see too little."""
+"""With less, the features that the noise allows would see too little. Rows count by `Reading.worth`."""
 
 _GROUPS = 6
 _MOST_FEATURES, _ROWS_PER_FEATURE, _GRAM_ROWS_PER_FEATURE = 2000, 75, 8
@@ -57,11 +57,13 @@ def fit_probe(cohort: Cohort, predictor: Predictor, sample: Rows, reading: Readi
     """The sample may be any of the cohort's rows."""
     problem, count = predictor.design.plan.problem, len(sample.lots)
     stop, recorded = min(cohort.rows, fit_rows(problem)), max(int(reading.known.sum()), 1) / count
-    size = min(int(recorded * stop) // _ROWS_PER_FEATURE + 2, _MOST_FEATURES)
+    size = min(int(reading.worth * stop) // _ROWS_PER_FEATURE + 2, _MOST_FEATURES)
     variants = Variants.of(
         predictor.design, size, Stream(problem.seed, "probe", cohort.rows), sample, reading
     )
-    factor = _curvature(variants, cohort, predictor, min(int(_GRAM_ROWS_PER_FEATURE * size / recorded), stop))
+    factor = _curvature(
+        variants, cohort, predictor, min(int(_GRAM_ROWS_PER_FEATURE * size / reading.worth), stop)
+    )
     counts, scores, pulls = _sums(variants, cohort, predictor, stop)
     others = (total(scores, 0) - scores) / np.maximum(total(counts) - counts, 1)[:, None]
     steps = linalg.solve_factored(factor, others.T).T

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.nuisance.inputs import Model, Rows
 from fedeffect.exact.maths import Floats, logit, total
 
-_EDGE, _LEAST_CHANCE = 1e-6, 0.005
+_EDGE, _LEAST_CHANCE, _USUAL_SLOPE = 1e-6, 0.005, 0.1
 
 
 @dataclass(frozen=True)
@@ -24,6 +24,14 @@ class Reading:
     residual: Floats  # 0 where not known
     known: NDArray[np.bool_]
     weight: Floats  # of the residual in the effect's score, roughly
+
+    @property
+    def worth(self) -> float:
+        """What a row is worth to a probe: less than 1 where outcomes are missing, or events are rare."""
+        count = len(self.slope)
+        return (
+            max(int(self.known.sum()), 1) / count * min(float(total(self.slope)) / count / _USUAL_SLOPE, 1.0)
+        )
 
     @property
     def noise(self) -> float:
