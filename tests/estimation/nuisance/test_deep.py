@@ -10,7 +10,7 @@ from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.deep import relay
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Covariate
-from fedeffect.estimation.nuisance.terms import Atom, column, pack
+from fedeffect.estimation.nuisance.terms import Atom, column, pack, unit
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.features import Shape
 from fedeffect.exact.message import Message
@@ -24,6 +24,7 @@ from tests.estimation.nuisance.network import (
 )
 from tests.exact.test_kernels import assert_twins
 
+STEPS = [Atom(column(index), Shape.RAMP, 0, 1) for index in (0, 1)]
 SIZES = [300_000] * 4 + [30_000]
 INNER, OUTER = np.random.default_rng(0).normal(0, 0.45, (6, 6)), np.random.default_rng(1).normal(0, 1, (3, 6))
 
@@ -97,6 +98,7 @@ def test_a_trainer_with_its_labels_scrambled_does_not_spoil_it(sites):
         ([10**6] * 3, [faint_terms(30, worth=12)] * 3),
         ([10**6] * 3, [faint_terms(30, columns=(0,))] * 3),
         ([10**6] * 3, [faint_terms(300), [], []]),
+        ([10**6] * 3, [faint_terms(30, columns=[unit(step) for step in STEPS])] * 3),
         ([10**6] * 3, []),
         ([30_000] * 40, [faint_terms(30)] * 3),
     ],

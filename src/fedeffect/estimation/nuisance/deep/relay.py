@@ -33,12 +33,11 @@ def start(
 
     That is the mark of a shape that terms can only nibble at. Elsewhere a network has been of little use.
     """
-    faint = [[t for t, worth in found if 0 < worth <= _FAINT and directions_of([t])] for found in proposals]
-    strained = sum(len(terms) >= _LEAST_FAINT for terms in faint)
+    columns = Columns(problem.covariates)
+    strained = sum(sum(_faint(columns, *pair) for pair in found) >= _LEAST_FAINT for found in proposals)
     rows = sorted(sizes[site] for site in trainers(problem, sizes, 0))
     if 2 * strained < max(len(proposals), 1) or sum(rows) < _LEAST_ROWS:
         return None
-    columns = Columns(problem.covariates)
     inputs = _inputs(columns, [pair for found in proposals for pair in found])
     course = Course(inputs, _UNITS, _TURNS, min(_TURN_ROWS, _PASSES * rows[len(rows) // 2]))
     numbers = sum(index < columns.numbers for index in inputs)
@@ -59,6 +58,12 @@ def averaged(deep: Deep, results: Sequence[Shorts]) -> Deep:
     kept = weights[distances <= _STRAY * np.sort(distances)[len(weights) // 2]]
     mean = np.rint(kept.sum(axis=0) / len(kept)).astype(np.int16)
     return Deep(replace(deep.course, done=deep.course.done + 1), mean)
+
+
+def _faint(columns: Columns, term: Term, worth: int) -> bool:
+    """Only along a sum of plain columns. A points score sums atoms, and the search follows those well."""
+    plain = (max(source)[0] < columns.treatment for source in directions_of([term]))
+    return 0 < worth <= _FAINT and any(plain)
 
 
 def _inputs(columns: Columns, proposed: Sequence[tuple[Term, int]]) -> tuple[int, ...]:
