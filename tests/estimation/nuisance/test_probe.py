@@ -18,6 +18,7 @@ from fedeffect.estimation.score.scores import ALLOWED, REMOVED, Remedy, observed
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import make_site, make_sites, problem, share
 from tests.estimation.nuisance.test_deep import after_search, faint_terms, finish, layered, shortened
+from tests.exact.test_kernels import assert_twins
 
 ROWS = 60_000
 ERROR = 1 / np.sqrt(ROWS)  # about the effect's standard error
@@ -101,11 +102,30 @@ def test_a_patients_own_admissions_are_never_paired(design):
     assert measured(strangers, Planted(design, site, 0, 0))[0] > 0.7 * ERROR
 
 
-def test_it_sees_a_networks_errors_along_the_networks_own_units():
+@pytest.fixture(scope="module")
+def trained():
     sites = make_sites([260_000] * 4, layered)
     turn = shortened(after_search(problem(), sites, faint_terms(30)), rows=40_000, turns=3)
+    return finish(turn, sites)[0].message
+
+
+def test_every_path_gives_the_same_bits_even_for_a_block_with_no_sampled_row(trained):
+    site = make_site(30_000, 8, layered)
+    predictor, few = nuisance.correct(trained, site), site.read(0, 500)
+
+    def remainder():
+        found = nuisance.gauge(site, predictor).remainder(few, predictor.predict(few).means)
+        assert found.error.all()
+        return np.array([found.error, found.overlooked])
+
+    assert_twins(remainder)
+    unsampled, large = replace(few, lots=few.lots | 1), replace(nuisance.gauge(site, predictor), rows=10**9)
+    assert not large.remainder(unsampled, predictor.predict(unsampled).means).error.any()
+
+
+def test_it_sees_a_networks_errors_along_the_networks_own_units(trained):
     site = make_site(3 * ROWS, 9, layered)
-    predictor = nuisance.correct(finish(turn, sites)[0].message, site)
+    predictor = nuisance.correct(trained, site)
     blind = replace(predictor, design=replace(predictor.design, deep=None))
     (found, true), (without, _) = measured(site, predictor), measured(site, blind)
     assert true > 1 / np.sqrt(site.rows)

@@ -35,6 +35,7 @@ from fedeffect.exact.rows import Shorts
 _QUICK, _SLOW = 2.5, 1.25  # radians to a standard deviation
 _LONGEST = 6 * CODE_UNIT
 _LEAST_PARENTS = 16
+_UNIT_TURNS = 3  # variants of a network's units, for each variant of a term
 
 
 @dataclass(frozen=True)
@@ -92,9 +93,7 @@ def _terms(design: Design, columns: Columns, size: int, stream: Stream, spreads:
     parents = found if len(found) >= _LEAST_PARENTS else [*found, *linear]
     kinds = [_variants(columns, parents, 2 * size, stream)] * bool(parents)
     if design.deep:
-        kinds += [
-            _unit_variants(columns, design.deep, units, spreads, 2 * size, stream)
-        ] * 3  # turns to the terms' one
+        kinds += [_unit_variants(columns, design.deep, units, spreads, 2 * size, stream)] * _UNIT_TURNS
     return chain(given, found, *zip(*kinds, strict=False))
 
 
