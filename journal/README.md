@@ -24,6 +24,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [encoding](encoding.md) | How do sites code a value alike with no pooled sample? |
 | [nuisance-map](nuisance-map.md) | Which features leave little enough bias at 60M rows? |
+| [term-search](term-search.md) | Why did the search miss large steps, and what finds them in half the time? |
 | [nuisance-fit](nuisance-fit.md) | How are the models fitted in few rounds, when a site may be corrupt? |
 | [bias-allowance](bias-allowance.md) | How does an interval allow for the bias that is left? |
 | [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |

@@ -1,5 +1,7 @@
 # Learning the features
 
+The search described here was [later rebuilt](term-search.md), which overturned some of these explanations.
+
 ## The problem
 
 At 60M rows a standard error (SE) is 0.0001, and the score's bias is the product of the two models' errors. In the
