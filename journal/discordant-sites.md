@@ -20,9 +20,9 @@ At that size a sound site with unusual patients is often surely out by a little 
 not quite on the basis. One such among ten, with two corrupt, made 30% dissent, and nobody was replaced.
 
 A margin that grew with the widest gap would let one tiny site in the wrong units hide a biased largest site. So gaps
-are excused only when that makes a majority, and only if they are small both in themselves and beside the widest. We
-first excused all such gaps at once, which excused the largest site too in 1 draw of 100. They now go one at a time,
-by how little they move the headline.
+are excused only when that makes a majority, and at first only if they were small both in themselves and beside the
+widest. We first excused all such gaps at once, which excused the largest site too in 1 draw of 100. They now go one at
+a time, by how little they move the headline.
 
 ## Two odd sites hid each other
 
@@ -63,7 +63,30 @@ the error if the corrupt sites were known. A shift's size is face value's bias, 
 Sound networks flagged someone in 0-4% of draws, over 6 to 40 sites and spreads from none to five standard errors;
 under method 1, in 0-3%. The worst is ten widely varying sites.
 
-ENDTOEND
+## From rows
+
+A generator unlike `synth` then ran whole studies: 60,000 rows at 20 sites, the largest with a quarter, unless said.
+It showed two more faults. A sound site that was out by chance, or was swept into the corrupt sites' family, could
+still break the majority, so unsure gaps are excused too. And where a fault flattens the effect, method 2 was at first
+*worse* than method 1 (29 against 39 draws of 60), because it looked at levels alone. A site that the fit has set apart,
+on shapes as well, now needs a probability of 0.3. Neither change moved the false alarms above by over half a point.
+
+Draws in which the largest site was flagged. Both repairs were made on these same draws.
+
+| Fault | Draws | Method 1 | Method 2 |
+|---|---|---|---|
+| Outcome flipped: binary; continuous at 10 sites | 60; 60 | 58; 60 | 59; 60 |
+| Treatment flipped: binary; continuous | 60; 60 | 59; 60 | 60; 60 |
+| Outcome times ten | 60 | 60 | 60 |
+| Treated outcomes shifted, the largest with 42%: binary, by 40 points; continuous, grossly | 60; 60 | 59; 60 | 60; 60 |
+| The same by a third of the noise; by 12 points | 60; 60 | 58; 35 | 59; 44 |
+| A hidden confounder: binary; continuous, and sites vary | 60; 60 | 53; 60 | 57; 60 |
+| Outcomes shuffled; the outcome leaks into a covariate | 60; 60 | 45; 39 | 49; 43 |
+| 2M rows: three flips, a confounder, a small continuous shift | 50 | 47 | 50 |
+| 2M rows: a shift of 2 points, which is about how far the sites truly differ | 10 | 1 | 1 |
+
+On `corrupt`, 80 draws before those two repairs, the error went from 0.163 of face value's to 0.156, and the largest
+site was flagged in all.
 
 ## Not solved
 

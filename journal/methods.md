@@ -16,7 +16,7 @@ either would pass its audit. A forger gains only the choice between two methods,
 The ceiling is set when the Score round opens, and not at submission, because a 0.1 coordinator would drop the field
 from the next round's request. An old study that has not reached Score therefore gets method 2.
 
-We did not freeze a copy of the old combiner. That is over 2,500 lines, and the methods differ in six places, each an `if`.
+We did not freeze a copy of the old combiner. That is over 2,500 lines, and the methods differ in a few places, each an `if`.
 What holds method 1 still is the stored bundles. They had pinned only `combine`, so what `predict` gave for each under
 release 0.1 is now stored too.
 

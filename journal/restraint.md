@@ -15,7 +15,7 @@ than DoubleML at each site, whose error was 6% larger in the mildest world.
 
 For m sites with equal errors and a perfect prediction, we solved for the rule with the least error under agreement
 whose worst error is 1.09, and set simple rules beside it. Q is the sum of squared z scores, and each t is the largest
-allowed.
+allowed (`paths/stein_frontier.py`).
 
 | m | Best rule | Weight min(1, t/Q) | Its square | Its root, which limits the move |
 |---|---|---|---|---|

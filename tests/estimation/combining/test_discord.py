@@ -50,6 +50,15 @@ def test_flipped_sites_among_millions_of_rows_are_always_overruled():
         assert np.count_nonzero(~network.borrowing.outside) >= 3, seed
 
 
+def test_a_site_that_is_out_by_chance_does_not_shield_two_gross_ones():
+    rows, third = 2e5 * SHARES, np.arange(10) == 7
+    found = [
+        verdict(summed(seed, rows, bias=2.0 * ODD + 4.5 * third / np.sqrt(rows)).sums) for seed in range(20)
+    ]
+    unsure = [network for network in found if STRAY < network.borrowing.stray[7] < 0.99]
+    assert len(unsure) >= 3 and all(network.discordant[ODD].all() for network in unsure)
+
+
 def test_a_true_family_is_not_excused_because_another_site_is_gross():
     each = summed(0, 6e7 * SHARES, shifts=0.05 * (np.arange(10) >= 7), bias=2.0 * (np.arange(10) == 1))
     network = verdict(each.sums)

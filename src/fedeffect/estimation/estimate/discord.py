@@ -13,12 +13,12 @@ from fedeffect.exact.maths import Floats, t_quantile, total
 
 MARGIN = 0.003
 """A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
-SLIGHT, SLIGHT_SHARE = 0.02, 0.2
-"""A gap under this many score SDs, and this share of the widest gap, does not break a majority."""
+SLIGHT_SHARE, SLIGHT, SURE = 1 / 3, 0.02, 0.99
+"""A gap under this share of the widest breaks no majority, if it is under so many score SDs or is unsure."""
 FALSE_ALARM = 0.005
 """The most, over all sites, by which sampling error alone may make a gap look real."""
-STRAY = 0.7
-"""A site must be this likely to be a stray."""
+STRAY, STRAY_IF_APART = 0.7, 0.3
+"""How surely a site's level must stray: less so if the fit, which sees shapes too, set it apart."""
 
 
 @dataclass(frozen=True)
@@ -42,18 +42,22 @@ def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discord:
     unit = evidence.scaling.unit
     beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error
     suspect = beyond_chance & (gap > MARGIN * unit + allowance)
-    unlike = _surprising(borrowing, suspect) if evidence.method == 1 else suspect & (borrowing.stray > STRAY)
-    dissent = unlike | (borrowing.family > 0) & (np.abs(borrowing.effect - borrowing.implied) > MARGIN * unit)
-    if evidence.method > 1:
-        slight = gap < min(SLIGHT * unit, SLIGHT_SHARE * float(np.max(gap * unlike)))
-        dissent = _excusing(dissent, slight, gap, evidence.rows)
+    dissent = (borrowing.family > 0) & (np.abs(borrowing.effect - borrowing.implied) > MARGIN * unit)
+    if evidence.method == 1:
+        unlike = _surprising(borrowing, suspect)
+        return Discord(unlike, _is_minority(unlike | dissent, evidence.rows))
+    stray = borrowing.stray
+    unlike = suspect & (stray > np.where(borrowing.family > 0, STRAY_IF_APART, STRAY))
+    widest = float(np.max(gap * unlike))
+    slight = (gap < SLIGHT_SHARE * widest) & ((gap < SLIGHT * unit) | (stray < SURE))
+    dissent = _excusing(unlike | dissent, slight, gap, evidence.rows)
     return Discord(unlike & dissent, _is_minority(dissent, evidence.rows))
 
 
 def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags:
     """Less the slight gaps that move the headline least, if that leaves a minority.
 
-    With millions of rows a sound site can be surely but slightly out. That must not shield a gross one.
+    A sound site can be out by chance, or by a trifle in millions of rows. It must not shield a gross one.
     """
     left, order = dissent.copy(), np.argsort(gap * rows, kind="stable")
     for site in order[(dissent & slight)[order]]:
