@@ -151,3 +151,22 @@ async def test_a_caller_bears_with_a_slow_coordinator_if_it_reaches_no_other(dia
     dialler = await dial(says_it_is_slow, refuses)
     assert [await dialler.fetch(api.HEALTH) for _ in range(5)] == [b"slow"] * 5
     assert refused.count(api.HEALTH.path) == 1
+
+
+@pytest.mark.parametrize("trouble", [no_majority, says_it_is_slow])
+async def test_a_site_goes_back_to_its_own_coordinator_once_that_has_recovered(dial, trouble, monkeypatch):
+    monkeypatch.setattr("fedeffect.wire.dial.HOMING_S", 0.01)
+    paths = []
+
+    async def home(request):
+        paths.append(request.path)
+        if paths.count(api.PING.path) < 3:
+            return await trouble(request)
+        return web.Response(body=b"home")
+
+    dialler = await dial(home, sound)
+    dialler._is_site = True
+    async with asyncio.timeout(60):
+        while await dialler.fetch(api.HEALTH) != b"home":
+            pass
+    assert paths.count(api.HEALTH.path) == 2

@@ -79,6 +79,7 @@ class Driver:
             if parts.mirror.lines[study].number != number:
                 del self._working[study]
                 task.cancel()
+        parts.presence.found_kept(parts.presence.kept_here(time), time)
         due: list[tuple[Live, Action]] = []
         queued, running, slow = [], [], parts.presence.slow_sites(time)
         for live in parts.mirror.live.values():

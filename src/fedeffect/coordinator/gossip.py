@@ -43,6 +43,7 @@ class News(msgspec.Struct, frozen=True):
     entries: list[Entry]
     sightings: Sightings
     write_s: float = 0.0
+    kept_waiting: list[str] = []
 
 
 class Peers(Protocol):
@@ -109,8 +110,9 @@ class Gossip:
         entries = self._board.since(ask.position if ask.run == self._run else 0)
         sightings = self._presence.sightings(now()) if ask.sightings else {}
         write_s = self._write_s[self.name] = self._ledger.status().write_s
+        kept = self._presence.kept_here(now()) if ask.sightings else []
         return News(
-            self._run, self._board.position, self.ready, tuple(self.busy), entries, sightings, write_s
+            self._run, self._board.position, self.ready, tuple(self.busy), entries, sightings, write_s, kept
         )
 
     async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
@@ -127,6 +129,7 @@ class Gossip:
             run, position, self._write_s[peer] = news.run, news.position, news.write_s
             if news.ready:
                 self._heard[peer] = now(), news.busy
+                self._presence.found_kept(news.kept_waiting, now())
             else:
                 self._heard.pop(peer, None)
             if ask.sightings:

@@ -2,7 +2,9 @@
 
 One timeout cannot serve sites that differ 400-fold in size, and the first to answer are those with the
 fastest machines. So a site is measured against the middle one of the sites nearest to it in size, once
-that one has answered. The time that it spends on other studies is not held against it.
+that one has answered. The time that it spends on other studies, or waiting for a coordinator, is not held
+against it. Nor is a jam that no coordinator can see: sites fall ill one by one, so when many are late at
+once the cause is something that they share, and the round waits for as long as answers keep coming.
 These are heuristics about waiting: no promise rests on them.
 """
 
@@ -10,6 +12,7 @@ import heapq
 import logging
 import math
 import statistics
+from collections import defaultdict, deque
 from collections.abc import Collection, Mapping
 from functools import cached_property
 
@@ -32,6 +35,10 @@ REPORT_LAG_S = 0.5
 SITES_A_SECOND = 500
 STALLED_S = 120.0
 """A site that has finished nothing at all for this long is not working through its queue."""
+CROWD = 5
+"""This many newly late sites are a jam, until a grace period passes with fewer than this many answers."""
+STANDSTILL_SHARE, STANDSTILL_GRACES = 1 / 6, 4
+"""If this share of those asked is late, as when one coordinator's link stalls, the lull may be this long."""
 
 
 class Pace:
@@ -46,9 +53,15 @@ class Pace:
         self._largest: list[tuple[int, str]] = []
         self._at_work: set[str] = set()
         self._usual: dict[str, tuple[float, float]] = {}
+        self._looked: dict[str, float] = {}
+        self._kept_s: defaultdict[str, float] = defaultdict(float)
+        self._named: set[str] = set()
+        self._arrivals = deque([now], maxlen=CROWD)
+        self._jammed_at: float | None = None
 
     def summarised(self, site: str, now: float) -> None:
         self._took_s[site] = now - max(self._started.get(site, self._opened) - REPORT_LAG_S, self._opened)
+        self._arrivals.append(now)
         heapq.heappush(self._largest, (self._rows[site], site))
         if len(self._largest) > PEERS[0]:
             heapq.heappop(self._largest)
@@ -61,15 +74,48 @@ class Pace:
         self._started.update((site, now) for site in silent if doing[site] != "computing")
         online = [site for site in silent if doing[site] in ("computing", "queued")]
         self._at_work = {site for site in online if not presence.is_slow(site, now)}
-        return any([self._expects(site, doing[site] == "queued", presence, now) for site in online])  # noqa: C419
+        judged = [site for site in online if not self._is_excused(site, presence, now)]
+        if self._is_jammed(judged, now):
+            self._at_work |= self._named.intersection(online)
+            while self._named:
+                presence.pardon(self._named.pop())
+            if self._at_work:
+                return True
+        expected = [self._expects(site, doing[site] == "queued", presence, now) for site in judged]
+        return any(expected) or len(judged) < len(online)
+
+    def _is_excused(self, site: str, presence: Presence, now: float) -> bool:
+        """Its timer stops while a coordinator keeps it waiting, though not for ever."""
+        if not presence.is_kept(site, now) or self._kept_s[site] >= STALLED_S:
+            self._looked.pop(site, None)
+            return False
+        waited_s, self._looked[site] = now - self._looked.get(site, now), now
+        self._kept_s[site] += waited_s
+        self._started[site] = min(self._started.get(site, self._opened) + waited_s, now)
+        return True
+
+    def _is_jammed(self, sites: Collection[str], now: float) -> bool:
+        """Sites that were known to be slow before this round are no sign of it."""
+        suspects = (site for site in sites if site in self._at_work or site in self._named)
+        late = sum(self._is_late(site, self._grace_s, now) for site in suspects)
+        if self._jammed_at is None:
+            if late < CROWD:
+                return False
+            self._jammed_at = now
+        graces = STANDSTILL_GRACES if late >= max(CROWD, STANDSTILL_SHARE * len(self._rows)) else 1
+        return now - max(self._jammed_at, self._arrivals[0]) < graces * self._grace_s
+
+    def _is_late(self, site: str, grace_s: float, now: float) -> bool:
+        taken_s = now - self._started.get(site, self._opened)
+        return taken_s >= grace_s and taken_s >= SLOWER_THAN_PEERS * self._usual_s(site, now)
 
     def _expects(self, site: str, queued: bool, presence: Presence, now: float) -> bool:
         known_slow, open_s = site not in self._at_work, now - self._opened
-        taken_s = now - self._started.get(site, self._opened)
-        grace_s = KNOWN_SLOW_GRACE_S if known_slow else self._grace_s
-        if taken_s >= grace_s and taken_s >= SLOWER_THAN_PEERS * self._usual_s(site, now):
+        if self._is_late(site, KNOWN_SLOW_GRACE_S if known_slow else self._grace_s, now):
             if not presence.is_slow(site, now):
+                taken_s = now - self._started.get(site, self._opened)
                 log.info("straggler", extra={"site": site, "task": self._task, "seconds": round(taken_s, 1)})
+                self._named.add(site)
             presence.found_slow(site, now)
             return False
         if known_slow:

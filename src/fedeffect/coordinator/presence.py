@@ -4,7 +4,8 @@ Coordinators exchange ages, never times, so their clocks need not agree.
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Literal
 
 import msgspec
@@ -14,6 +15,10 @@ from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll
 POLLS_A_SECOND = 300
 SITES_A_BEAT_SECOND = 200
 SLOW_FOR_S = 30.0
+PROMPT_S = 0.5
+"""A coordinator that has had a site's call in hand for longer than this is keeping the site waiting."""
+KEPT_FOR_S = 1.0
+"""How long word of that holds good. It is renewed several times a second."""
 
 
 class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -39,6 +44,8 @@ class Presence:
         self._heard: dict[str, tuple[float, Workload]] = {}
         self._answered: dict[str, float] = {}
         self._slow: dict[str, float] = {}
+        self._calls: dict[object, tuple[str, float]] = {}
+        self._kept: dict[str, float] = {}
         self._started = now
         self._deaf = (now, now)
         self.away = (now, now)
@@ -68,6 +75,28 @@ class Presence:
 
     def found_slow(self, site: str, now: float) -> None:
         self._slow[site] = now
+
+    def pardon(self, site: str) -> None:
+        self._slow.pop(site, None)
+
+    @contextmanager
+    def attending(self, site: str, now: float) -> Iterator[None]:
+        """Around work that the site can only wait for."""
+        self._calls[call := object()] = site, now
+        try:
+            yield
+        finally:
+            del self._calls[call]
+
+    def kept_here(self, now: float) -> list[str]:
+        return [site for site, since in self._calls.values() if now - since > PROMPT_S]
+
+    def found_kept(self, sites: Iterable[str], now: float) -> None:
+        self._kept.update(dict.fromkeys(sites, now))
+
+    def is_kept(self, site: str, now: float) -> bool:
+        """Whether some coordinator is keeping the site waiting."""
+        return now - self._kept.get(site, -math.inf) < KEPT_FOR_S
 
     def was_deaf(self, since: float, now: float) -> None:
         """This coordinator, or one that sites were using, was out. Their silence then was not their own."""
@@ -109,7 +138,7 @@ class Presence:
         deaf_since, deaf_until = self._deaf
         if deaf_since - at < self._offline_s:
             at = max(at, deaf_until)
-        if now - at >= self._offline_s:
+        if now - max(at, self._kept.get(site, at)) >= self._offline_s:
             return "offline"
         if task in workload.held:
             return "held"

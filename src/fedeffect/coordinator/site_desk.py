@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import logging
 from collections.abc import AsyncIterable, AsyncIterator
+from contextlib import ExitStack
 
 import msgspec
 from msgspec.structs import replace
@@ -61,7 +62,8 @@ class SiteDesk:
         until = now() + presence.hold_s
         work = self._work(site, poll)
         if work.cursor != poll.cursor or now() - self._mirror.synced_at > IDLE_SYNC_S:
-            await self._mirror.sync()
+            with presence.attending(site, now()):
+                await self._mirror.sync()
             work = self._work(site, poll)
         while work.cursor == poll.cursor and now() < until - 0.002:
             await self.work_changed.wait(until - now(), site)
@@ -75,6 +77,26 @@ class SiteDesk:
         return round.request
 
     async def summarise(
+        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None
+    ) -> api.Receipt:
+        """The time that its bytes take to arrive is the site's. The rest is this coordinator's."""
+
+        async def arriving() -> AsyncIterator[bytes]:
+            async for chunk in content:
+                yield chunk
+            stack.enter_context(self._parts.presence.attending(site, now()))
+
+        with ExitStack() as stack:
+            return await self._take(site, round, arriving(), pin)
+
+    async def refuse(self, site: str, round: RoundKey, refusal: api.Refusal, pin: str | None) -> api.Receipt:
+        answer = Answer(None, refusal, refusal.cohort_rows, pin)
+        with self._parts.presence.attending(site, now()):
+            if await self._open_round(site, round) is None:
+                return await self._compare(site, round, answer)
+            return await self._settle(site, round, answer)
+
+    async def _take(
         self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None
     ) -> api.Receipt:
         live = await self._open_round(site, round)
@@ -94,12 +116,6 @@ class SiteDesk:
             log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
         return await self._settle(site, round, Answer(summary, None, cohort_rows, pin))
-
-    async def refuse(self, site: str, round: RoundKey, refusal: api.Refusal, pin: str | None) -> api.Receipt:
-        answer = Answer(None, refusal, refusal.cohort_rows, pin)
-        if await self._open_round(site, round) is None:
-            return await self._compare(site, round, answer)
-        return await self._settle(site, round, answer)
 
     async def _record(self, site: str, member: Membership) -> None:
         roster, value = self._mirror.roster, records.encode(member)

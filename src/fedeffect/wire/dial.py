@@ -8,6 +8,7 @@ import asyncio
 import math
 import random
 from collections.abc import Callable, Coroutine, Mapping
+from contextlib import suppress
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
@@ -15,7 +16,7 @@ from typing import Any, Generic, Self, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import BEAT_S, Route
+from fedeffect.wire.api import BEAT_S, PING, Route
 from fedeffect.wire.home import Home
 from fedeffect.wire.line import SILENT_S, Failed, Line, Reader, Rejected
 
@@ -32,6 +33,9 @@ Sites' calls do not: a thousand of them, doubled, would turn a busy spell into a
 LARGE_BODY_BYTES = 64 << 10
 BEAR_WITH_S = 30.0
 """A caller leaves a coordinator that says it is slow, but no more often than this: it may reach no other."""
+HOMING_S = 10.0
+"""A site that has left its own coordinator asks this often whether it is back. Otherwise the sites would all
+stay with whichever was first to start, or last to be restarted."""
 
 
 class Unreachable(Exception):
@@ -50,6 +54,7 @@ class Dialler:
         self._context = home.client_context()
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, -math.inf
+        self._homing: asyncio.Task[None] | None = None
         self._is_site = home.credential().identity.role == "site"
         self._first_beat_s = BEAT_S[1] if self._is_site else BEAT_S[0]
 
@@ -62,6 +67,9 @@ class Dialler:
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
+        if self._homing is not None:
+            self._homing.cancel()
+            await asyncio.wait([self._homing])
         for line in self._lines:
             await line.close()
         await self._session.close()
@@ -126,12 +134,24 @@ class Dialler:
         return answer.result()
 
     def _prefer(self, winner: int, first: int) -> None:
-        """A call that was already with a slow coordinator does not bring the next ones back to it."""
+        """A call that was already with a coordinator does not bring the next ones back to it."""
         time = asyncio.get_running_loop().time()
-        if winner != first or not self._lines[winner].is_slow:
+        if winner != first:
             self._preferred = winner
-        elif winner == self._preferred and time > self._left_at + BEAR_WITH_S:
+        elif winner == self._preferred and self._lines[winner].is_slow and time > self._left_at + BEAR_WITH_S:
             self._preferred, self._left_at = (winner + 1) % len(self._lines), time
+        if self._is_site and self._preferred and (self._homing is None or self._homing.done()):
+            self._homing = asyncio.create_task(self._go_home())
+
+    async def _go_home(self) -> None:
+        """No call waits for this. Only a prompt answer counts, so a struggling coordinator is left alone."""
+        await asyncio.sleep(HOMING_S * random.uniform(0.5, 1.5))
+        home, clock = self._lines[0], asyncio.get_running_loop().time
+        began = clock()
+        with suppress(Failed, Rejected):
+            await home.request("GET", PING.path, aiohttp.ClientResponse.read)
+            if not home.is_slow and clock() - began < home.beat_s:
+                self._preferred = 0
 
 
 class _Race(Generic[T]):

@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Mapping
+from contextlib import nullcontext
 from functools import lru_cache
 from typing import Any
 
@@ -10,6 +11,7 @@ from aiohttp import web
 
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.parts import Parts
+from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import Call, Handler, message
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.ledger import MissingFile, Unavailable
@@ -79,7 +81,9 @@ class Door:
                 403, f"This needs the role {allowed}; {held.identity.name}'s is {held.identity.role}."
             )
         if sync_first:
-            await self._mirror.sync()
+            is_site = held.identity.role == "site"
+            with self._presence.attending(held.identity.name, now()) if is_site else nullcontext():
+                await self._mirror.sync()
             if request.transport is None or request.transport.is_closing():
                 # It sat here while this coordinator was paused, and may have been overtaken since.
                 raise ConnectionError("the caller has gone")

@@ -1,0 +1,104 @@
+"""Healthy sites whose answers are held up by something else. All times here are virtual."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.loop import now
+
+HASTY = {"min_patient_share": 0.3, "wait_s": 0}
+
+
+def alike(count):
+    return {f"s{n:02}": {"rows": 1000} for n in range(count)}
+
+
+def behind(queue, took_s, call):
+    async def queued(*arguments):
+        async with queue:
+            await asyncio.sleep(took_s)
+        return await call(*arguments)
+
+    return queued
+
+
+def stay_with(site, coordinator):
+    """As a real site does, for as long as its coordinator answers pings."""
+    site.reaches, call = [coordinator], site.call
+    site.call = lambda work, timeout_s=None: call(work, 600)
+
+
+async def assert_nobody_is_dropped(net, studies=2):
+    for seed in range(studies):
+        study = await net.analyst.submit(f"k{seed}", coverage=HASTY, seed=seed)
+        await net.analyst.until(study, within_s=300)
+        assert sorted((await net.analyst.result(study, 1))["summaries"]) == sorted(net.sites)
+        assert all(site.answered.count((study, "fit")) == 1 for site in net.sites.values())
+
+
+@pytest.mark.parametrize("count", [3, 30])
+def test_a_slow_coordinators_sites_are_not_stragglers(simulated, count):
+    @simulated
+    async def _(net):
+        await net.start(alike(count))
+        names = list(net.world.machines)
+        for number, site in enumerate(net.sites.values()):
+            stay_with(site, names[number % 3])
+        compute = net.world.machines[names[0]].run.compute
+        compute.inspect = behind(asyncio.Lock(), 20 / (count / 3), compute.inspect)
+        await asyncio.sleep(3)
+        await assert_nobody_is_dropped(net)
+
+
+def test_a_site_whose_poll_a_coordinator_holds_up_is_not_offline(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(3))
+        for site, name in zip(net.sites.values(), net.world.machines, strict=True):
+            stay_with(site, name)
+        await asyncio.sleep(3)
+        desk = net.world.machines[name].run.coordinator.sites
+
+        class SlowMirror:
+            sync = staticmethod(behind(asyncio.Semaphore(9), 6, desk._mirror.sync))
+            synced_at = 0
+
+            def __getattr__(self, name):
+                return getattr(desk._parts.mirror, name)
+
+        desk._mirror = SlowMirror()
+        await assert_nobody_is_dropped(net)
+
+
+@pytest.mark.parametrize(("jammed", "each_s"), [(8, 0.35), (30, 0.3)])
+def test_a_round_waits_for_a_jam_that_no_coordinator_can_see(simulated, jammed, each_s):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(alike(90))
+        link = asyncio.Lock()
+        for site in list(net.sites.values())[:: 90 // jammed]:
+            site.send = behind(link, each_s, site.send)
+            site.took_s = 1.0
+        await assert_nobody_is_dropped(net)
+
+
+def test_a_round_waits_out_a_standstill_of_a_third_of_its_sites(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(alike(30))
+        for site in list(net.sites.values())[::3]:
+            site.send = behind(asyncio.Lock(), 6, site.send)
+        await assert_nobody_is_dropped(net)
+
+
+def test_a_crowd_that_has_hung_is_waited_for_only_once(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(alike(30))
+        for site in list(net.sites.values())[::3]:
+            site.took_s = 1e6
+        for seed, most_s in enumerate([13, 4]):
+            began, study = now(), await net.analyst.submit(f"k{seed}", coverage=HASTY, seed=seed)
+            await net.analyst.until(study)
+            assert now() - began < most_s
+            assert len((await net.analyst.result(study))["summaries"]) == 20
