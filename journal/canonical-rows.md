@@ -17,8 +17,9 @@ And the same rows must give the same digest from Parquet, CSV, SAS or SQL.
 
 After the sort, any prefix is a uniform sample of patients, a patient's rows are adjacent, and everything above the
 table is free of the file's order without having to think about it. A snapshot's version is the hash of its
-files, so "this form gives the same rows" is one comparison in a test. Snapshots are not synced to disk: they are
-checked against that hash on first use, and rebuilt if damaged.
+files, so "this form gives the same rows" is one comparison in a test. Snapshots are
+checked against that hash on first use, and rebuilt if damaged. At first they were not synced, which was
+[a mistake](outside-check.md#large-sites-and-their-caches).
 
 ## What we got wrong, or nearly
 

@@ -1,4 +1,5 @@
 import gzip
+import os
 import re
 
 import numpy as np
@@ -189,3 +190,21 @@ def test_sites_are_named_after_their_tables(tmp_path):
     sources = find_sources(tmp_path)
     assert list(sources) == ["St_Marys", "county"]
     assert sources["county"] == Source(path=str(tmp_path / "county.csv"), decimal=",")
+
+
+@pytest.mark.parametrize("exports", [1, 2])
+def test_a_snapshot_outlives_a_power_cut_and_then_its_source(tmp_path, monkeypatch, exports):
+    synced = set()
+
+    def identity(stat):
+        return stat.st_ino, stat.st_mtime_ns
+
+    monkeypatch.setattr(os, "fsync", lambda file: synced.add(identity(os.fstat(file))))
+    for export in range(exports):  # the same rows again replace only the manifest
+        pinned = snapshot_of(write_parquet(tmp_path / "t.parquet", patients(), row_group_size=100 + export))
+    for path in pinned.folder.iterdir():
+        if identity(path.stat()) not in synced:
+            path.write_bytes(b"")
+    source = Source(path=str(write_parquet(tmp_path / "t.parquet", patients(400))))
+    assert Snapshots(tmp_path / "snapshots", source).open(pinned.version).rows == 300
+    assert {pinned.folder.stat().st_ino, pinned.folder.parent.stat().st_ino} <= {inode for inode, _ in synced}

@@ -6,7 +6,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Collection, Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 
@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.disk import sync_path
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import Column
@@ -77,7 +78,10 @@ class Snapshot:
 
 
 class Snapshots:
-    """A site's snapshots. They can be rebuilt, so they are not synced, but checked on first use instead."""
+    """A site's snapshots, each checked on first use.
+
+    They are synced before any study can begin on them: once the source is replaced, they cannot be rebuilt.
+    """
 
     def __init__(self, folder: Path, source: Source, threads: int = 1) -> None:
         self._folder, self._source, self._threads = folder, source, threads
@@ -151,16 +155,20 @@ class Snapshots:
                 manifest = ingest(self._source, folder, pool)
                 before, state = state, self._state()
                 if state == before or self._source.postgres:  # one query sees one version
-                    return before, self._keep(folder, manifest, content_version(folder, manifest, pool))
+                    return before, self._keep(folder, manifest, pool)
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
-    def _keep(self, folder: Path, manifest: Manifest, version: str) -> Snapshot:
+    def _keep(self, folder: Path, manifest: Manifest, pool: Executor) -> Snapshot:
         (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
+        version = content_version(folder, manifest, pool)
+        list(pool.map(sync_path, [*folder.iterdir(), folder]))
         target = self._folder / version
         if self.open(version):
             (folder / _MANIFEST).replace(target / _MANIFEST)
         else:
             shutil.rmtree(target, ignore_errors=True)
             folder.rename(target)
+        for named in (target, self._folder, self._folder.parent):
+            sync_path(named)
         self._checked[version] = Snapshot(target)
         return self._checked[version]
