@@ -15,7 +15,7 @@ from typing import Any
 import click
 
 from benchmarks.fleet import Fleet
-from benchmarks.promises import faults, nemesis, nodes, outages, run, verdict
+from benchmarks.promises import cold, faults, nemesis, nodes, outages, run, verdict
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record, read_lines
 
@@ -69,9 +69,20 @@ def check(fleet: Path, folder: Path) -> None:
 @click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
 @click.option("--submitters", default=3)
 @click.option("--probe-every", default=0.4, help="Seconds between the probe's studies. Sites start on each.")
+@click.option(
+    "--repeats", is_flag=True, help="Pose near-repeats; strike sites' helpers and refresh their tables."
+)
+@click.option("--cold", "rerun", is_flag=True, help="Run each strict study again, alone in a new network.")
 @click.option("--seed", default=0)
 def local(
-    folder: Path, count: int, only: tuple[str, ...], too_much: bool, submitters: int, seed: int, **trial: Any
+    folder: Path,
+    count: int,
+    only: tuple[str, ...],
+    too_much: bool,
+    rerun: bool,
+    submitters: int,
+    seed: int,
+    **trial: Any,
 ) -> None:
     """Start a network on this machine, record it under faults, and check the record."""
     if trial["hosts"]:
@@ -83,8 +94,12 @@ def local(
         only or [*(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK)], count, seed
     )
     kinds += ["kill-all", "pause", faults.TOO_MUCH] if too_much else []
-    settings = run.Settings(submitters, seed, probe_every_s=trial.pop("probe_every"))
+    settings = run.Settings(
+        submitters, seed, probe_every_s=trial.pop("probe_every"), repeats=trial.pop("repeats")
+    )
     fleet = asyncio.run(nemesis.torment(folder, nemesis.Trial(kinds, **trial), settings))
+    if rerun:
+        cold.add_digests(fleet.world, folder)
     click.get_current_context().invoke(check, fleet=fleet.path, folder=folder)
 
 

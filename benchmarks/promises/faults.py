@@ -62,6 +62,29 @@ async def freeze(strike: Strike[Node]) -> None:
     await pause(strike, helpers=True)
 
 
+async def kill_helper(strike: Strike[Node]) -> None:
+    """A site's child process dies, and so does any that replaces it."""
+    for _ in range(1 + int(strike.seconds)):
+        for node in strike.victims:
+            node.signal_children(signal.SIGKILL)
+        await asyncio.sleep(1)
+
+
+async def pause_helper(strike: Strike[Node]) -> None:
+    for node in strike.victims:
+        node.signal_children(signal.SIGSTOP)
+    try:
+        await asyncio.sleep(strike.seconds)
+    finally:
+        for node in strike.victims:
+            node.signal_children(signal.SIGCONT)
+
+
+async def refresh(strike: Strike[Node]) -> None:
+    await asyncio.gather(*(asyncio.to_thread(node.refresh_table) for node in strike.victims))
+    await asyncio.sleep(strike.seconds)
+
+
 async def power_loss(strike: Strike[Host], *, replaced: bool = False) -> None:
     async def lose(host: Host) -> None:
         async with host.unplugged():
@@ -160,5 +183,12 @@ ON_HOSTS: dict[str, Fault] = ON_LOOPBACK | {
 }
 TOO_MUCH = "old-disk-all"
 """Not tolerated, so it shows that the checker notices a real loss."""
-FAULTS = ON_HOSTS | {TOO_MUCH: old_disk}
+ONLY_AT_SITES: dict[str, Fault] = {
+    "kill-helper": kill_helper,
+    "pause-helper": pause_helper,
+    "refresh": refresh,
+}
+FAULTS = ON_HOSTS | ONLY_AT_SITES | {TOO_MUCH: old_disk}
 OF_SITES = ("kill", "pause", "empty-disk", "power-loss", "unplug", "packet-loss", "slow-disk", "full-disk")
+OF_BUSY_SITES = (*(kind for kind in OF_SITES if kind != "empty-disk"), "freeze", *ONLY_AT_SITES)
+"""No empty disk: a site that has neither the table that a study began on nor its copy must decline."""

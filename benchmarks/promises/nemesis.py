@@ -127,7 +127,9 @@ class Nemesis:
             file.write(msgspec.json.encode(episode) + b"\n")
 
     async def _impair(self, sites: list[Node], draw: random.Random) -> None:
-        kinds = [kind for kind in faults.OF_SITES if self._trial.hosts or kind in faults.ON_LOOPBACK]
+        kinds = [*(faults.OF_BUSY_SITES if self._settings.repeats else faults.OF_SITES)]
+        if not self._trial.hosts:
+            kinds = [kind for kind in kinds if kind in faults.ON_LOOPBACK | faults.ONLY_AT_SITES]
         while not self._healed.is_set():
             kind, site = draw.choice(kinds), draw.choice(sites)
             _say(f"{kind}: {site.name}")

@@ -13,6 +13,10 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
+import psutil
+import pyarrow as pa
+import pyarrow.parquet as pq
+
 SUBNET = "10.213.0"
 CLIENTS = f"{SUBNET}.254"
 PRIVATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
@@ -47,6 +51,22 @@ class Node:
             self.crashes += 1
             self.start()
         (os.killpg if helpers else os.kill)(self._process.pid, number)
+
+    def signal_children(self, number: int) -> None:
+        assert self._process is not None
+        with suppress(psutil.NoSuchProcess):
+            for child in psutil.Process(self._process.pid).children():
+                child.send_signal(number)
+
+    def refresh_table(self) -> None:
+        """A new version of a site's table, which differs only in a column that no study reads."""
+        path, fresh = self.home / "table" / f"{self.name}.parquet", self.home / "table" / "fresh"
+        table = pq.read_table(path)
+        table = table.select([name for name in table.column_names if name != "extract"])
+        pq.write_table(table.append_column("extract", pa.repeat(time.time_ns() % 10**9, len(table))), fresh)
+        _run("sync", fresh)
+        fresh.replace(path)
+        _run("sync", path.parent)
 
     def kill(self) -> None:
         if self._process is not None:

@@ -121,6 +121,14 @@ class Audited(Part, frozen=True, tag=True):
     error: str | None = None
 
 
+class Cold(Part, frozen=True, tag=True):
+    """The digest that a new network, with no faults and no other study, gives."""
+
+    question: int
+    seed: int
+    digest: str
+
+
 class Stalled(Part, frozen=True, tag=True):
     """The recorder itself did not run, so a slow call then is not the network's fault."""
 
@@ -144,7 +152,7 @@ class Episode:
     whole: float
 
 
-Line = Began | Posed | Content | Call | Audited | Stalled | Phase
+Line = Began | Posed | Content | Call | Audited | Cold | Stalled | Phase
 
 
 @dataclass
@@ -154,6 +162,7 @@ class Record:
     contents: dict[str, Content] = field(default_factory=dict)
     calls: list[Call] = field(default_factory=list)
     audits: dict[str, Audited] = field(default_factory=dict)
+    cold: dict[tuple[int, int], str] = field(default_factory=dict)
     stalls: list[Stalled] = field(default_factory=list)
     episodes: list[Episode] = field(default_factory=list)
     phases: dict[str, float] = field(default_factory=dict)
@@ -173,6 +182,8 @@ class Record:
                     record.calls.append(line)
                 case Audited():
                     record.audits[line.file] = line
+                case Cold():
+                    record.cold[line.question, line.seed] = line.digest
                 case Stalled():
                     record.stalls.append(line)
                 case Phase():

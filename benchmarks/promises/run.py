@@ -34,6 +34,7 @@ class Settings:
     patience_s: float = 300.0
     auditors: int = 2
     probe_every_s: float = 0.4
+    repeats: bool = False
 
 
 async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]], settings: Settings) -> None:
@@ -51,10 +52,8 @@ async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]],
         recorder.write(Began(unix=time.time(), coordinators=coordinators))
         _say(recorder, "loading")
         async with asyncio.TaskGroup() as group:
-            clients = Workload(fleet, recorder, settings.seed, settings.probe_every_s).clients(
-                settings.submitters
-            )
-            tasks = [group.create_task(client) for client in clients]
+            workload = Workload(fleet, recorder, settings.seed, settings.probe_every_s, settings.repeats)
+            tasks = [group.create_task(client) for client in workload.clients(settings.submitters)]
             tasks.append(group.create_task(_report(recorder)))
             await faults()
             for task in tasks:

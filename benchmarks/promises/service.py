@@ -13,7 +13,13 @@ STEADY_S = 2.0
 CUTS_OFF = ("cut", "cut-from-peers", "cut-one-way", "one-way-in", "one-way-out", "no-majority", "unplug")
 INJECTION_S = 1.5
 """How long a logged fault may take to begin, or to be lifted."""
-BLAMES_A_FAULT = ("unexpected fault", "more memory", "cannot read its table", "refused the site's summary")
+BLAMES_A_FAULT = (
+    "unexpected fault",
+    "more memory",
+    "cannot read its table",
+    "refused the site's summary",
+    "no longer has",
+)
 
 
 def clients_fail_over(record: Record) -> Iterator[str]:

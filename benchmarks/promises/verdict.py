@@ -31,6 +31,7 @@ OF_THE_RECORD = (
     estimates.summaries_are_one_size,
     estimates.stragglers_get_their_time,
     estimates.faults_change_no_digest,
+    estimates.cold_runs_agree,
     estimates.every_version_audits,
     estimates.the_sweep_is_whole,
 )
@@ -61,7 +62,7 @@ def extent(record: Record) -> Iterator[str]:
         f"{len(versions)} versions: {sum(bool(version.sites('absent')) for version in versions)} with absent "
         f"sites, {sum(version.seen.version != 1 for version in versions)} made by late sites, "
         f"{sum(version.posed.coverage is None for version in versions)} that waited for every site; "
-        f"{len(record.audits)} bundles audited"
+        f"{len(record.audits)} bundles audited; {len(record.cold)} studies run again in new networks"
     )
     refusals = (site for version in versions for site in version.sites("declined", "not_estimable").values())
     for reason, count in Counter(site.reason for site in refusals).most_common(8):

@@ -6,6 +6,7 @@ import random
 import secrets
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any
 
 from benchmarks.fleet import Fleet
@@ -26,16 +27,30 @@ PROBE_RECONNECTS_S = 30.0
 
 
 def questions(world: synth.World) -> list[synth.Study]:
-    return [world.study, *world.other_studies]
+    """The scenario's studies, and then near-repeats of its first, for which sites reuse their work."""
+    first = world.study
+    near = (
+        replace(first, subgroups=dict([*first.subgroups.items()][:1])),
+        replace(first, modifiers=first.modifiers[:1], profiles=()),
+        replace(first, cohort=(*first.cohort, ("age", ">=", 45))),
+    )
+    return [first, *world.other_studies, *near]
 
 
 class Workload:
-    def __init__(self, fleet: Fleet, recorder: Recorder, seed: int, probe_every_s: float) -> None:
+    """With `repeats`, studies are the first question or near it, under two seeds, and half are strict."""
+
+    def __init__(
+        self, fleet: Fleet, recorder: Recorder, seed: int, probe_every_s: float, repeats: bool
+    ) -> None:
         self._probe_every_s = {"read": PROBE_READS_EVERY_S, "submit": probe_every_s}
         self._fleet = fleet
         self._recorder = recorder
         self._random = random.Random(seed)
         self._questions = questions(fleet.world)
+        own = 1 + len(fleet.world.other_studies)
+        self._asked = [0, *range(own, len(self._questions))] if repeats else [*range(own)]
+        self._seeds, self._lenient_share = (2, 0.5) if repeats else (1 << 30, 0.75)
         self._keys = map(f"{secrets.token_hex(3)}-{{}}".format, itertools.count())
         self._strict: list[Posed] = []
         self._left: list[str] = []
@@ -103,8 +118,8 @@ class Workload:
 
     def _pose(self, key: str, variant: str) -> Posed:
         draw = self._random
-        question, seed, coverage = draw.randrange(len(self._questions)), draw.randrange(1 << 30), None
-        if draw.random() < 0.75:
+        question, seed, coverage = draw.choice(self._asked), draw.randrange(self._seeds), None
+        if draw.random() < self._lenient_share:
             coverage = {
                 "min_patient_share": draw.choice([0.5, 0.6, 0.75]),
                 "min_site_share": draw.choice([0.0, 0.25]),

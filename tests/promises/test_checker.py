@@ -10,6 +10,7 @@ from benchmarks.promises.record import (
     Audited,
     Began,
     Call,
+    Cold,
     Content,
     Episode,
     Phase,
@@ -115,6 +116,7 @@ def sound():
         "second": call("show", 20, "late", seen("late", "published", 2, True, 2, "whole")),
         "timed-out cancel": call("cancel", 30, "dropped", status=0),
         "cancelled": call("show", 40, "dropped", seen("dropped", "cancelled", closed=True)),
+        "cold": Cold(question=0, seed=3, digest="sha strict"),
         "phase": Phase(name="sweeping", at=100),
         **dict(sweep()),
     }
@@ -210,6 +212,7 @@ DOCTORED = [
     ("summaries_are_one_size", change("early", sites=(replace(BIG, summary_bytes=65), MID, ABSENT))),
     ("stragglers_get_their_time", rule(wait_s=12)),
     ("faults_change_no_digest", change_seen("show twin 1 a", digest="other")),
+    ("cold_runs_agree", change("cold", digest="other")),
     ("every_version_audits", change("audit late 1", error="It differs in: effect.")),
     ("every_version_audits", change("audit late 1", digest="sha whole")),
     ("every_version_audits", drop("audit late 1")),
