@@ -25,6 +25,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [encoding](encoding.md) | How do sites code a value alike with no pooled sample? |
 | [nuisance-map](nuisance-map.md) | Which features leave little enough bias at 60M rows? |
 | [term-search](term-search.md) | Why did the search miss large steps, and what finds them in half the time? |
+| [shared-network](shared-network.md) | What follows a shape that no product of terms can? |
 | [nuisance-fit](nuisance-fit.md) | How are the models fitted in few rounds, when a site may be corrupt? |
 | [bias-allowance](bias-allowance.md) | How does an interval allow for the bias that is left? |
 | [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |

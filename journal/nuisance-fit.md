@@ -64,3 +64,13 @@ was 987 times the oracle's. So the model is now level beyond the last expected e
 | Ten folds at the smallest sites | 1.12 to 1.09, in the same networks |
 | Five folds under 20,000 rows | RHC's distance from its reference fell from 1.7 to 1.1 SE, over ten seeds |
 | Pool the residual variance, and tune longer | IHDP's plug-in root PEHE on files 1-8 fell from 1.01 to 0.94 (pooled ridge: 0.94) |
+
+RHC lies near the limit of one SE from its reference, and the cosines were suspected. Distances and errors are means over 6 to 20
+seeds, in SE, and the two worlds have 6,000 rows. IHDP and NHEFS did not move. Nothing was changed:
+
+| Cosines a number | RHC | RHC with proxies | `bedside` | `warning-score` |
+|---|---|---|---|---|
+| As planned | 0.73 | 0.84 | 0.07 | 0.14 |
+| The same, with a sixth of the prior variance | 0.72 | 0.82 | 0.07 | 0.13 |
+| One | 0.74 | 0.90 | 0.11 | 0.18 |
+| None | 0.76 | 0.21 | 0.39 | 0.75 |

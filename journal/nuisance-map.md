@@ -94,7 +94,7 @@ they are no longer held out. Each is a function of a sum of functions, which no 
 
 The second layer solves scores of ordinary length. It needs nearly every item first, and one site finds under half of 66.
 I expected more rows to close the gap, and they did not. A deep network trained end to end, with its last layer shared,
-is the next thing to try. Until then the allowance has to cover these shapes.
+was the next thing to try: see [a shared network](shared-network.md).
 
 ## Tried and dropped
 
