@@ -1,6 +1,7 @@
 """The probe, against models whose errors are planted, so that the bias is known."""
 
 from dataclasses import dataclass, replace
+from itertools import combinations
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -12,6 +13,7 @@ from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance import bias, probe
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Model
+from fedeffect.estimation.nuisance.overlooked import fit_overlooked
 from fedeffect.estimation.nuisance.reading import read
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.estimation.score.scores import ALLOWED, REMOVED, Remedy, observed_response
@@ -143,6 +145,22 @@ def test_it_is_faded_where_little_was_found_and_skipped_where_nothing_was(design
     more, less = (nuisance.gauge(site, Planted(design, site, error, error)).gain for error in (0.0, 0.8))
     assert 0.1 < less < more < 1
     assert nuisance.gauge(plain, nuisance.correct(design.message(), plain)).probe is None
+
+
+def test_a_large_site_keeps_a_floor_only_if_many_learned_terms_confound():
+    def rules(x):
+        return 0.5 * sum((x[i] > cut) * (x[j] > -cut) * (-1) ** i for cut in (-0.6, 0.6) for i, j in pairs)
+
+    pairs, allowances = list(combinations(range(6), 2)), []
+    for shape in (network.rule, rules):
+        site = make_site(ROWS, 7, shape)
+        predictor = nuisance.correct(share(problem(), {"a": site}).message, site)
+        means = predictor.predict(site.all_rows).means
+        reading = read(predictor.models, means, site.all_rows)
+        overlooked = fit_overlooked(predictor.design, site.all_rows, means, reading, 10**8)
+        allowances.append(abs(overlooked.bias(site.all_rows, reading).mean()) * ROWS)
+    assert allowances[0] < 10
+    assert 60 < allowances[1] < 200
 
 
 def test_rare_events_get_fewer_features_and_then_none(design):

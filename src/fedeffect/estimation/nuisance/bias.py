@@ -23,7 +23,7 @@ BIAS_TERMS = 2
 
 _SAMPLE_ROWS = 8192
 _PROBED_ROWS, _JUDGED_ROWS = 1_000_000, 100_000  # about the most that the probe and the prior read
-_LEAST_HARSHNESS = 0.1
+_LEAST_HARSHNESS, _NARROW_GAIN = 0.1, 0.7
 _USUAL_SHARE, _MOST_GAIN = 0.014, 2.5
 
 
@@ -45,12 +45,14 @@ class Gauge:
     @property
     def gain(self) -> float:
         """The probe is made of what the search found. Where that was little, it is faded, as mostly noise.
+        Where that was a few terms, it sees nearly all of the bias, and needs less enlarging.
 
         Where it sees more than a usual share of all that a network removed, the network was learning slowly.
         Then the probe is slow too, and sees less of what is left.
         """
         share = self.probe.sure / self.overlooked.found if self.probe and self.predictor.design.deep else 0.0
-        return self.overlooked.harshness * min(max(share / _USUAL_SHARE, 1.0), _MOST_GAIN)
+        fading = self.overlooked.harshness * (_NARROW_GAIN + (1 - _NARROW_GAIN) * self.overlooked.breadth)
+        return fading * min(max(share / _USUAL_SHARE, 1.0), _MOST_GAIN)
 
     def remainder(self, rows: Rows, means: Mapping[str, Floats]) -> Remainder:
         overlooked = self._sampled(self.overlooked.bias, _JUDGED_ROWS, rows, means)

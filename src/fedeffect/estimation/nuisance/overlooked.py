@@ -24,10 +24,11 @@ from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, accumulate
 from fedeffect.exact.maths import Floats, total
 
-_CROWD, _FAINT = 5.5, 16.0  # the faintest terms count so many times, and those of this chi-square half that
+_CROWD, _FAINT = 6.2, 16.0  # the faintest terms count so many times, and those of this chi-square half that
 _FLAG_SHARE = 0.3  # flags are shrunk, not missed
-_PLENTY = 325.0  # of confounding, as a chi-square
 _PROBED_ROWS = 100_000  # a site's, at which the probe has taken over half of the allowance
+_PLENTY, _FLOOR = 325.0, 165.0  # of confounding, as chi-squares
+_CLEAR, _MANY = 8.0, 30  # a term confounds if it has this chi-square in both models; so many make a broad map
 _NOISE, _NOISE_PER_TERM = 300, 20  # over the study's rows, what chance adds to the logit's variance
 _LEAST_REACH, _MOST_TERMS, _RIDGE = 1000, 1600, 0.01
 _LOGIT_UNIT, _LARGEST = 2048, 15.0
@@ -37,40 +38,49 @@ _LOGIT_UNIT, _LARGEST = 2048, 15.0
 class Overlooked:
     fmap: Map
     faint: Linear  # both predictors' faint parts, each term's enlarged by the root of its count
+    even: float  # a further allowance, the same for every row
     found: float  # the size of the nonlinear confounding that the models removed
     harshness: float  # from 0 where the search found no confounding, towards 1 where it found plenty
+    breadth: float  # from 0 where few learned terms confound, to 1 where many do
 
     def bias(self, rows: Rows, reading: Reading) -> Floats:
         first, second = self.faint.of_codes(self.fmap, with_arm(rows, np.arange(len(rows.lots)), True))
-        return first * second * reading.slope
+        return first * second * reading.slope + self.even
 
 
 def fit_overlooked(
     design: Design, rows: Rows, means: Mapping[str, Floats], reading: Reading, site_rows: int
 ) -> Overlooked:
-    """From a sample of the cohort. Chi-squares are those that the rows searched would give."""
-    linear, count = [(), *linear_terms(design.columns)], len(rows.lots)
+    """From a sample of the cohort. At a large site the probe takes over, but a broad map keeps a floor."""
+    linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
     terms = [*linear, *design.ladders, *design.learned, *design.own][:_MOST_TERMS]
-    fmap, index = design.columns.compile(terms), _selection(means)
-    factor, (first, second), whole = _decompose(
-        fmap, rows, np.array([index, reading.prognosis]), reading.slope
+    fmap, index, fixed = design.columns.compile(terms), _selection(means), len(linear) + len(design.ladders)
+    factor, coefficients, whole = _decompose(fmap, rows, np.array([index, reading.prognosis]), reading.slope)
+    information, removed = _information(design, means, reading), coefficients[0] * coefficients[1]
+    squares, unit = (
+        information[:, None] * np.square(coefficients),
+        1 / math.sqrt(information[0] * information[1]),
     )
-    slope, propensity = max(float(total(reading.slope)) / count, 1e-12), means["treatment"]
-    reach, spread = max(design.reach, _LEAST_REACH), float(total(propensity * (1 - propensity))) / count
-    information = reach * max(spread, 1e-9) / slope, reach * slope / max(reading.noise, 1e-12)
-    strength = (information[0] * first * first + information[1] * second * second) / _FAINT
     unprobed = 1 / (1 + site_rows * math.sqrt(reading.worth) / _PROBED_ROWS)
-    counts = _CROWD / (1 + strength * strength) * _confounded(design, index) * unprobed
+    counts = _CROWD / (1 + np.square(total(squares, 0) / _FAINT)) * _confounded(design, index) * unprobed
     # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
-    counts[: len(linear)] *= _FLAG_SHARE * (prior_of(design.columns, linear[:_MOST_TERMS]).group == SPARSE)
-    faint = linalg.solve_upper(factor.T, (np.array([first, second]) * np.sqrt(counts)).T).T
-    removed, fixed = first * second, len(linear) + len(design.ladders)
-    curves, searched = (
-        abs(float(total(removed[len(linear) : fixed]))),
-        abs(whole - float(total(removed[:fixed]))),
-    )
-    plenty = _PLENTY / math.sqrt(information[0] * information[1])
-    return Overlooked(fmap, Linear(faint), curves + searched, searched / (searched + plenty))
+    counts[: len(linear)] *= _FLAG_SHARE * (prior_of(design.columns, linear).group == SPARSE)
+    faint = Linear(linalg.solve_upper(factor.T, (coefficients * np.sqrt(counts)).T).T)
+    curves, searched = float(total(removed[len(linear) : fixed])), whole - float(total(removed[:fixed]))
+    clear = min(int((squares[:, fixed:] > _CLEAR).all(axis=0).sum()) / _MANY, 1.0)
+    breadth, sign = clear * clear, math.copysign(1.0, curves + searched)
+    short = _FLOOR * unit * breadth - sign * float(linalg.dot(counts, removed))
+    even = sign * min(max(short, 0.0), _FLOOR * unit * breadth) * (1 - unprobed)
+    harshness = abs(searched) / (abs(searched) + _PLENTY * unit)
+    return Overlooked(fmap, faint, even, abs(curves) + abs(searched), harshness, breadth)
+
+
+def _information(design: Design, means: Mapping[str, Floats], reading: Reading) -> Floats:
+    """For each model, what turns a squared coefficient into its chi-square in the rows searched."""
+    count, propensity = len(reading.slope), means["treatment"]
+    slope = max(float(total(reading.slope)) / count, 1e-12)
+    spread = max(float(total(propensity * (1 - propensity))) / count, 1e-9)
+    return max(design.reach, _LEAST_REACH) * np.array([spread / slope, slope / max(reading.noise, 1e-12)])
 
 
 def _selection(means: Mapping[str, Floats]) -> Floats:
