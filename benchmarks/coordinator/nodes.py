@@ -53,7 +53,7 @@ async def _site(home: Home, habits: Habits) -> None:
         await dialler.call(api.REGISTER, api.Registration(rows=1000, columns=toy.COLUMNS))
         while True:
             answers = {task: answer for task, answer in answers.items() if not answer.done()}
-            work = await dialler.call(api.POLL, api.Poll(cursor=cursor))
+            work = await dialler.call(api.POLL, api.Poll(cursor=cursor, protocol=api.PROTOCOL))
             cursor = work.cursor
             if work.tasks and int(site.removeprefix("site-")) % 100 < 100 * habits.failing:
                 return

@@ -7,6 +7,8 @@ import asyncio
 import json
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from fedeffect.coordinator.board import RoundKey
 from fedeffect.coordinator.compute import ComputeError, Plan
 from fedeffect.coordinator.denied import Denied
@@ -162,6 +164,7 @@ class ToySite(Caller):
     def __init__(self, world, name, rows, took_s=0.1, refusal=None):
         super().__init__(world, name)
         self.rows, self.took_s, self.refusal, self.holds = rows, took_s, refusal, False
+        self.protocol = api.PROTOCOL
         self.tasks, self.answered, self._computing, self._loops = (), [], None, []
         self._stirred, self._answered_at = asyncio.Event(), {}
 
@@ -181,7 +184,8 @@ class ToySite(Caller):
         return await self.call(lambda c: c.sites.summarise(self.name, key_of(task), chunks(content), pin))
 
     async def work(self, poll=None):
-        return await self.call(lambda c: c.sites.poll(self.name, poll or api.Poll()), 2.3)
+        poll = replace(poll or api.Poll(), protocol=self.protocol)
+        return await self.call(lambda c: c.sites.poll(self.name, poll), 2.3)
 
     def _activity(self, task):
         state = "held" if self.holds else "computing" if task == self._computing else "queued"

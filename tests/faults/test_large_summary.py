@@ -55,7 +55,7 @@ async def test_it_is_streamed_to_disk_and_a_retry_succeeds_after_a_cut(node, tmp
         for each in (site, silent):
             await each.call(api.REGISTER, api.Registration(rows=100, columns=COLUMNS))
         await analyst.call(api.SUBMIT, api.Submission(key="k", study=STUDY))
-        while not (tasks := (await site.call(api.POLL, api.Poll())).tasks):
+        while not (tasks := (await site.call(api.POLL, api.Poll(protocol=api.PROTOCOL))).tasks):
             await asyncio.sleep(0.05)
         round = {"study": tasks[0].study, "round": tasks[0].round, "request": tasks[0].request}
         summary, before = bytes(api.MAX_SUMMARY_BYTES), peak_bytes(pid)

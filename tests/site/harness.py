@@ -76,6 +76,7 @@ class Script:
     forgetful: bool = False
     """Answers are accepted and then lost, as when a coordinator dies before its round closes."""
     refuses_summaries: bool = False
+    protocol: int = api.PROTOCOL
     silent: set = field(default_factory=set)
     last_polled: int | None = None
 
@@ -149,9 +150,8 @@ class Script:
                 await asyncio.sleep(0.02)
         finished = tuple(self.finished.intersection(poll.pinned))
         tasks = tuple(self.tasks)
-        return _reply(
-            api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, registered=self.registered)
-        )
+        told = {"registered": self.registered, "protocol": self.protocol}
+        return _reply(api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told))
 
     async def _register(self, _):
         self.registered = True

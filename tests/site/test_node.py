@@ -325,3 +325,14 @@ async def test_registration_is_coarse_and_metrics_are_on_loopback(site):
     assert "patient_id" not in [column.name for column in registration.columns]
     async with aiohttp.request("GET", f"http://127.0.0.1:{port}/metrics") as response:
         assert 'fedeffect_site_events_total{event="summary"} 1.0' in await response.text()
+
+
+async def test_a_site_ahead_of_its_coordinators_leaves_its_tasks_until_they_catch_up(site):
+    site.script.protocol = api.PROTOCOL - 1
+    site.script.post("s", PROFILE)
+    site.start()
+    await until(lambda: len(site.script.sent("poll")) > 5)
+    assert json.loads(site.script.sent("poll")[-1].body)["protocol"] == api.PROTOCOL
+    assert not site.script.sent("request", "summary", "refuse")
+    site.script.protocol = api.PROTOCOL
+    assert (await site.script.answer("s")).route == "summary"

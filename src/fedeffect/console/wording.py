@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Protocol
 
 from fedeffect.study.spelling import some_of
+from fedeffect.wire.api import PROTOCOL
 
 if TYPE_CHECKING:
     from fedeffect.estimation.estimate.types import Estimate
@@ -203,5 +204,7 @@ def standing(status: "Status") -> str:
 def workload(site: "SiteHealth") -> str:
     if site.state == "offline":
         return "not heard from" if site.silent_s is None else f"silent for {duration(site.silent_s)}"
+    if site.protocol is not None and site.protocol < PROTOCOL:
+        return "needs upgrading"
     tasks = {"computing": site.computing, "queued": site.queued, "held for approval": site.held}
     return ", ".join(f"{amount:,} {state}" for state, amount in tasks.items() if amount)

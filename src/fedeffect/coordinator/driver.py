@@ -105,11 +105,15 @@ class Driver:
         for study in admission.admit(line, running, parts.settings.running_studies):
             live = parts.mirror.live[study]
             due.append((live, self._advance(live)))
-        self._take_turns(due, time)
+        self._take_turns(due if parts.gossip.may_drive() else [], time)
         parts.board.prune(parts.mirror.is_over, time)
 
     def _expects_more(self, live: Live, time: float) -> bool:
-        return live.pace.expects_any(live.silent - self._withdrawn(live), self._parts.presence, time)
+        able = live.silent - self._withdrawn(live) - self._outdated(live)
+        return live.pace.expects_any(able, self._parts.presence, time)
+
+    def _outdated(self, live: Live) -> set[str]:
+        return self._parts.presence.outdated(live.silent, live.stage.format)
 
     def _withdrawn(self, live: Live) -> frozenset[str]:
         return frozenset(live.silent & self._parts.mirror.roster.withdrawn)
@@ -131,7 +135,8 @@ class Driver:
 
     def _advance(self, live: Live) -> Action:
         """The answers are fixed here, so they are exactly those that the rule was checked against."""
-        return partial(self._parts.stages.advance, live, live.answers_with(self._withdrawn(live)))
+        answers = live.answers_with(self._withdrawn(live))
+        return partial(self._parts.stages.advance, live, answers, self._outdated(live))
 
     def _has_expired(self, live: Live, time: float) -> bool:
         age_s = time - live.born

@@ -17,6 +17,7 @@ from fedeffect.coordinator.board import Board, Entry, RoundKey
 from fedeffect.coordinator.presence import Presence, Sightings
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, MissingFile, Unavailable
+from fedeffect.wire.api import PROTOCOL
 
 BEAT_S = 0.25
 GONE_S = 1.0
@@ -44,6 +45,7 @@ class News(msgspec.Struct, frozen=True):
     sightings: Sightings
     write_s: float = 0.0
     kept_waiting: list[str] = []
+    protocol: int = 1
 
 
 class Peers(Protocol):
@@ -82,12 +84,25 @@ class Gossip:
         self.changed = Signals()
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
         self._write_s: dict[str, float] = {}
+        self._protocols = {self.name: PROTOCOL}
         self._outboxes: dict[str, deque[_Ballot]] = {peer: deque() for peer in self.others}
         self._posted = Signals()
 
     def alive(self) -> list[str]:
         """This coordinator, and the others that have just said that they are ready."""
         return [self.name, *(peer for peer, (at, _) in self._heard.items() if now() - at < GONE_S)]
+
+    def protocol(self) -> int:
+        """The earliest among the running coordinators."""
+        return min(self._protocols[name] for name in self.alive())
+
+    def may_drive(self) -> bool:
+        """During an upgrade, studies are left to the older coordinators, whose rounds all of them can read.
+
+        One that is merely out of earshot stops when it meets a later round, so those must be a minority.
+        """
+        upgraded = sum(protocol >= PROTOCOL for protocol in self._protocols.values())
+        return self.protocol() >= PROTOCOL and 2 * upgraded > len(self.others) + 1
 
     def slow_disks(self) -> set[str]:
         """Those who should leave sites and studies to the others. They are never all of them."""
@@ -112,7 +127,15 @@ class Gossip:
         write_s = self._write_s[self.name] = self._ledger.status().write_s
         kept = self._presence.kept_here(now()) if ask.sightings else []
         return News(
-            self._run, self._board.position, self.ready, tuple(self.busy), entries, sightings, write_s, kept
+            self._run,
+            self._board.position,
+            self.ready,
+            tuple(self.busy),
+            entries,
+            sightings,
+            write_s,
+            kept,
+            PROTOCOL,
         )
 
     async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
@@ -127,6 +150,7 @@ class Gossip:
                 await asyncio.sleep(BEAT_S)
                 continue
             run, position, self._write_s[peer] = news.run, news.position, news.write_s
+            self._protocols[peer] = news.protocol
             if news.ready:
                 self._heard[peer] = now(), news.busy
                 self._presence.found_kept(news.kept_waiting, now())

@@ -62,4 +62,5 @@ class NetworkDesk:
             computing=len(workload.computing),
             queued=workload.queued,
             held=len(workload.held),
+            protocol=workload.protocol,
         )

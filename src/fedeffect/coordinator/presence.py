@@ -25,6 +25,7 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     computing: tuple[str, ...] = ()
     held: tuple[str, ...] = ()
     queued: int = 0
+    protocol: int | None = None
 
 
 Sightings = dict[str, tuple[float, Workload]]
@@ -67,7 +68,7 @@ class Presence:
             tasks[activity.state].append(task_name(activity.study, activity.round))
         self._heard[site] = (
             now,
-            Workload(tuple(tasks["computing"]), tuple(tasks["held"]), len(tasks["queued"])),
+            Workload(tuple(tasks["computing"]), tuple(tasks["held"]), len(tasks["queued"]), poll.protocol),
         )
 
     def answered(self, site: str, now: float) -> None:
@@ -118,6 +119,10 @@ class Presence:
 
     def workload(self, site: str) -> Workload:
         return self._heard[site][1] if site in self._heard else _IDLE
+
+    def outdated(self, sites: Iterable[str], protocol: int) -> set[str]:
+        """Those that were last heard running a release too old for a round of this protocol."""
+        return {site for site in sites if (self.workload(site).protocol or protocol) < protocol}
 
     def is_online(self, site: str, now: float) -> bool:
         return site in self._heard and now - self._heard[site][0] < self._offline_s

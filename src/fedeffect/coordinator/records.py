@@ -18,7 +18,7 @@ import msgspec
 
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger import View
-from fedeffect.wire.api import Refusal, State
+from fedeffect.wire.api import PROTOCOL, Refusal, State
 
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
 TIDIED = "tidied/"
@@ -90,13 +90,14 @@ class Round(msgspec.Struct, frozen=True):
     final: bool
 
 
-class Stage(Record, frozen=True, kw_only=True):
+class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """`age_s` is the time since submission that coordinators have seen pass, on their own timers.
 
     `result` is a file: the estimate, or a dry run's counts. A published study keeps its last round
-    open to late sites until it is `closed`.
+    open to late sites until it is `closed`. `format` is the protocol of the round's request.
     """
 
+    format: int = 1
     state: State
     roll: str
     age_s: float = 0.0
@@ -123,8 +124,15 @@ def encode(record: msgspec.Struct) -> bytes:
     return msgspec.json.encode(record, order="deterministic")
 
 
-decode_stage = msgspec.json.Decoder(Stage).decode
 decode_submitted = msgspec.json.Decoder(Submitted).decode
+
+
+def decode_stage(value: bytes) -> Stage:
+    """A coordinator that an upgrade has left behind stops here, before it can misjudge a round."""
+    stage = msgspec.json.decode(value, type=Stage)
+    if stage.format > PROTOCOL:
+        raise RuntimeError("The other coordinators have moved to a later release. Upgrade this one.")
+    return stage
 
 
 def latest_stage(view: View, study: str, submitted: Submitted) -> tuple[int, Stage]:

@@ -24,6 +24,7 @@ PLANNING_SHARE = 0.5
 """Under a lenient rule, an earlier round can close once it has heard from this share of patients."""
 
 ABSENT = "It had not answered when this version was published."
+OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
 WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
 MAX_NAMED = 8
 
@@ -100,12 +101,13 @@ def summaries(seats: Seats) -> dict[str, str]:
     return {site: answer.summary for site, answer in answers if answer and answer.summary}
 
 
-def bystanders(seats: Seats) -> list[Bystander]:
+def bystanders(seats: Seats, outdated: Collection[str] = ()) -> list[Bystander]:
     """Every other site, with its reason: between them, the two lists leave nobody out."""
     listed = []
     for site, seat in sorted(seats.items()):
         if seat.answer is None:
-            listed.append(Bystander(site=site, status="absent", reason=ABSENT, rows=seat.rows))
+            reason = OUTDATED if site in outdated else ABSENT
+            listed.append(Bystander(site=site, status="absent", reason=reason, rows=seat.rows))
         elif (refusal := seat.answer.refusal) is not None:
             listed.append(Bystander(site=site, status=refusal.status, reason=refusal.reason, rows=seat.rows))
     return listed

@@ -128,11 +128,15 @@ class SiteDesk:
         mirror = self._mirror
         registered = site in mirror.roster.sites and site not in mirror.roster.withdrawn
         wanted = [live for live in mirror.live.values() if site in live.silent] if registered else []
+        wanted = [live for live in wanted if live.stage.format <= poll.protocol]
         wanted.sort(key=lambda live: (live.published, live.submitted.place))
         tasks = tuple(live.task(site) for live in wanted[: api.MAX_TASKS])
         finished = tuple(study for study in poll.pinned if self._is_finished(site, study))
         cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered))).hexdigest()[:16]
-        return api.Work(cursor=cursor, tasks=tasks, finished=finished, registered=registered)
+        protocol = self._parts.gossip.protocol()
+        return api.Work(
+            cursor=cursor, tasks=tasks, finished=finished, registered=registered, protocol=protocol
+        )
 
     def _is_finished(self, site: str, study: str) -> bool:
         if (live := self._mirror.live.get(study)) is not None:

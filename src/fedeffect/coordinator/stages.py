@@ -6,7 +6,7 @@ keeps one.
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextvars import ContextVar
 
 import msgspec
@@ -20,7 +20,7 @@ from fedeffect.coordinator.roster import Roster
 from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger
 from fedeffect.study.model import StudyError
-from fedeffect.wire.api import SiteCount
+from fedeffect.wire.api import PROTOCOL, SiteCount
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +34,7 @@ class Stages:
     def __init__(self, ledger: Ledger, compute: Compute, roster: Roster) -> None:
         self._ledger, self._compute, self._roster = ledger, compute, roster
 
-    async def advance(self, live: Live, answers: Mapping[str, Answer]) -> None:
+    async def advance(self, live: Live, answers: Mapping[str, Answer], outdated: Collection[str]) -> None:
         """Close the open round, if there is one, with exactly these answers."""
         seats = rounds.close(live.seats, answers, self._roster.extract_dates())
         round = live.stage.round
@@ -43,9 +43,9 @@ class Stages:
             if round is None:
                 await self._open(live, live.stage.roll, await self._compute.first(live.study.question()))
             elif live.submitted.dry_run:
-                await self._count(live, seats)
+                await self._count(live, seats, outdated)
             elif round.final:
-                await self._publish(live, round, seats)
+                await self._publish(live, round, seats, outdated)
             elif round.number >= MAX_ROUNDS:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
@@ -95,25 +95,24 @@ class Stages:
     async def _open(self, live: Live, roll: str, plan: Plan) -> None:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
         round = Round(live.number + 1, plan.step, request, memo, plan.asked, plan.final)
-        await self.write(
-            live.id, live.number, Stage(state="pending", roll=roll, age_s=_age_s(live), round=round)
-        )
+        stage = Stage(format=PROTOCOL, state="pending", roll=roll, age_s=_age_s(live), round=round)
+        await self.write(live.id, live.number, stage)
 
-    async def _publish(self, live: Live, round: Round, seats: Seats) -> None:
+    async def _publish(self, live: Live, round: Round, seats: Seats, outdated: Collection[str]) -> None:
         summaries = rounds.summaries(seats)
-        estimate = await self._compute.combine(round, summaries, rounds.bystanders(seats))
+        estimate = await self._compute.combine(round, summaries, rounds.bystanders(seats, outdated))
         complete = all(seat.answer is not None for seat in seats.values())
         stage = await self._published(live, seats, estimate, closed=complete)
         await self.write(live.id, live.number, replace(stage, version=live.stage.version + 1), summaries)
 
-    async def _count(self, live: Live, seats: Seats) -> None:
+    async def _count(self, live: Live, seats: Seats, outdated: Collection[str]) -> None:
         attrition = await self._compute.attrition(rounds.summaries(seats))
         counts = [
             SiteCount(site=site, status="included", rows=seats[site].rows, attrition=lost)
             for site, lost in attrition.items()
         ]
-        for other in rounds.bystanders(seats):
-            reason = "It did not answer." if other.status == "absent" else other.reason
+        for other in rounds.bystanders(seats, outdated):
+            reason = "It did not answer." if other.reason == rounds.ABSENT else other.reason
             counts.append(SiteCount(site=other.site, status=other.status, reason=reason))
         content = msgspec.json.encode(sorted(counts, key=lambda count: count.site))
         await self.write(live.id, live.number, await self._published(live, seats, content, closed=True))

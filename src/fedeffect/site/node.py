@@ -29,6 +29,7 @@ from fedeffect.wire.room import run_with_room
 TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
+AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
 
 
 def serve(path: Path) -> None:
@@ -54,7 +55,7 @@ class Node:
         self._worker = Worker(home, gate, self._responder, self._scheduler, self._link, self._events)
         self._offer = self._read_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
-        self._cursor = ""
+        self._cursor, self._ahead = "", False
         self._last: tuple[object, Parcel] | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
@@ -103,7 +104,8 @@ class Node:
         resting = tuple(study for study in self._open_studies if study not in listed)
         activity, pinned = self._scheduler.activity(), resting[: api.MAX_PENDING_STUDIES]
         asked_at = time.monotonic()
-        work: api.Work = await self._tell(api.Poll(cursor=self._cursor, activity=activity, pinned=pinned))
+        poll = api.Poll(cursor=self._cursor, activity=activity, pinned=pinned, protocol=api.PROTOCOL)
+        work: api.Work = await self._tell(poll)
         self._take(work, asked_at)
         await self._look_for_decisions()
         self._worker.stirred.set()
@@ -112,7 +114,12 @@ class Node:
         self._cursor = work.cursor
         if not work.registered:
             self._told = None
-        self._scheduler.update(work.tasks, asked_at)
+        if self._ahead != (ahead := work.protocol < api.PROTOCOL):
+            self._events.log(
+                "trouble" if ahead else "recovered", doing="polling", cause=AHEAD if ahead else None
+            )
+            self._ahead = ahead
+        self._scheduler.update(() if ahead else work.tasks, asked_at)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
         self._finished.update(work.finished)
         for study in work.finished:

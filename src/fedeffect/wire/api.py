@@ -12,6 +12,13 @@ from msgspec import Meta
 Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
 
+PROTOCOL = 2
+"""Raised by any release whose requests or summaries the one before could refuse or misread.
+
+A node reads those of every earlier protocol, but writes only its own. So a site gets no request of a later
+protocol than its own, and sends no summary while a coordinator has an earlier one. Both only wait.
+"""
+
 MAX_JSON_BYTES = 1 << 20
 MAX_SUMMARY_BYTES = 256 << 20
 MAX_SITES = 5000
@@ -85,11 +92,13 @@ class Poll(Wire, frozen=True):
 
     The answer comes at once if `cursor` is out of date, and otherwise within `MAX_HOLD_S`.
     `pinned` names the studies for which the site keeps a snapshot or working files.
+    The site is given no task of a later `protocol` than the one that it states.
     """
 
     cursor: Annotated[str, Meta(max_length=64)] = ""
     activity: Annotated[tuple[Activity, ...], Meta(max_length=MAX_TASKS)] = ()
     pinned: Annotated[tuple[Name, ...], Meta(max_length=MAX_PENDING_STUDIES)] = ()
+    protocol: Count = 1
 
 
 class Task(Wire, frozen=True):
@@ -118,12 +127,14 @@ class Work(Wire, frozen=True):
     Stop a task that is no longer listed. One that is listed again after its answer was accepted needs
     the same answer again. `finished` are the pinned studies that will never ask this site for more.
     `registered` is false if the network has no registration for the site, which should then send one.
+    `protocol` is the earliest among the running coordinators. A site with a later one must leave its tasks.
     """
 
     cursor: str
     tasks: tuple[Task, ...] = ()
     finished: tuple[str, ...] = ()
     registered: bool = True
+    protocol: int = 1
 
 
 class Refusal(Wire, frozen=True):
@@ -213,7 +224,7 @@ class Catalogue(Wire, frozen=True):
 
 
 class SiteHealth(Wire, frozen=True):
-    """`silent_s` is null for a site that no running coordinator has heard from."""
+    """`silent_s` and `protocol` are null for a site that no running coordinator has heard from."""
 
     site: str
     state: Literal["online", "offline", "withdrawn"]
@@ -223,6 +234,7 @@ class SiteHealth(Wire, frozen=True):
     computing: int = 0
     queued: int = 0
     held: int = 0
+    protocol: int | None = None
 
 
 class Sites(Wire, frozen=True):
