@@ -60,6 +60,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [stragglers](stragglers.md) | Whom does a round wait for? |
 | [week-tail](week-tail.md) | Where do the slowest studies of a busy week lose their time? |
 | [coordinator-scale](coordinator-scale.md) | What does a coordinator cost at 1,000 sites? |
+| [upgrades](upgrades.md) | What happens while nodes run different releases? |
 | [certificates](certificates.md) | Why two roots, and revocation in the ledger? |
 
 ## Using and checking it

@@ -33,12 +33,12 @@ def test_an_extreme_outcome_is_known_only_to_within_a_half():
 
 
 def test_other_cohorts_and_seeds_cannot_average_the_blur_away():
-    costs = np.array([1e7, 2e7, 3e7])
+    costs = 1e7 * np.arange(1, 13)
     first = np.array([read_cost(cost) for cost in costs])
     for seed in (2, 3):
         others = [read_cost(cost, cohort=f"n < {100 * seed}", seed=seed) for cost in costs]
         assert others == pytest.approx(first, rel=0.05)
-    assert first != pytest.approx(costs, rel=0.05)  # one draw in ten is this near by chance
+    assert (first / costs).std() > 0.2  # any one draw may be near its cost by chance
 
 
 @pytest.mark.parametrize("cost", [-1e9, 1e4, 1e15])
