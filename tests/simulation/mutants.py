@@ -79,8 +79,8 @@ def keep_earlier_answers(seats, answers, dates, close=rounds.close):
     return close(seats, earlier | dict(answers), dates)
 
 
-def absences_unlisted(seats, bystanders=rounds.bystanders):
-    return [other for other in bystanders(seats) if other.status != "absent"]
+def absences_unlisted(seats, outdated=(), bystanders=rounds.bystanders):
+    return [other for other in bystanders(seats, outdated) if other.status != "absent"]
 
 
 async def last_view(mirror, sync=Mirror.sync):
