@@ -19,6 +19,8 @@ from fedeffect.wire.home import Home
 WATCH_S = 45.0
 """How long a submitter waits for a study before it leaves it pending, or cancels it."""
 MOST_LEFT_PENDING = 6
+STRICT_A_SEED = 6
+"""Among repeats the seed moves on, or sites would soon have every answer stored and compute nothing."""
 READERS, READ_EVERY_S = 2, 0.15
 PROBE_LANES = 8
 PROBE_READS_EVERY_S = 0.125
@@ -38,7 +40,7 @@ def questions(world: synth.World) -> list[synth.Study]:
 
 
 class Workload:
-    """With `repeats`, studies are the first question or near it, under two seeds, and half are strict."""
+    """With `repeats`, studies are the first question or near it, share seeds, and half are strict."""
 
     def __init__(
         self, fleet: Fleet, recorder: Recorder, seed: int, probe_every_s: float, repeats: bool
@@ -50,7 +52,7 @@ class Workload:
         self._questions = questions(fleet.world)
         own = 1 + len(fleet.world.other_studies)
         self._asked = [0, *range(own, len(self._questions))] if repeats else [*range(own)]
-        self._seeds, self._lenient_share = (2, 0.5) if repeats else (1 << 30, 0.75)
+        self._repeats = repeats
         self._keys = map(f"{secrets.token_hex(3)}-{{}}".format, itertools.count())
         self._strict: list[Posed] = []
         self._left: list[str] = []
@@ -118,8 +120,10 @@ class Workload:
 
     def _pose(self, key: str, variant: str) -> Posed:
         draw = self._random
-        question, seed, coverage = draw.choice(self._asked), draw.randrange(self._seeds), None
-        if draw.random() < self._lenient_share:
+        question, seed, coverage = draw.choice(self._asked), draw.randrange(1 << 30), None
+        if self._repeats:
+            seed = len(self._strict) // STRICT_A_SEED
+        if draw.random() < (0.5 if self._repeats else 0.75):
             coverage = {
                 "min_patient_share": draw.choice([0.5, 0.6, 0.75]),
                 "min_site_share": draw.choice([0.0, 0.25]),
