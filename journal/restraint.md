@@ -9,7 +9,7 @@ ones stray by two of their standard errors, up or down, the error was 1.6 times 
 the spread is nil, no small site is far enough out for the tail, and their mean is no family's.
 
 Errors below are the smallest third's, over that of their own estimates from the same scores. That is a harder rival
-than DoubleML at each site, whose error was 6% larger in the mildest world.
+than DoubleML at each site, whose error was 6-9% larger in the mildest world.
 
 ## What is possible
 
@@ -21,7 +21,7 @@ allowed (`paths/stein_frontier.py`).
 |---|---|---|---|---|
 | 1 | 0.64 | 0.80 | 0.87 | 0.72 |
 | 2 | 0.40 | 0.48 | 0.66 | 0.58 |
-| 4 | 0.19 | 0.21 | 0.28 | 0.45 |
+| 4 | 0.19 | 0.21 | 0.28 | 0.44 |
 | 13 | 0.02 | 0.02 | 0.02 | 0.17 |
 
 So the bound is nearly free at 40 sites and dear at 6, under any prior. That is why we tried no heavier tail and no
@@ -63,7 +63,9 @@ On fresh draws (90 to 500 a scenario, each figure within about 0.03), method 1 a
 | 20 | 1.63, 1.08 | 0.16, 0.27 |
 | 40 | 1.57, 1.10 | 0.13, 0.13 |
 
-At 1,000 sites the limit did not bind. The worst scenario is now the benchmark's `strays`.
+At 1,000 sites the limit did not bind. The worst scenario is now the benchmark's `strays`. End to end, over 150 draws,
+its error is 1.03 ± 0.03 times site-alone, and 1.12 ± 0.03 times the sites' own estimates: at the bound, or a little over.
+On `shared` the error is 0.30 ± 0.09 of the meta-analysis's over 40 draws, where it had been 0.20. The target is 0.33.
 
 ## What it costs
 
