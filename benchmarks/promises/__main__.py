@@ -99,7 +99,7 @@ def local(
     )
     fleet = asyncio.run(nemesis.torment(folder, nemesis.Trial(kinds, **trial), settings))
     if rerun:
-        cold.add_digests(fleet.world, folder)
+        cold.add_estimates(fleet.world, folder)
     click.get_current_context().invoke(check, fleet=fleet.path, folder=folder)
 
 

@@ -237,15 +237,6 @@ def faults_change_no_digest(record: Record) -> Iterator[str]:
             yield f"One study has different digests in {' and '.join(map(str, digests.values()))}"
 
 
-def cold_runs_agree(record: Record) -> Iterator[str]:
-    """Twins in one network share its sites' caches, so they could be wrong together."""
-    for version in versions(record).values():
-        if (posed := version.posed).coverage is None and not posed.probe:
-            digest = record.cold.get((posed.question, posed.seed), version.seen.digest)
-            if version.seen.digest != digest:
-                yield f"{version} has the digest {version.seen.digest}, and a new network gives {digest}"
-
-
 def every_version_audits(record: Record) -> Iterator[str]:
     found = versions(record)
     for call in record.calls:

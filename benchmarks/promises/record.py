@@ -122,11 +122,12 @@ class Audited(Part, frozen=True, tag=True):
 
 
 class Cold(Part, frozen=True, tag=True):
-    """The digest that a new network, with no faults and no other study, gives."""
+    """The estimate that a new network, with no faults and no other study, gives."""
 
     question: int
     seed: int
     digest: str
+    content: Content
 
 
 class Stalled(Part, frozen=True, tag=True):
@@ -162,7 +163,7 @@ class Record:
     contents: dict[str, Content] = field(default_factory=dict)
     calls: list[Call] = field(default_factory=list)
     audits: dict[str, Audited] = field(default_factory=dict)
-    cold: dict[tuple[int, int], str] = field(default_factory=dict)
+    cold: dict[tuple[int, int], Cold] = field(default_factory=dict)
     stalls: list[Stalled] = field(default_factory=list)
     episodes: list[Episode] = field(default_factory=list)
     phases: dict[str, float] = field(default_factory=dict)
@@ -183,7 +184,7 @@ class Record:
                 case Audited():
                     record.audits[line.file] = line
                 case Cold():
-                    record.cold[line.question, line.seed] = line.digest
+                    record.cold[line.question, line.seed] = line
                 case Stalled():
                     record.stalls.append(line)
                 case Phase():

@@ -4,7 +4,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from benchmarks.promises import estimates, history, outages, service
+from benchmarks.promises import cold, estimates, history, outages, service
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record
 
@@ -31,7 +31,7 @@ OF_THE_RECORD = (
     estimates.summaries_are_one_size,
     estimates.stragglers_get_their_time,
     estimates.faults_change_no_digest,
-    estimates.cold_runs_agree,
+    cold.cold_runs_agree,
     estimates.every_version_audits,
     estimates.the_sweep_is_whole,
 )

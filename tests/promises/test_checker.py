@@ -116,7 +116,7 @@ def sound():
         "second": call("show", 20, "late", seen("late", "published", 2, True, 2, "whole")),
         "timed-out cancel": call("cancel", 30, "dropped", status=0),
         "cancelled": call("show", 40, "dropped", seen("dropped", "cancelled", closed=True)),
-        "cold": Cold(question=0, seed=3, digest="sha strict"),
+        "cold": Cold(question=0, seed=3, digest="sha strict", content=STRICT),
         "phase": Phase(name="sweeping", at=100),
         **dict(sweep()),
     }
@@ -152,6 +152,12 @@ def serve_throughout(lines):
 
 def reverse_listing(lines):
     return change("list b", answer=Answer(seen=lines["list b"].answer.seen[::-1]))(lines)
+
+
+def released_when_cold(**fields):
+    """With no history, the small site sends its part of the subgroup, and so another summary."""
+    fields = {"subgroups": {"old": SubgroupEntry(rows=100)}, "sites": (*STRICT.sites[:2], SMALL)} | fields
+    return change("cold", digest="other", content=replace(STRICT, **fields))
 
 
 DOCTORED = [
@@ -213,6 +219,9 @@ DOCTORED = [
     ("stragglers_get_their_time", rule(wait_s=12)),
     ("faults_change_no_digest", change_seen("show twin 1 a", digest="other")),
     ("cold_runs_agree", change("cold", digest="other")),
+    ("cold_runs_agree", released_when_cold(round="other")),
+    ("cold_runs_agree", released_when_cold(effect={"low": -0.1, "high": 0.2})),
+    ("cold_runs_agree", released_when_cold(sites=(BIG, *STRICT.sites[1:]))),
     ("every_version_audits", change("audit late 1", error="It differs in: effect.")),
     ("every_version_audits", change("audit late 1", digest="sha whole")),
     ("every_version_audits", drop("audit late 1")),
@@ -258,6 +267,10 @@ def test_every_check_has_a_doctored_record():
 def test_an_absent_site_cannot_be_counted_as_smaller_than_it_is():
     belittled = change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=1)))
     assert "coverage_is_honoured" in failed(belittled(rule(min_patient_share=0.95)(sound())))
+
+
+def test_a_site_may_withhold_what_it_would_release_with_no_history():
+    assert failed(released_when_cold()(sound())) == set()
 
 
 def test_overlapping_slow_probes_are_one_gap():
