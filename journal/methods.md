@@ -20,9 +20,9 @@ We did not freeze a copy of the old combiner. That is over 2,500 lines, and the 
 What holds method 1 still is the stored bundles. They had pinned only `combine`, so what `predict` gave for each under
 release 0.1 is now stored too.
 
-Method 2's summary has one more array. Coordinators accept a summary without it, from a site that is not yet upgraded.
-A 0.1 coordinator refuses one with it, so coordinators are upgraded first. We built a second try, in which a refused
-site sent its summary again without the array, and removed it: the new feature search needs the same order anyway.
+Method 2's summary has one more array. We first let a site that was not yet upgraded leave it out, and had a site that
+an old coordinator refused send its summary again without it. Both went once [upgrades](upgrades.md) kept older nodes
+away from requests that they cannot read.
 
 ## The combiner at 1,000 sites
 

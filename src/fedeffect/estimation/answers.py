@@ -57,8 +57,7 @@ def summary_bytes(request: Message, site: str) -> int:
 
 def check_summary(request: Message, site: str, summary: Message) -> None:
     """Raises BadSummary unless its shape, size and range are right."""
-    left_out = score_summary.LATER_ARRAYS.difference(summary.arrays)
-    layout.check_shapes({k: v for k, v in _shapes(request, site).items() if k not in left_out}, summary)
+    layout.check_shapes(_shapes(request, site), summary)
     step = header_of(request).step
     if step == "profile":
         profile.check(summary)

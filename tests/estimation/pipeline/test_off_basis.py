@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedeffect import estimation
-from fedeffect.estimation.estimate import combine, predict
+from fedeffect.estimation.estimate import predict
 from fedeffect.estimation.protocol import BadSummary
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
@@ -65,13 +65,12 @@ def test_a_site_measures_the_ripples_variance_coarsely_and_a_small_one_not_at_al
     assert not summaries["small"].arrays["off_basis"].any()
 
 
-def test_a_site_of_the_first_release_may_leave_the_measure_out_but_none_may_send_nonsense():
+def test_a_summary_with_a_missing_or_senseless_measure_is_refused():
     run = study("ripple")
     arrays = dict(run.summaries["middle"].arrays)
     measured = arrays.pop("off_basis")
-    estimation.check_summary(run.request, "middle", Message({}, arrays))
-    mixed = combine(run.request, run.summaries | {"middle": Message({}, arrays)}, [])
-    assert mixed.effect == run.estimate.effect
+    with pytest.raises(BadSummary, match="its arrays are not those"):
+        estimation.check_summary(run.request, "middle", Message({}, arrays))
     for wrong in (-measured, measured[1:], measured * 1e200):
         with pytest.raises(BadSummary, match="off_basis"):
             estimation.check_summary(run.request, "middle", Message({}, arrays | {"off_basis": wrong}))

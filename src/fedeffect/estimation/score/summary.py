@@ -35,8 +35,6 @@ OTHER_PARTS = (
     "histogram",
     "balance",
 )
-LATER_ARRAYS = frozenset({"off_basis"})
-"""A site of the first release leaves these out, whatever the request's method."""
 _LARGEST = 1e100
 
 
