@@ -27,7 +27,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [term-search](term-search.md) | Why did the search miss large steps, and what finds them in half the time? |
 | [shared-network](shared-network.md) | What follows a shape that no product of terms can? |
 | [nuisance-fit](nuisance-fit.md) | How are the models fitted in few rounds, when a site may be corrupt? |
-| [bias-allowance](bias-allowance.md) | How does an interval allow for the bias that is left? |
+| [bias-allowance](bias-allowance.md) | Can the bias that is left be measured, and how does an interval allow for the rest? |
 | [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |
 | [transfer-model](transfer-model.md) | Who borrows from whom? |
 | [restraint](restraint.md) | How far may small sites borrow, if only they differ? |

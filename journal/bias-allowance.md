@@ -2,9 +2,12 @@
 
 ## The problem
 
-Learned models usually leave 0.2 to 2.6 standard errors (SE) of bias at 60M rows, and as much at 60,000. A plain interval then
-covers as little as a third of the time. The allowance must cover that at no more than 3 times the plain width, and cost
-at most 1.2 times where confounding is mild.
+Learned models leave from 0.2 to 20 standard errors (SE) of bias at 60M rows, and up to 4 at 60,000. A plain interval then
+may never cover. The interval must hold that bias at no more than 3 times the plain width, and cost at most 1.2 times
+where confounding is mild.
+
+Bias below is the remainder against the true models, which has no sampling noise. "At 60M rows" is, unless it says
+"whole", a few sites of 0.8M to 2M rows, in the SE of 60M. Most such figures are one draw.
 
 ## What the prototypes tried
 
@@ -15,64 +18,141 @@ at most 1.2 times where confounding is mild.
 | A share of the gap to an additive model | Covered in 4 of 6 fresh worlds |
 | That gap, with three times the residual sums | Covered in 9 of 9, at 3.8 to 6.5 times the width |
 
-## What predicts the bias
+## The first release: extrapolating from faint terms
 
-I began with the gap, and it says almost nothing about what a good map leaves. The bias removed by the *faintest* terms
-says much more. At 60M rows, in SE, on an early version of the search:
+Terms' sizes have no gap at the search's threshold, so the mass just under it resembles the mass just over it. The
+allowance was a multiple of the bias removed by terms with a Wald statistic under 64 and under 256, plus a share of all
+nonlinear confounding for small searches. In its tuning worlds, bias was 1 to 2.6 times what the faintest terms removed.
+In two worlds that had been held out it was 4 to 12 times, and the multiple was then raised wherever the search looked
+strained. That made a dozen constants, fitted to the failures. Its code is `nuisance/bias.py` in release 0.1.0.
 
-| World | Bias | Removed by all learned terms | By those with Wald under 256 | Under 64 |
+| World, in SE | Bias | Allowance |
+|---|---|---|
+| `pockets`, 60M rows | -4.7 | 26.9 |
+| `mixed-terms`, 60M rows | 1.1 | 6.3 |
+| `warning-score`, 60,000 rows | 1.4 | 1.0 |
+| `products`, 60,000 rows | 0.0 | 4.1 |
+| `protocols`, 40 sites of 1,500 | 4.2 | 1.9 |
+| `rules`, 15,000 rows | 2.3 | 1.2 |
+
+It also had no part for lost outcomes, and would have known nothing of a neural network.
+
+## Measuring the bias
+
+The bias is E[a(x) b(x)], where a and b are the mean residuals of the two models. A sum over pairs of different patients,
+r_A(i) K(i, j) r_Y(j), estimates without bias the part of it that K spans. With k dimensions its noise is √(k / n) SE,
+where a fitted model pays k / n in squared error. So a probe can afford thousands of dimensions that a learner cannot.
+
+**My first guess was cells:** they cost nothing a row, and one can afford a cell for every ten rows. They see little. What a
+good learner leaves is fine detail in a few directions, and cells spend their resolution on all directions alike.
+
+| Share of the bias seen, at 60M rows | layers | pockets | warning-score | products | dense | smooth |
+|---|---|---|---|---|---|---|
+| A tree's cells of 8 rows | 0.22 | 0.17 | 0.02 | 0.02 | 0.06 | -0.01 |
+| The same, also split on the fitted predictors | 0.21 | 0.14 | 0.33 | 0.00 | 0.01 | -0.06 |
+| All tables of three covariates, added | 0.43 | 5.1 | -0.6 | -9.3 | 2.3 | 19 |
+| 1,200 random products of sigmoids | 0.02 | 0.05 | 0.02 | 0.09 | 0.07 | 0.07 |
+| 1,200 learned terms times learned atoms | 0.17 | 0.38 | 0.14 | 0.11 | 0.18 | 0.12 |
+| 1,200 learned terms, one atom made a wave | 0.13 | 0.62 | 0.07 | 0.53 | 0.37 | 0.75 |
+| 1,200 atoms times waves of the fitted outcome | 0.13 | 0.13 | 0.40 | 0.05 | -0.04 | -0.20 |
+| **The map and a mix of the last three** | **0.28** | **0.80** | **0.41** | **0.94** | **0.51** | **0.63** |
+
+- Tables count what they share many times over, and that is mostly the noise of fitted coefficients.
+- Ten nearest neighbours see half the bias among eight numbers, but 0.10 to 0.14 among 20 or 30, and need a search tree.
+  [`paths/cell_probes.py`](paths/cell_probes.py) has the cells, tables and neighbours.
+- Features of *both* fitted predictors gave the wrong sign, down to -0.9. Their span holds the difference of the two
+  models' noises. So only the outcome's is used.
+- The curve of measured bias against the number of features does not tell how much is unseen: 3,000 saw three to four times
+  what 500 did, both where they saw 17% and where they saw 61%.
+- A ridge of 6e-3 halves the noise, and loses 30 to 75% of the signal. It is 3e-5.
+- Frequencies on a grid let variants share atoms and drop repeats. That was a sixth quicker, and saw more.
+
+The probe is one Newton step for the outcome, fitted to five sixths of the patients and applied to the other sixth. So
+the pairs are never formed, a patient is never paired with themselves, and each subgroup has its own sum. Adding the step to
+the outcome model *is* the subtraction, so its noise enters the standard error with no further code. Weighting by the chance
+of a known outcome makes it see errors in that model too. Summaries kept their shape.
+
+**Behind a network, variants of terms were blind.** The network's own units mend that.
+
+| Share seen | layers | tanh net | Gaussian process | ReLU net, 10 inputs | 24 ridges, 20 inputs | ReLU net, 30 inputs |
+|---|---|---|---|---|---|---|
+| Bias, SE | 0.8 | 4.5 | 6.7 | 2.0 | 3.1 | 15.8 |
+| Variants of terms | 0.08 | 0.21 | 0.50 | 0.11 | -0.01 | 0.05 |
+| The first layer's gradients | 0.38 | 0.32 | 0.21 | 0.30 | 0.22 | 0.10 |
+| Products of waves of two units | 0.41 | 0.44 | 0.47 | 0.49 | 0.25 | 0.17 |
+| **Those, with inputs and terms** | not run | **0.54** | **0.66** | **0.67** | **0.32** | **0.18** |
+
+What the network itself removed is no guide: the bias was 0.06 to 2.1 times that.
+
+## From the measure to the interval
+
+The sign is known, which halves the width. If the bias is between 0.5 and 3.5 times the measure M, take out 2M and allow
+1.5|M|. An allowance of 3.5|M| would hold the same range.
+
+- **Mild worlds.** M's noise is about 0.15 SE, which alone would cost 1.1 times the width. The probe is made of what the search
+  found, so it is faded where that is little, and skipped under linear confounding.
+- **Slow learning.** The share seen is least where M is large beside all that the models removed: 3.3% in the 30-input net, and
+  under 2% in the other networks. So M is enlarged beyond 1.4%. That rests on one world. I first applied it everywhere, and whole
+  `protocols` was over-corrected by 9.5 SE: at a small site with rules of its own, M is large *and* nearly all of the bias.
+- **Cancelling terms.** In `organs` the terms' biases add to nothing, so the probe was faded and 1 SE went unallowed for. A count of
+  terms that are clear in both models tells it from mild worlds (23 to 30, against 0 to 8). That count now sets a floor. The count of
+  all learned terms does not: sites' own policies add dozens that confound nothing.
+- **Few terms.** In 72 whole draws of 60M rows, the bias was about 1.0 M where a short list of terms fits, 1.7 to 2.5 M in `protocols`,
+  and 2.4 to 4.1 M in the 30-input net. Twice M over-corrects the first kind by as much as it had. It is scaled by 0.7 there, which took
+  a mild version of `bedside` from 1.24 times the width to 1.19.
+- **Rare events.** With 2 in 1,000, the probe had more features than events, and moved sites by 1 to 1.5 SE. It is sized by events.
+- **Wild rows.** In `smooth`, the step reached 25 times its usual size at rows unlike any that gave the curvature. It is held to 5.
+
+## Small studies
+
+**No probe has power here.** At 60,000 rows it saw about a tenth of the bias, with 0.2 SE of noise. At 4,800 to 15,000 rows, variants and
+neighbours saw 3 to 22%. Each site pays for its own dimensions. So a prior remains, fitted to 20 worlds in four sizes, with three
+to six draws of each.
+
+| Prior | Constants | Mean shortfall from 94% coverage | Width in five simple worlds | In all |
 |---|---|---|---|---|
-| waves | 0.22 | -572 | -0.30 | -0.19 |
-| meridian | 0.22 | 19 | 1.95 | 0.75 |
-| bedside | 0.36 | 14 | 1.96 | 0.33 |
-| smooth | 0.44 | 100 | 0.71 | 0.42 |
-| steps | 0.73 | 147 | 0.57 | 0.41 |
-| rules | 0.86 | 129 | 1.64 | 0.43 |
-| dense | 1.12 | 189 | 2.61 | 1.16 |
+| Shares of the curves and of the interactions found, with a cap | 6 | 0.27 points | 2.39 | 2.63 |
+| **Each term's bias, times 5.5 / (1 + (χ² / 16)²)** | 2 | 0.09 | 1.49 | 1.94 |
+| The same, with a share and a threshold for cosines alone | 4 | 0.52 | 1.36 | 1.79 |
 
-The reason is that terms' sizes have no gap at the search's threshold, so the mass just under it resembles the mass just
-over it. In a trial, or under linear confounding, the faint terms are noise with independent signs in the two models,
-and their product averages to nothing. It needs no round, no release and no second fit: only a projection with the
-curvature that the site already has.
+I committed the first, as my worlds were all either harsh or nearly linear. A plain generator with one product and
+one sine then got 3 times the width, for no bias. A strong term, cleanly found, is the end of a list. The second is the first
+release's idea again, but each term is judged by its strength in the fitted predictors, not by one site's Wald statistic.
+Then the shares need not depend on the study's size, and the cap made no difference. On fresh seeds and the final search, 7 of 80
+pairs of world and size were under 92.5%, and `warning-score` was marginal, so 5.5 became 6.2, which left 5.
 
-## Where it was blind, and what was added
+A floor of half an SE wherever there is confounding cut the shortfall by half. I left it out: it would widen every real
+study on no evidence, and take simple ones to 97.5% coverage.
 
-- **Small sites find nothing, so nothing is faint.** With 40 sites of 2,500 rows, `smooth` had 2.7 SE of bias and an
-  allowance of 0.3. Hence a share of all nonlinear confounding, which is 1 for the smallest searches and 0.0014 for the
-  largest. That share goes by the sites that answered, so a failed Map round widens the interval.
-- **One multiplier was wrong at both ends.** It gave 1.30 times the width in a mild world at 60M rows, while 8 sites of
-  1,500 rows barely covered. It now falls slowly with the rows searched.
-- **Shrinkage of linear terms** left 1.1 to 1.6 SE with 1,000 rare flags. A spike-and-slab prior brought that to 0.8
-  (ten draws, 0.4 to 1.4), and a share of what the flags removed allows 1.4.
-- **Shapes that the search cannot reach** left 20 SE at 60M rows with an allowance of 9 to 11, in two worlds that had been
-  held out. Bias was 1 to 2.6 times what the faintest terms removed in the tuning worlds, and 4 to 12 times in those
-  and in three more random networks. The guesses' part and the count of faint terms did not tell the two kinds apart. The
-  size of the faintest part nearly does, and so does whether the search needed its second layer or most of its directions.
-  Together they now raise the first part up to fivefold. **This is a calibration to the failures, not a cure:** it costs
-  `dense` its width target in some draws (3.4 times), and a shape that leaves no faint trace would still be missed.
-- **In a trial, guesses chosen on noise** widened IST's interval by up to 1.24 times. The allowance is now off where the
-  propensity varies no more than noise would make it: 1.00 to 1.02 over ten seeds.
+- Both parts are off where the propensity varies no more than noise would make it. Guesses chosen on noise once widened IST by 1.24 times.
+- With 1,000 rare flags, counting them in full allowed 3.7 SE for a bias of 0.5. They are shrunk rather than missed, and count 0.3.
 - Adding the allowance to 1.96 SE wastes width when it is small. The interval uses the folded normal's quantile.
 
-## Results on the tuning worlds
+## Results
 
-The shares were chosen on other seeds of these worlds, so the figures flatter them. The accuracy benchmark has held-out worlds.
+Whole studies of 60M rows, on seeds not used before, with two to four draws a world. **All 74 covered,** and 98% of their subgroups.
+The worlds were used in tuning, so this flatters the method. Errors are from the oracle's estimate on the same rows, in SE.
 
-Seeds not used before, 60M rows, one draw each, before the second layer and the raise for crowding. Coverage is computed from the measured bias and a normal error.
+| World | Error without the probe | With it | Width |
+|---|---|---|---|
+| mild | 0.0 to 0.1 | 0.0 | 1.0 |
+| Mild, with a product, a sine and a square | 0.0 to 0.1 | -0.2 to 0.1 | 1.0 to 1.05 |
+| `bedside`, with mild confounding | 0.3 to 0.4 | -0.2 to 0.0 | 1.1 to **1.3** |
+| friedman, waves, steps | -0.3 to 0.3 | -0.5 to 0.4 | 1.1 to 1.8 |
+| warning-score, bedside, meridian | 0.4 to 1.0 | -1.0 to -0.1 | 1.2 to 1.9 |
+| organs, pockets | -1.4 to -0.7 | -0.2 to 0.4 | 1.5 to 2.1 |
+| mixed-terms, products | 0.8 to 1.9 | -1.8 to 0.2 | 1.6 to 2.6 |
+| layers, 24 ridges | 0.5 to 1.9 | -0.7 to 0.6 | 1.9 to 2.7 |
+| tanh net | 1.9 to 3.3 | -1.0 to -0.5 | 2.8 to **3.4** |
+| protocols | 4.7 to 6.8 | -3.6 to 0.3 | **3.7 to 5.1** |
+| Gaussian process | 6.6 to 11.2 | -3.0 to -0.3 | **4.9 to 7.7** |
+| ReLU net, 30 inputs | 9.8 to 17.8 | -1.3 to 8.3 | **5.4 to 6.6** |
 
-| World | Bias, SE | Allowance, SE | Width | Coverage |
-|---|---|---|---|---|
-| easy | 0.40 | 0.18 | 1.02 | 94% |
-| meridian | 0.79 | 1.02 | 1.36 | 97% |
-| steps | 0.18 | 0.52 | 1.12 | 97% |
-| products | 1.27 | 1.70 | 1.71 | 98% |
-| dense | 2.56 | 4.12 | 2.94 | 100% |
-| smooth | 0.67 | 1.94 | 1.83 | 100% |
-| rules | 0.75 | 2.25 | 1.99 | 100% |
-| waves | -0.28 | 2.18 | 1.95 | 100% |
-
-With 8 sites of 1,500 rows, over 20 draws, `steps` has 1.8 SE of bias and an expected coverage of 95% at 2.05 times the
-width. With 6 sites of 800 it was 85%: networks that small, with confounding that harsh, can still miss.
-
-The allowance is loose where a few strong terms happen to count as faint: `products` at 60,000 rows has 0.4 SE of bias and
-2.8 times the width. Judging terms by their pooled statistic, not by one site's, would mend that, and was not built.
+- **Where over about 3 SE of bias remains, the width misses.** The error is then usually cut by two thirds or more, but one
+  cannot know that the probe saw half of the bias and not a quarter.
+- Where under 1 SE remains, the probe over-corrects by about as much, and gains nothing but the knowledge.
+- At 60,000 rows `warning-score` covers in 93.5% of 200 draws, up from 89.5%, at 1.6 times the width. The margin is thin.
+- **Tiny networks still miss.** With 6 sites of 800 rows, `protocols`, `smooth` and `mixed-terms` had expected coverages of 71 to 87%, before the
+  prior was raised by an eighth. With 40 of 1,500, `waves` and `protocols` had 83 and 86%. The search finds nothing there to go by.
+- The prior is still loose at 60,000 rows in `pockets` and `steps` (3.5 times the width for 1.5 SE of bias) and in `bedside` (1.7 times for 0.1).
+- The probe costs 1.2 to 2 core-seconds at a site of 800,000 rows or more, and up to 3 behind a network.
