@@ -107,7 +107,10 @@ def test_bad_and_half_sent_summaries_change_nothing_and_a_retry_succeeds(network
     try:
         study, north = network.client.submit(STUDY).id, network.home_of("north")
         eventually(lambda: network.client.show(study).status.waiting_for == ("north",))
-        (task,) = json.loads(network.ask(ONLY, api.POLL.path, method="POST", body={}, home=north)[1])["tasks"]
+        poll = {"protocol": api.PROTOCOL}
+        (task,) = json.loads(network.ask(ONLY, api.POLL.path, method="POST", body=poll, home=north)[1])[
+            "tasks"
+        ]
         path = api.SUMMARY.url(**task)
         for body, status in (
             (b"", 400),
