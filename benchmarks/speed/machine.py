@@ -100,7 +100,8 @@ def started(
 ) -> Iterator[Machine]:
     """Yields once every site has read its table. This forks, so call it before any thread starts."""
     cores, homes = Cores.divide(), {name: SiteHome(fleet.home(name).path) for name in tables}
-    prepare_to_fork()
+    prepare_to_fork("coordinator")
+    prepare_to_fork("site")
     with ExitStack() as stack:
         processes = Processes()
         stack.callback(processes.stop)

@@ -1,4 +1,6 @@
 import os
+import subprocess
+import sys
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -22,3 +24,10 @@ async def test_workers_that_keep_dying_fail_a_study_only_if_nobody_can_take_over
             with pytest.raises(expected):
                 await run(os._exit, 1)
         assert (await run(abs, -1), pool.deaths) == (1, 0)
+
+
+def test_a_worker_starts_without_loading_the_server():
+    command = [sys.executable, "-X", "importtime", "-c", "import fedeffect.coordinator.jobs"]
+    loaded = set(subprocess.run(command, capture_output=True, text=True, check=True).stderr.split())
+    assert "numpy" in loaded
+    assert not loaded & {"aiohttp", "cryptography", "jinja2", "pyarrow"}

@@ -2,8 +2,22 @@
 
 To follow a study: `study_desk` queues it, `driver` decides when it moves (by `admission`, `patience`
 and `rounds`), `stages` writes each move, and `site_desk` hands out its rounds and takes the answers.
+
+Each worker process imports this package afresh while a study waits, so it must not load the server.
 """
 
-from fedeffect.coordinator.node import found, serve
+from pathlib import Path
 
-__all__ = ["found", "serve"]
+
+def found(home: Path) -> None:
+    """Mark a home as a founding member of a new network: once, and never for a replacement machine."""
+    from fedeffect.coordinator import node
+
+    node.found(home)
+
+
+def serve(home: Path) -> None:
+    """Run until SIGTERM or SIGINT. Raises `HomeError` or `LedgerError` if it cannot start."""
+    from fedeffect.coordinator import node
+
+    node.serve(home)

@@ -43,7 +43,6 @@ KEEP_ALIVE_S = 60.0
 
 
 def found(home: Path) -> None:
-    """Mark a home as a founding member of a new network: once, and never for a replacement machine."""
     ledger.initialise(ledger_folder(Home(home)))
 
 
@@ -52,7 +51,6 @@ def ledger_folder(home: Home) -> Path:
 
 
 def serve(path: Path) -> None:
-    """Run until SIGTERM or SIGINT. Raises `HomeError` or `LedgerError` if it cannot start."""
     home = Home(path)
     identity = home.credential().identity
     if identity.role != "coordinator":

@@ -12,13 +12,15 @@ cancellation against a publication) is a race for one key, and the loser simply 
 Whatever grows with the number of sites is in a file, which the record names by its hash.
 """
 
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.ledger import View
 from fedeffect.wire.api import PROTOCOL, Refusal, State
+
+if TYPE_CHECKING:  # workers read these records, and the ledger would bring them an HTTP server
+    from fedeffect.ledger import View
 
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
 TIDIED = "tidied/"
@@ -135,13 +137,13 @@ def decode_stage(value: bytes) -> Stage:
     return stage
 
 
-def latest_stage(view: View, study: str, submitted: Submitted) -> tuple[int, Stage]:
+def latest_stage(view: "View", study: str, submitted: Submitted) -> tuple[int, Stage]:
     """The study's current stage and its number. Stage 0 is the queue, and has no record."""
     for key, value in view.scan(f"{STAGES}{study}/", limit=1, reverse=True):
         return int(key.rpartition("/")[2]), decode_stage(value)
     return 0, Stage(state="pending", roll=submitted.roll)
 
 
-def stage_of_version(view: View, study: str, version: int) -> Stage | None:
+def stage_of_version(view: "View", study: str, version: int) -> Stage | None:
     stages = (decode_stage(value) for _, value in view.scan(f"{STAGES}{study}/"))
     return next((stage for stage in stages if stage.version == version and stage.result), None)

@@ -68,7 +68,6 @@ def local_network(
         nodes = lay_out(
             home, sources, ports, replicas, policy, lambda done: steps.show("Enrolling", done, len(sources))
         )
-        prepare_to_fork()
         processes = Processes()
         stack.callback(processes.stop)
         write_file(
@@ -94,8 +93,9 @@ def _only_one_in(home: Path) -> Iterator[None]:
         yield
 
 
-def prepare_to_fork() -> None:
-    importlib.import_module("fedeffect.site.node")
+def prepare_to_fork(role: str) -> None:
+    """One role at a time, so that coordinators and their workers start while the sites' code loads."""
+    importlib.import_module(f"fedeffect.{role}.node")
     # A coordinator holds a connection or two for each site, and the usual soft limit is 1,024 files.
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
@@ -112,6 +112,7 @@ def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterato
     niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25
     for done, node in enumerate(nodes):
         steps.show("Starting nodes", done, len(nodes))
+        prepare_to_fork(node.role)
         is_site = node.role == "site"
         pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
