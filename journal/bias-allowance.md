@@ -151,8 +151,12 @@ The worlds were used in tuning, so this flatters the method. Errors are from the
 - **Where over about 3 SE of bias remains, the width misses.** The error is then usually cut by two thirds or more, but one
   cannot know that the probe saw half of the bias and not a quarter.
 - Where under 1 SE remains, the probe over-corrects by about as much, and gains nothing but the knowledge.
-- At 60,000 rows `warning-score` covers in 93.5% of 200 draws, up from 89.5%, at 1.6 times the width. The margin is thin.
+- At 60,000 rows `warning-score` covers in 93.5% of 200 draws, up from 89.5%, at 1.6 times the width. It was 46 of 50 on a
+  subset of those seeds, so the margin is thin.
 - **Tiny networks still miss.** With 6 sites of 800 rows, `protocols`, `smooth` and `mixed-terms` had expected coverages of 71 to 87%, before the
   prior was raised by an eighth. With 40 of 1,500, `waves` and `protocols` had 83 and 86%. The search finds nothing there to go by.
 - The prior is still loose at 60,000 rows in `pockets` and `steps` (3.5 times the width for 1.5 SE of bias) and in `bedside` (1.7 times for 0.1).
+- That looseness presses on two other targets. `latent-curved` is 1.46 to 1.50 times its oracle's width, against a limit of 1.5, and
+  `censored` covers 98% of 50 draws, against a ceiling of 98%. I did not halve the prior for proxies: with `warning-score`'s
+  confounding beside the hidden one, the bridges had 1.9 SE of bias, and the whole prior was 1.6.
 - The probe costs 1.2 to 2 core-seconds at a site of 800,000 rows or more, and up to 3 behind a network.
