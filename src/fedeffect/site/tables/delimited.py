@@ -4,7 +4,7 @@ import codecs
 import csv
 import io
 import itertools
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,8 @@ from fedeffect.study.table import fold
 
 _SEPARATORS = ",;\t|"
 _SAMPLE_LINES = 200
+_latest_options: deque[Any] = deque(maxlen=1)
+"""Keeps the row handler alive. If Arrow's own thread frees it while Python is exiting, the process aborts."""
 
 
 def read_cells(path: Path, source: Source) -> Iterator[Any]:
@@ -32,6 +34,10 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
         ragged.append(row)
         return "error"
 
+    options = pyarrow.csv.ParseOptions(
+        delimiter=separator, newlines_in_values=True, invalid_row_handler=on_ragged_row
+    )
+    _latest_options.append(options)
     names = [str(position) for position in range(len(header))]
     yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
     last_cell, rows = "", skipped
@@ -45,9 +51,7 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
                 column_names=names,
                 encoding=source.encoding,
             ),
-            pyarrow.csv.ParseOptions(
-                delimiter=separator, newlines_in_values=True, invalid_row_handler=on_ragged_row
-            ),
+            options,
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
         ):
             if (row := _swallower(batch, separator)) is not None:
