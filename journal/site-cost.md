@@ -91,6 +91,42 @@ An idle node uses 2.5 ms a second, and 6 on a crowded machine. There a study's l
 with their square: 200 to 470 core-seconds of the 1,377, against 3 to 7 of the 82. We put the rest down to 40 processes sharing each core's
 caches, but did not measure that.
 
+## A small study, from the command to its exit
+
+`fedeffect run` on one small table took nearly as long as DoubleML. A timeline of the run showed one idle wait: the first plan
+waited 0.95 s for the coordinator's worker, a fresh interpreter that imported the whole server to reach one module of
+it. Workers now load only the statistics, and a local network forks its coordinators before it loads the sites' code.
+The wait fell to 0.2 s, or to 0.02 s with cached bytecode. No later gap between rounds was over 0.06 s.
+
+**Bytecode matters more than that change.** `uv` compiles none when it installs, so under `PYTHONDONTWRITEBYTECODE=1` every run
+compiles every module. The imports then take 1.4 s instead of 0.55. Most users pay that once, so a timing should say which it is.
+
+Old and new took turns, on two AVX2 cores of a busy machine. Figures are seconds, as median (worst). Every request, summary and
+estimate kept its digest, at these sizes and in `fedeffect demo`.
+
+| Rows | Bytecode | Runs | Wall, before | After | CPU, before | After |
+|---:|---|---:|---|---|---|---|
+| 2,000 | none | 5 | 4.0 (4.6) | 3.0 (3.4) | 4.3 (4.8) | 3.4 (3.9) |
+| 2,000 | cached | 6 | 2.1 (2.7) | 1.9 (2.3) | 2.3 (2.9) | 2.1 (2.6) |
+| 80,000 | none | 5 | 5.1 (6.2) | 4.8 (6.0) | 5.9 (7.6) | 5.8 (7.6) |
+| 80,000 | cached | 5 | 4.0 (4.1) | 3.7 (3.9) | 4.9 (5.0) | 4.5 (4.8) |
+| 800,000 | none | 3 | 10.9 (11.0) | 10.8 (10.9) | 15.7 (15.8) | 15.3 (15.4) |
+| 800,000 | cached | 3 | 10.0 (10.4) | 10.1 (10.3) | 14.5 (15.1) | 14.4 (14.7) |
+
+At 800,000 rows nothing is gained, since the worker was already up by the time that the table was read.
+
+What is left at 2,000 rows, in one run of 1.8 s with bytecode: imports and certificates 0.8 s, starting the nodes and reading the table 0.25,
+the search 0.3, Score 0.13 and stopping 0.12. At 80,000 rows the search takes 1.8 s and Score 0.4; at 800,000, 6.4 and 2.6. Folds and passes over
+rows already use both cores, but the search keeps only 1.2 to 1.4 busy: curvature, histograms, factors and the training of directions run on one.
+
+| Not adopted | Why |
+|---|---|
+| Curvature in three tiles, and histograms in two halves, on two threads | The same bits. But the search went only from 1.79 to 1.76 s at 80,000 rows, and from 6.4 (5.6 to 6.7) to 6.1 (5.2 to 6.9) at 800,000, which is within this machine's noise |
+| No garbage collection during imports | 0.04 s with bytecode |
+| Forking the worker | Not built. It would inherit the ledger's lock and the node's sockets, to save 0.2 s at most |
+
+We had guessed at polling intervals and repeated factorisations. Sites' polls are held open, and factors are under a tenth of a site's time here.
+
 ## Wrong guesses
 
 - **That there would be one hot spot.** The gain is a dozen changes of 2 to 7% each.
