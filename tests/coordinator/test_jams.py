@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fedeffect.coordinator.gossip import Ask
 from tests.simulation.loop import now
 
 HASTY = {"min_patient_share": 0.3, "wait_s": 0}
@@ -102,3 +103,18 @@ def test_a_crowd_that_has_hung_is_waited_for_only_once(simulated):
             await net.analyst.until(study)
             assert now() - began < most_s
             assert len((await net.analyst.result(study))["summaries"]) == 20
+
+
+def test_gossip_repeats_no_sighting_unless_asked_afresh(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(3))
+        net.sites["s00"].stop()
+        await asyncio.sleep(5)
+        gossip = next(iter(net.world.machines.values())).run.coordinator.gossip
+        first = await gossip.news(Ask())
+        await asyncio.sleep(3)
+        later = await gossip.news(Ask(first.run, first.position, sighted=first.sighted))
+        afresh = await gossip.news(Ask("another run", first.position, sighted=first.sighted))
+        assert sorted(later.sightings) == ["s01", "s02"]
+        assert sorted(first.sightings) == sorted(afresh.sightings) == sorted(net.sites)

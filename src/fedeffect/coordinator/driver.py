@@ -151,10 +151,17 @@ class Driver:
         for live, action in due:
             if live.id in self._working or live.id in self._resting_until:
                 continue
+            if live.published and self._is_revising():
+                continue
             rank = gossip.rank(live.id)
             wait_s = max(rank, 1) * OVERDUE_S if gossip.busy_elsewhere(live.id) else rank * TURN_S
             if time - self._due_since[live.id, live.number] >= wait_s:
                 self._working[live.id] = live.number, asyncio.create_task(self._act(live, action))
+
+    def _is_revising(self) -> bool:
+        """One late version at a time: a site that returns may bring news for hundreds of studies."""
+        lines = self._parts.mirror.lines
+        return any(lines[study].state == "published" for study in self._working)
 
     async def _act(self, live: Live, action: Action) -> None:
         rest_s = TICK_S

@@ -21,7 +21,7 @@ from fedeffect.wire.api import PROTOCOL
 
 BEAT_S = 0.25
 GONE_S = 1.0
-CLAIMS_AT_ONCE = 64
+CLAIMS_AT_ONCE = 256
 GATHER_S = 0.01
 """News waits this long for company, so that a thousand answers do not make a thousand messages."""
 SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
@@ -29,11 +29,12 @@ SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
 
 
 class Ask(msgspec.Struct, frozen=True):
-    """`run` and `position` are from the last news. They mean nothing to a later run of that coordinator."""
+    """`run` and the positions are from the last news. They mean nothing to a later run of its sender."""
 
     run: str = ""
     position: int = 0
     sightings: bool = True
+    sighted: int = 0
 
 
 class News(msgspec.Struct, frozen=True):
@@ -46,6 +47,7 @@ class News(msgspec.Struct, frozen=True):
     write_s: float = 0.0
     kept_waiting: list[str] = []
     protocol: int = 1
+    sighted: int = 0
 
 
 class Peers(Protocol):
@@ -122,34 +124,34 @@ class Gossip:
         if ask.run == self._run and ask.position == self._board.position:
             await self.changed.wait(BEAT_S)
         await asyncio.sleep(GATHER_S)
-        entries = self._board.since(ask.position if ask.run == self._run else 0)
-        sightings = self._presence.sightings(now()) if ask.sightings else {}
+        await (presence := self._presence).in_step()
+        position, sighted = (ask.position, ask.sighted) if ask.run == self._run else (0, 0)
         write_s = self._write_s[self.name] = self._ledger.status().write_s
-        kept = self._presence.kept_here(now()) if ask.sightings else []
         return News(
             self._run,
             self._board.position,
             self.ready,
             tuple(self.busy),
-            entries,
-            sightings,
+            self._board.since(position),
+            presence.sightings(sighted, now()) if ask.sightings else {},
             write_s,
-            kept,
+            presence.kept_here(now()) if ask.sightings else [],
             PROTOCOL,
+            presence.position if ask.sightings else sighted,
         )
 
     async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
-        run, position, sighted_at = "", 0, now() - BEAT_S
+        run, position, sighted, sighted_at = "", 0, 0, now() - BEAT_S
         while True:
             asked_at = now()
-            ask = Ask(run, position, sightings=asked_at - sighted_at >= BEAT_S)
+            ask = Ask(run, position, asked_at - sighted_at >= BEAT_S, sighted)
             try:
                 news = await self._peers.news(peer, ask)
             except Unavailable:
                 self._heard.pop(peer, None)
                 await asyncio.sleep(BEAT_S)
                 continue
-            run, position, self._write_s[peer] = news.run, news.position, news.write_s
+            run, position, sighted, self._write_s[peer] = news.run, news.position, news.sighted, news.write_s
             self._protocols[peer] = news.protocol
             if news.ready:
                 self._heard[peer] = now(), news.busy
@@ -194,6 +196,8 @@ class Gossip:
         while True:
             if not outbox:
                 await self._posted.wait(GONE_S)
+            if len(outbox) < CLAIMS_AT_ONCE:
+                await self._presence.in_step()
             ballots = [outbox.popleft() for _ in range(min(len(outbox), CLAIMS_AT_ONCE))]
             if not (ballots := [ballot for ballot in ballots if not ballot.outcome.done()]):
                 continue

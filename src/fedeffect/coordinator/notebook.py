@@ -4,9 +4,11 @@ It saves sites from answering again after every coordinator has restarted at onc
 nothing here is synced, and a line that is torn or damaged is skipped.
 """
 
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import groupby
 from pathlib import Path
 
 import msgspec
@@ -29,8 +31,12 @@ class FileNotebook:
                         yield msgspec.json.decode(content, type=Entry)
 
     def add(self, entry: Entry) -> None:
-        with suppress(OSError), self._path(entry.round).open("ab") as file:
-            file.write(b"\n" + _line(msgspec.json.encode(entry)))
+        self._append([entry])
+
+    def _append(self, entries: Iterable[Entry]) -> None:
+        for round, alike in groupby(entries, lambda entry: entry.round):
+            with suppress(OSError), self._path(round).open("ab") as file:
+                file.writelines(b"\n" + _line(msgspec.json.encode(entry)) for entry in alike)
 
     def drop(self, round: RoundKey) -> None:
         with suppress(OSError):
@@ -46,9 +52,18 @@ class BackgroundNotebook(FileNotebook):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         self._thread = ThreadPoolExecutor(1, "notebook")
+        self._unwritten: deque[Entry] = deque()
+        self._is_due = False
 
     def add(self, entry: Entry) -> None:
-        self._thread.submit(super().add, entry)
+        self._unwritten.append(entry)
+        if not self._is_due:
+            self._is_due = True
+            self._thread.submit(self._write)
+
+    def _write(self) -> None:
+        self._is_due = False
+        self._append([self._unwritten.popleft() for _ in range(len(self._unwritten))])
 
     def drop(self, round: RoundKey) -> None:
         self._thread.submit(super().drop, round)

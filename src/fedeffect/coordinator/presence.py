@@ -3,17 +3,22 @@
 Coordinators exchange ages, never times, so their clocks need not agree.
 """
 
+import asyncio
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from itertools import takewhile
 from typing import Literal
 
 import msgspec
 
+from fedeffect.coordinator import waiting
 from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll
 
 POLLS_A_SECOND = 300
 SITES_A_BEAT_SECOND = 200
+SITES_A_STEP_SECOND = 20_000
+STEP_S = (0.005, 0.1)
 SLOW_FOR_S = 30.0
 PROMPT_S = 0.5
 """A coordinator that has had a site's call in hand for longer than this is keeping the site waiting."""
@@ -43,6 +48,9 @@ class Presence:
         """`size` tells how many sites the network has."""
         self._size = size
         self._heard: dict[str, tuple[float, Workload]] = {}
+        self._order: dict[str, int] = {}
+        """The position of each site's latest sighting, oldest first."""
+        self.position = 0
         self._answered: dict[str, float] = {}
         self._slow: dict[str, float] = {}
         self._calls: dict[object, tuple[str, float]] = {}
@@ -62,14 +70,26 @@ class Presence:
         """In a small network a site pings during each poll; in a large one, only if the poll is overdue."""
         return min(max(self._size() / SITES_A_BEAT_SECOND, BEAT_S[0]), BEAT_S[1])
 
+    async def in_step(self) -> None:
+        """In a large network, wait for the next of 20 or so steps a second.
+
+        All that is begun on one step shares its messages to the other coordinators. Left to itself, a steady
+        stream of uploads keeps those going back to back, and they take whatever processor there is.
+        """
+        if (step_s := min(self._size() / SITES_A_STEP_SECOND, STEP_S[1])) >= STEP_S[0]:
+            await asyncio.sleep(step_s - waiting.now() % step_s)
+
     def polled(self, site: str, poll: Poll, now: float) -> None:
         tasks: dict[str, list[str]] = {"computing": [], "held": [], "queued": []}
         for activity in poll.activity:
             tasks[activity.state].append(task_name(activity.study, activity.round))
-        self._heard[site] = (
-            now,
-            Workload(tuple(tasks["computing"]), tuple(tasks["held"]), len(tasks["queued"]), poll.protocol),
-        )
+        computing, held = tuple(tasks["computing"]), tuple(tasks["held"])
+        self._hear(site, now, Workload(computing, held, len(tasks["queued"]), poll.protocol))
+
+    def _hear(self, site: str, at: float, workload: Workload) -> None:
+        self._heard[site] = at, workload
+        self._order.pop(site, None)
+        self._order[site] = self.position = self.position + 1
 
     def answered(self, site: str, now: float) -> None:
         self._answered[site] = now
@@ -104,15 +124,17 @@ class Presence:
         earlier_since, earlier_end = self._deaf
         self._deaf = (earlier_since if since <= earlier_end else since, now)
 
-    def sightings(self, now: float) -> Sightings:
-        return {site: (round(now - at, 2), workload) for site, (at, workload) in self._heard.items()}
+    def sightings(self, after: int, now: float) -> Sightings:
+        """Those since an earlier `position`."""
+        fresh = takewhile(lambda site: self._order[site] > after, reversed(self._order))
+        return {site: (round(now - self._heard[site][0], 2), self._heard[site][1]) for site in fresh}
 
     def merge(self, sightings: Mapping[str, tuple[float, Workload]], asked_at: float) -> None:
         """Ages count back from when the news was asked for, so an echo can never freshen a sighting."""
         for site, (age_s, workload) in sightings.items():
             at = asked_at - age_s - 0.01
             if site not in self._heard or at > self._heard[site][0]:
-                self._heard[site] = at, workload
+                self._hear(site, at, workload)
 
     def silent_s(self, site: str, now: float) -> float | None:
         return max(now - self._heard[site][0], 0.0) if site in self._heard else None

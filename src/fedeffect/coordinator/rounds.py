@@ -77,9 +77,10 @@ def version_gap_s(sites: int, version: int) -> float:
     """The least time between a version and the next, unless the next completes the study.
 
     An estimate's size grows with the square of its sites, and every version is kept for good. So the
-    gap is nothing much at 40 sites, and 100 s more after each late version at 1,000.
+    gap is nothing much at 40 sites. At 1,000 it starts at 100 s and more than doubles, so that a week of
+    sites returning one by one makes a dozen versions.
     """
-    return (sites / 100) ** 2 * (version - 1)
+    return (sites / 100) ** 2 * (version - 1) * math.pow(1 + sites / 1000, version - 2)
 
 
 def close(seats: Seats, answers: Mapping[str, Answer], extract_dates: Mapping[str, str | None]) -> Seats:

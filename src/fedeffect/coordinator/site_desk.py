@@ -63,6 +63,7 @@ class SiteDesk:
         work = self._work(site, poll)
         if work.cursor != poll.cursor or now() - self._mirror.synced_at > IDLE_SYNC_S:
             with presence.attending(site, now()):
+                await presence.in_step()
                 await self._mirror.sync()
             work = self._work(site, poll)
         while work.cursor == poll.cursor and now() < until - 0.002:

@@ -26,11 +26,14 @@ T = TypeVar("T")
 REQUEST_CACHE_BYTES = 128 << 20
 PLAN_CACHE_BYTES = 256 << 20
 ESTIMATE_CACHE_BYTES = 64 << 20
+SIZES_CACHED = 10_000
 AFTER_DEATH_S = 2.0
 """So that a job which exhausts memory is not started again several times a second."""
 DEATHS_IN_A_ROW = 5
 """A coordinator with no other to take its studies over then fails them, rather than try for ever."""
 FILES_AT_ONCE = 16
+QUICK_CHECK_BYTES = 64 << 10
+"""A summary this small is checked in about a millisecond, and a trip to a thread would cost as much."""
 
 
 class Pool:
@@ -78,6 +81,7 @@ class Workers:
     def __init__(self, ledger: Ledger, pool: Pool) -> None:
         self._ledger, self._pool = ledger, pool
         self._requests: Recent[tuple[Message, int]] = Recent(REQUEST_CACHE_BYTES, lambda pair: pair[1])
+        self._sizes: Recent[int] = Recent(SIZES_CACHED, lambda _: 1)
         self._plans: Recent[Plan] = Recent(PLAN_CACHE_BYTES, lambda plan: len(plan.request) + len(plan.memo))
         self._estimates: Recent[bytes] = Recent(ESTIMATE_CACHE_BYTES, len)
 
@@ -115,12 +119,19 @@ class Workers:
         return await self._run(jobs.attrition, await file_paths(self._ledger, summaries))
 
     async def summary_bytes(self, round: Round, site: str) -> int:
-        return await asyncio.to_thread(estimation.summary_bytes, await self._request(round), site)
+        """A request alone decides its summaries' shape, so the first site's size serves for all."""
+
+        async def size() -> int:
+            return await asyncio.to_thread(estimation.summary_bytes, await self._request(round), site)
+
+        return await self._sizes.get(round.request, size)
 
     async def inspect(self, round: Round, site: str, summary: str) -> int | None:
-        """In a thread: it is quick, and an upload must not queue behind a planner."""
-        request, path = await self._request(round), await self._ledger.file_path(summary)
-        return await asyncio.to_thread(_inspect, round, request, site, path)
+        """In this process: it is quick, and an upload must not queue behind a planner."""
+        request, content = await self._request(round), await self._ledger.read_file(summary)
+        if len(content) <= QUICK_CHECK_BYTES:
+            return _inspect(round, request, site, content)
+        return await asyncio.to_thread(_inspect, round, request, site, content)
 
     async def _request(self, round: Round) -> Message:
         async def read() -> tuple[Message, int]:
@@ -160,8 +171,7 @@ async def file_paths(ledger: Ledger, digests: Mapping[str, str]) -> dict[str, Pa
     return {site: paths[site] for site in digests}
 
 
-def _inspect(round: Round, request: Message, site: str, path: Path) -> int | None:
-    content = path.read_bytes()
+def _inspect(round: Round, request: Message, site: str, content: bytes) -> int | None:
     try:
         summary = Message.decode(content)
         estimation.check_summary(request, site, summary)

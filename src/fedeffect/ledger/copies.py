@@ -16,6 +16,8 @@ AT_ONCE = 8
 PAGE = 32
 """Files checked in one trip to a thread. The trip costs more than hashing a summary does."""
 MAX_OFFERS = 20_000
+OFFERS_AT_ONCE = 64
+"""They are mostly summaries, which the transport fetches together."""
 GLANCE_S = 0.25
 RETRY_S = 2.0
 SCRUB_PAUSE_S = 30.0
@@ -102,7 +104,8 @@ class Copies:
             if self.files.has(digest):  # it arrived while this waited its turn
                 return None
             self.files.check_room()
-            for name in dict.fromkeys((*likely, *self._heard())):
+            offered = [self._offered[digest]] if digest in self._offered else []
+            for name in dict.fromkeys((*likely, *offered, *self._heard())):
                 with suppress(Unavailable):
                     if name in denied_by:
                         continue
@@ -197,20 +200,22 @@ class Copies:
 
     async def _fetch_outstanding(self) -> None:
         async def fetch(digest: str) -> None:
-            holder = offered.get(digest)
-            if holder or self._rows.pinned(digest):
+            if digest in self._offered or self._rows.pinned(digest):
                 try:
-                    await self.download(digest, [holder] if holder else [])
+                    await self.download(digest)
                 except Absent:
                     return
             self.wanted.pop(digest, None)
 
-        offered, self._offered = self._offered, {}
-        named = list(self.wanted)
-        lacking = await self.files.lacking([*named, *offered])
-        for digest in set(named).difference(lacking):
-            self.wanted.pop(digest, None)
-        await for_each(lacking, fetch, AT_ONCE // 2)
+        offered, named = list(self._offered), list(self.wanted)
+        try:
+            lacking = await self.files.lacking([*named, *offered])
+            for digest in set(named).difference(lacking):
+                self.wanted.pop(digest, None)
+            await for_each(lacking, fetch, AT_ONCE // 2 if named else OFFERS_AT_ONCE)
+        finally:
+            for digest in offered:
+                del self._offered[digest]
 
     async def replenish_forever(self) -> None:
         while True:

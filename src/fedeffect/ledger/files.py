@@ -12,6 +12,8 @@ from pathlib import Path
 from threading import Lock
 from typing import BinaryIO, TypeVar
 
+from cachetools import LRUCache
+
 from fedeffect.disk import sync_path
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
@@ -21,6 +23,8 @@ T = TypeVar("T")
 
 RESERVE_BYTES = 8 << 20
 WRITE_BYTES = 1 << 20
+SMALL_BYTES, FRESH_BYTES = 128 << 10, 32 << 20
+"""A small upload stays in memory for a while, since the other replicas are about to ask for it."""
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
@@ -34,6 +38,11 @@ def digest_of(path: Path) -> str | None:
             return hashlib.file_digest(file, "sha256").hexdigest()
     except FileNotFoundError:
         return None
+
+
+def _sound_content(path: Path) -> bytes | None:
+    content = path.read_bytes()
+    return content if hashlib.sha256(content).hexdigest() == path.name else None
 
 
 def make_shelves(folder: Path) -> None:
@@ -81,6 +90,7 @@ class FileFolder:
         self._readers = ThreadPoolExecutor(4, "ledger-reads")  # or a read would queue behind eight syncs
         self._unsynced = set(SHELVES)  # an earlier run may have died between a rename and its sync
         self._naming, self._flushing = Lock(), Lock()
+        self._fresh: LRUCache[str, bytes] = LRUCache(FRESH_BYTES, lambda content: len(content) + 256)
 
     def close(self) -> None:
         self._threads.shutdown()
@@ -106,13 +116,17 @@ class FileFolder:
         try:
             if isinstance(content, bytes):
                 return await self._run(self._shelve, draft, content)
-            buffer = bytearray()
+            buffer, size = bytearray(), 0
             async for chunk in content:
                 buffer += chunk
+                size += len(chunk)
                 if len(buffer) >= WRITE_BYTES:
                     await self._run(draft.write, buffer)
                     buffer = bytearray()
-            return await self._run(self._shelve, draft, buffer)
+            digest = await self._run(self._shelve, draft, buffer)
+            if size <= SMALL_BYTES:
+                self._fresh[digest] = bytes(buffer)
+            return digest
         except BaseException:
             self._threads.submit(draft.discard)
             raise
@@ -155,11 +169,23 @@ class FileFolder:
         return await self._run(lambda: [digest for digest in digests if not sound(digest)])
 
     async def read(self, digest: str) -> bytes | None:
-        def sound_content(path: Path) -> bytes | None:
-            content = path.read_bytes()
-            return content if hashlib.sha256(content).hexdigest() == digest else None
+        return await self._run(self._check, digest, _sound_content, reads=True)
 
-        return await self._run(self._check, digest, sound_content, reads=True)
+    async def read_small(self, digests: Collection[str]) -> dict[str, bytes | None]:
+        """As `read`, in at most one trip to a thread. Larger files are left out."""
+
+        def is_small(digest: str) -> bool:
+            try:
+                return self.path(digest).stat().st_size <= SMALL_BYTES
+            except FileNotFoundError:
+                return True
+
+        def from_disk() -> dict[str, bytes | None]:
+            return {d: self._check(d, _sound_content) for d in others if is_small(d)}
+
+        found: dict[str, bytes | None] = {d: self._fresh[d] for d in digests if d in self._fresh}
+        others = [digest for digest in digests if digest not in found]
+        return found | await self._run(from_disk, reads=True) if others else found
 
     def _check(self, digest: str, examine: Callable[[Path], T | None]) -> T | None:
         """Deletes a file that fails, unless a sound copy took its place while we looked."""
@@ -183,4 +209,6 @@ class FileFolder:
             for digest in digests:
                 self.path(digest).unlink(missing_ok=True)
 
+        for digest in digests:
+            self._fresh.pop(digest, None)
         await self._run(unlink)

@@ -2,9 +2,9 @@
 
 import hashlib
 import ssl
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
-from functools import cache
+from functools import cache, partial
 from typing import Any, TypeVar, get_args
 
 import aiohttp
@@ -12,9 +12,12 @@ from aiohttp import web
 from msgspec import DecodeError, msgpack
 
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
+from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable
 from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request
+from fedeffect.ledger.tasks import Shared, Tasks, for_each, pages
 
 T = TypeVar("T")
 
@@ -23,6 +26,11 @@ MAX_MESSAGE_BYTES = 16 << 20
 STREAM_BYTES = 4 << 20
 CONNECTIONS = 64
 STALL_S = 3.0
+SMALL_FILES, PAGES_AT_ONCE = 64, 4
+"""Small files travel together, since a request costs more than a summary's bytes do."""
+
+_PATIENCE = aiohttp.ClientTimeout(sock_connect=STALL_S, sock_read=STALL_S)
+_SmallFiles = dict[str, bytes | None]
 
 
 def tls_context(credentials: Credentials, purpose: ssl.Purpose) -> ssl.SSLContext:
@@ -71,6 +79,9 @@ class HttpTransport:
         self._files, self._session = files, session
         self._pooled: set[str] = set()
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
+        self.tasks = Tasks()
+        self._asked: dict[str, list[str]] = {name: [] for name in self._urls}
+        self._small = {name: Shared(self.tasks, partial(self._fetch_small, name)) for name in self._urls}
 
     async def call(self, peer: str, request: Request[T]) -> T:
         """Any request may be repeated. A peer that lost power resets each pooled connection in turn."""
@@ -94,15 +105,37 @@ class HttpTransport:
 
     async def copy_file(self, peer: str, digest: str) -> bool:
         assert self._session is not None
-        timeout = aiohttp.ClientTimeout(sock_connect=STALL_S, sock_read=STALL_S)
+        self._asked[peer].append(digest)
+        if digest in (small := await self._small[peer]()):
+            return (content := small[digest]) is not None and await self._keep(peer, digest, content)
         with _reaching(peer):
-            async with self._session.get(f"{self._urls[peer]}/files/{digest}", timeout=timeout) as response:
+            async with self._session.get(f"{self._urls[peer]}/files/{digest}", timeout=_PATIENCE) as response:
                 if response.status == web.HTTPGone.status_code:
                     return False
                 await _check(peer, response)
-                if await self._files.put(response.content.iter_any()) != digest:
-                    raise Unavailable(f"{peer}'s copy of {digest} changed on its way")
-                return True
+                return await self._keep(peer, digest, response.content.iter_any())
+
+    async def _fetch_small(self, peer: str) -> _SmallFiles:
+        """A peer of release 0.1 does not know this call, so each of its files is fetched on its own."""
+        asked, self._asked[peer] = self._asked[peer], []
+        found: _SmallFiles = {}
+
+        async def fetch(page: tuple[str, ...]) -> None:
+            assert self._session is not None
+            url = f"{self._urls[peer]}/small-files/{'-'.join(page)}"
+            async with self._session.get(url, timeout=_PATIENCE) as response:
+                if response.status != web.HTTPNotFound.status_code:
+                    await _check(peer, response)
+                    found.update(msgpack.decode(await response.read(), type=_SmallFiles))
+
+        with _reaching(peer):
+            await for_each(pages(asked, SMALL_FILES), fetch, PAGES_AT_ONCE)
+        return found
+
+    async def _keep(self, peer: str, digest: str, content: bytes | AsyncIterable[bytes]) -> bool:
+        if await self._files.put(content) != digest:
+            raise Unavailable(f"{peer}'s copy of {digest} changed on its way")
+        return True
 
 
 @asynccontextmanager
@@ -113,11 +146,15 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
     context = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
     connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=CONNECTIONS)
     async with aiohttp.ClientSession(connector=connector) as session:
-        yield HttpTransport(config, files, session)
+        transport = HttpTransport(config, files, session)
+        try:
+            yield transport
+        finally:
+            await transport.tasks.close()
 
 
 @asynccontextmanager
-async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: Files) -> AsyncIterator[None]:
+async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: FileFolder) -> AsyncIterator[None]:
     assert config.credentials is not None
     decoders = {kind.__name__: msgpack.Decoder(kind) for kind in mesh.handlers}
 
@@ -137,9 +174,15 @@ async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: Files) -> A
                 return web.Response(body=content)
         raise web.HTTPGone
 
+    async def send_small(request: web.Request) -> web.StreamResponse:
+        digests = DIGEST.findall(request.match_info["digests"])[:SMALL_FILES]
+        with _refusing():
+            return web.Response(body=msgpack.encode(await files.read_small(digests)))
+
     app = web.Application(client_max_size=MAX_MESSAGE_BYTES)
     app.router.add_post(_prefix(config, own.name) + "/{kind}", answer)
     app.router.add_get(_prefix(config, own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
+    app.router.add_get(_prefix(config, own.name) + "/small-files/{digests}", send_small)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:

@@ -3,7 +3,6 @@
 import logging
 import time
 from collections.abc import Mapping
-from contextlib import nullcontext
 from functools import lru_cache
 from typing import Any
 
@@ -81,9 +80,7 @@ class Door:
                 403, f"This needs the role {allowed}; {held.identity.name}'s is {held.identity.role}."
             )
         if sync_first:
-            is_site = held.identity.role == "site"
-            with self._presence.attending(held.identity.name, now()) if is_site else nullcontext():
-                await self._mirror.sync()
+            await self._sync(held.identity)
             if request.transport is None or request.transport.is_closing():
                 # It sat here while this coordinator was paused, and may have been overtaken since.
                 raise ConnectionError("the caller has gone")
@@ -96,6 +93,14 @@ class Door:
         if self._gossip.name in self._gossip.slow_disks():
             response.headers[api.SLOW_HEADER] = "disk"
         return response
+
+    async def _sync(self, caller: pki.Identity) -> None:
+        if caller.role != "site":
+            await self._mirror.sync()
+            return
+        with self._presence.attending(caller.name, now()):
+            await self._presence.in_step()
+            await self._mirror.sync()
 
     def _require_standing(self, held: pki.Credential) -> None:
         if self._is_revoked(held):

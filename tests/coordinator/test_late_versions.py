@@ -1,0 +1,36 @@
+"""What late sites may cost a coordinator."""
+
+import asyncio
+from itertools import accumulate
+
+from fedeffect.coordinator.rounds import version_gap_s
+
+
+def test_a_week_of_late_sites_makes_a_dozen_versions_of_a_large_study():
+    assert sum(at_s < 7 * 86_400 for at_s in accumulate(version_gap_s(1000, v) for v in range(1, 100))) <= 12
+    assert version_gap_s(40, 10) < 3
+
+
+def test_late_versions_leave_the_other_workers_to_running_studies(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start({name: {"rows": 1000} for name in ("s1", "s2", "s3")})
+        net.sites["s3"].stop()
+        rule = {"min_patient_share": 0.5, "wait_s": 0}
+        old = [await net.analyst.submit(f"k{seed}", coverage=rule, seed=seed) for seed in range(8)]
+        for study in old:
+            await net.analyst.until(study)
+        (machine,) = net.world.machines.values()
+        workers, combine = asyncio.Semaphore(2), machine.run.compute.combine
+
+        async def slowly(*arguments):
+            async with workers:
+                await asyncio.sleep(10)
+                return await combine(*arguments)
+
+        machine.run.compute.combine = slowly
+        net.sites["s3"].start()
+        await asyncio.sleep(3)
+        await net.analyst.until(await net.analyst.submit("new"), within_s=13)
+        for study in old:
+            await net.analyst.until(study, lambda status: status.versions == 2)
