@@ -58,6 +58,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [ledger-arbiters](ledger-arbiters.md) | Should etcd or our own Paxos decide races? |
 | [coordinator-routing](coordinator-routing.md) | How does an answer reach the coordinator that drives its study? |
 | [stragglers](stragglers.md) | Whom does a round wait for? |
+| [jams](jams.md) | Why did healthy sites look like stragglers at 1,000 machines? |
 | [week-tail](week-tail.md) | Where do the slowest studies of a busy week lose their time? |
 | [coordinator-scale](coordinator-scale.md) | What does a coordinator cost at 1,000 sites? |
 | [upgrades](upgrades.md) | What happens while nodes run different releases? |

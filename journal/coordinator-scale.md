@@ -57,9 +57,30 @@ With 50,000 past studies the store holds 950,000 records. SQLite's check of its 
 loading the studies 1.7. The two checks now run side by side, so the three take 5.3 s and not 7.3. `quick_check` would take 0.5 s, but
 does not compare an index with its table, and a damaged index could hide a record from a reader.
 
+## A round of 1,000 answers
+
+After [a jam on real machines](jams.md) we counted one coordinator's work in three toy studies, 9,000 answers in all, with everything on nine cores.
+
+| | Before | After |
+|---|---|---|
+| Requests from its peers for files | 9,488 | 278 |
+| Trips to a thread | 36,400 | 18,400 |
+| A study once connections are open, s (four each) | 7.3-8.4 | 5.8-6.2 |
+| The three coordinators' CPU-s in it | 27-29 | 19-23 |
+| A coordinator's peak, MiB | 225-236 | 330 |
+
+Small files now travel 64 to a request, from memory. The notebook writes in batches, a sighting is passed on once, and in a large network
+syncs, claims and news go in steps of 50 ms. The toy statistics hide one more saving: a small summary's check no longer takes two further trips to a thread.
+
+- **Batching alone gained little,** about an eighth of the CPU, and three studies at once seemed slower. One thread read each batch from disk, and probably
+  waited for the interpreter after every system call. Hence the copies in memory, and claims of 256. With three at once and four cores we still saw no gain.
+- **Batches first took the peak to 430 MiB.** A TLS connection keeps buffers as large as its largest message, and they went round a pool of 64.
+  They now have four connections of their own. The last row is from one run with that change, which took 6.1-6.3 s and 24-26 CPU-s.
+- **The rest is flat:** three calls from each site in each round, their handshakes, and a synced file on each coordinator.
+
 ## What is left
 
-**An upload costs about 10 ms of CPU across three coordinators,** so a round of 1,000 sites takes 3 to 4 s however
+**Before that, an upload cost about 10 ms of CPU across three coordinators,** so a round of 1,000 sites took 3 to 4 s however
 small its summaries are. We guessed that the claims were the cost, and batched them: about 25 to a message at that
 size. The cost barely moved (12 ms before, at 40 sites). The profile is flat, and mostly the files: each is written and
 synced three times, fetched by its own request twice, and hashed again in a thread at each step. Packing a round's small
@@ -71,6 +92,7 @@ of ours, so the figures above were in good part the machine's.
 
 **One "Unhandled exception" line** was once logged in a run of 1,000 sites, and its traceback was not kept. Another such run did not give
 it, nor did 11,000 callers who hung up in the middle of a request or an answer. The benchmark now prints any traceback that it finds.
+We have since seen such a line as a loaded coordinator was stopped. It was an `InvalidStateError` inside aiohttp's own shutdown.
 
 **A paused coordinator first cost 2.7 s, not 2.** Two waits were in series that should not have been. Each call waited
 for its own ping, though another had already found the coordinator silent; and a peer fetching a summary asked the

@@ -75,8 +75,15 @@ async def _check(peer: str, response: aiohttp.ClientResponse) -> None:
 class HttpTransport:
     """Implements `Transport`."""
 
-    def __init__(self, config: LedgerConfig, files: Files, session: aiohttp.ClientSession | None) -> None:
-        self._files, self._session = files, session
+    def __init__(
+        self,
+        config: LedgerConfig,
+        files: Files,
+        session: aiohttp.ClientSession | None = None,
+        bulk: aiohttp.ClientSession | None = None,
+    ) -> None:
+        """A connection keeps buffers as large as its largest message, so `bulk` has only a few."""
+        self._files, self._session, self._bulk = files, session, bulk
         self._pooled: set[str] = set()
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
         self.tasks = Tasks()
@@ -121,9 +128,9 @@ class HttpTransport:
         found: _SmallFiles = {}
 
         async def fetch(page: tuple[str, ...]) -> None:
-            assert self._session is not None
+            assert self._bulk is not None
             url = f"{self._urls[peer]}/small-files/{'-'.join(page)}"
-            async with self._session.get(url, timeout=_PATIENCE) as response:
+            async with self._bulk.get(url, timeout=_PATIENCE) as response:
                 if response.status != web.HTTPNotFound.status_code:
                     await _check(peer, response)
                     found.update(msgpack.decode(await response.read(), type=_SmallFiles))
@@ -141,12 +148,17 @@ class HttpTransport:
 @asynccontextmanager
 async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTransport]:
     if config.credentials is None:
-        yield HttpTransport(config, files, None)
+        yield HttpTransport(config, files)
         return
     context = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
-    connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=CONNECTIONS)
-    async with aiohttp.ClientSession(connector=connector) as session:
-        transport = HttpTransport(config, files, session)
+
+    def pool(size: int) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=size)
+        )
+
+    async with pool(CONNECTIONS) as session, pool(PAGES_AT_ONCE) as bulk:
+        transport = HttpTransport(config, files, session, bulk)
         try:
             yield transport
         finally:
