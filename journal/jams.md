@@ -49,6 +49,9 @@ The queue alone takes 75 s a study, so the quicker studies were quick by leaving
 jam lengthens their peers' times, and so their own allowance. `waiting_rules` (22 s at the median, 33 at worst) and `week --pair 2 --cost 0.6`
 (1 and 28 s, 89.8%) print the same figures as before, since two slow sites are no crowd. Five that turn slow together do cost a round up to one more grace period, and a sixth of the network four.
 
+With these rules, 1,000 sites on 36 machines took 39, 42 and 36 s. Score closed without 48, 36 and 49 sites, and version 1 held 94.8, 93.2 and 93.0% of
+patients. That is another layout than the one that failed, so the times cannot be compared. The 1,000 machines were not run again.
+
 Our first rule 2 counted the lull from the last answers. A queue of nine sites, noticed just as the others' answers grew old, was dropped at once.
 The lull now counts from when the jam is noticed. We did not have sites report their own computing time: it would
 change every poll, each of which a site must log.
