@@ -73,3 +73,35 @@ spell into an overload. Failing the ping during a slow sync would also move the 
 
 On the same machines afterwards, five slow disks cost the probe at most 1.1 s. That run had one network and not two, so its cores were freer. But readers
 pinned to the slow coordinator still waited up to 5.9 s, so the gain is not only that.
+
+## Large sites and their caches
+
+Release 0.2 gave sites a helper process, working files that studies share, stored answers for near-repeats and rounds that train a network.
+The checker passed on it at once, and that meant little: its tables had at most 2,000 rows, and none of those starts below 50,000.
+So it gained `--repeats`, and I read the nodes' logs to see that each part had been reached.
+
+- **Twins cannot check a cache.** The second twin is answered from what the first stored, so they agree even if both are wrong. `--cold` runs
+  each strict study again, alone in a new network.
+- **Two seeds were too few.** After three minutes sites had stored most strict answers, and faults struck little computing. The seed now moves on.
+- **A refreshed table differs only in a column that no study reads,** so that the true counts and the digest stay known. That tests pins and
+  rebuilding, but could not show a stale cache. For that I once replaced all of a warm network's tables by other patients. Two studies that it had
+  already answered then gave the digests of a new network.
+- **A snapshot did not survive a power cut.** Snapshots were not synced, "since they can be rebuilt". They cannot once the table is replaced, and
+  the pin that names one *was* synced, so the site would decline that study for good. It needs a cut within about 30 s of reading a table, and
+  a refresh before the study ends. No run hit it; I saw it when adding the refresh, and an ext4 image that lost power 10 s after a build confirmed the loss.
+  Syncing only when the source changes would cost nothing, but misses a table replaced while the machine is off. So snapshots are synced when built.
+- **My first cold check was wrong.** It demanded the same digest always, and failed 5 of 19 versions, all of the cohort aged 45 and over. The smallest site
+  had withheld a subgroup that was too near the whole cohort's, as [the manual](../docs/rounds.md#with-no-coverage-rule) allows. A network with no
+  faults, asked both studies in turn, gave the very digest that four of them had. Dropping that cohort would have lost the studies that share columns and not rows.
+  The check now lets only the withholding site's summary differ, and the same record passes.
+- **The near cohort needs sites of about 1,000 rows.** On `missing` at scale 0.1 it was within a few patients of the whole at most sites, which rightly
+  declined, so studies failed and I stopped the run. At scale 1, five of the 12 sites repeated a count of blanks.
+
+These shorter runs came first. All used `--hosts`, and every check passed. Only the last had synced snapshots.
+
+| Tables | Coordinators | Minutes | Faults: coordinators, sites | Versions | Reached |
+|---|---|---|---|---|---|
+| `demo`, 6,000 rows | 5, etcd | 3 | 17, 43 | 58 | Nothing new at sites |
+| `missing`, 60,000 rows | 3, etcd | 4 | 23, 60 | 53 | Repeated counts, near-repeats |
+| `layers`, 1.8M rows | 3, etcd | 7 | 45, 104 | 50 | 42 studies began to train a network, 11 tasks lost their helper, 6 cold runs |
+| `wide`, 420,000 rows | 3, Paxos | 6 | 40, 91 | 36 | Flags stored as bits, 10 cold runs |
