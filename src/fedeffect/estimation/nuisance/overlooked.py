@@ -17,6 +17,7 @@ from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Rows
 from fedeffect.estimation.nuisance.likelihood import Gram, Linear
 from fedeffect.estimation.nuisance.newton import factorise
+from fedeffect.estimation.nuisance.probe import LEAST_ROWS
 from fedeffect.estimation.nuisance.reading import Reading, log_odds
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, with_arm
 from fedeffect.estimation.nuisance.terms import Map
@@ -26,7 +27,7 @@ from fedeffect.exact.maths import Floats, total
 
 _CROWD, _FAINT = 6.2, 16.0  # the faintest terms count so many times, and those of this chi-square half that
 _FLAG_SHARE = 0.3  # flags are shrunk, not missed
-_PROBED_ROWS = 100_000  # a site's, at which the probe has taken over half of the allowance
+_PROBED_ROWS = 100_000  # beyond the least that is probed, at which the probe has taken over half
 _PLENTY, _FLOOR = 325.0, 165.0  # of confounding, as chi-squares
 _CLEAR, _MANY = 8.0, 30  # a term confounds if it has this chi-square in both models; so many make a broad map
 _NOISE, _NOISE_PER_TERM = 300, 20  # over the study's rows, what chance adds to the logit's variance
@@ -61,7 +62,7 @@ def fit_overlooked(
         information[:, None] * np.square(coefficients),
         1 / math.sqrt(information[0] * information[1]),
     )
-    unprobed = 1 / (1 + site_rows * math.sqrt(reading.worth) / _PROBED_ROWS)
+    unprobed = 1 / (1 + max(site_rows * math.sqrt(reading.worth) - LEAST_ROWS, 0) / _PROBED_ROWS)
     counts = _CROWD / (1 + np.square(total(squares, 0) / _FAINT)) * _confounded(design, index) * unprobed
     # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
     counts[: len(linear)] *= _FLAG_SHARE * (prior_of(design.columns, linear).group == SPARSE)
