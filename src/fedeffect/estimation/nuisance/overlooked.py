@@ -25,7 +25,7 @@ from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, accumulate
 from fedeffect.exact.maths import Floats, total
 
-_CROWD, _FAINT = 6.2, 16.0  # the faintest terms count so many times, and those of this chi-square half that
+_CROWD, _FAINT = 7.0, 16.0  # the faintest terms count so many times, and those of this chi-square half that
 _FLAG_SHARE = 0.3  # flags are shrunk, not missed
 _PROBED_ROWS = 100_000  # beyond the least that is probed, at which the probe has taken over half
 _PLENTY, _FLOOR = 325.0, 165.0  # of confounding, as chi-squares

@@ -21,6 +21,8 @@ from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.scores import Remedy, Scores, in_own_arm
 from fedeffect.exact.maths import Floats, total
 
+_PRIOR_SHARE = 0.8  # of the plain models' prior, since the bridges add an allowance of their own
+
 
 class ProximalScorer:
     """Raises NotEstimable if the proxies are too weak."""
@@ -47,7 +49,7 @@ class ProximalScorer:
         remainder = self._gauge.remainder(block.labelled(self._models), rows.means)
         # The plain models' bias is not quite the bridges', so none is removed.
         bias = Remedy.of(remainder, rows.inverse, treated, rows.weights[0])(plain, removing=False).bias
-        bias[0] += bias[-1]  # the last term is given over to the bridges' own allowance
+        bias[0] += _PRIOR_SHARE * bias[-1]  # the last term is given over to the bridges' own allowance
         bias[-1] = scale * (fit.doubt[0] * rows.propensity + fit.doubt[1] * (1 - rows.propensity))
         outcome = replace(
             plain,
