@@ -120,6 +120,8 @@ one sine then got 3 times the width, for no bias. A strong term, cleanly found, 
 release's idea again, but each term is judged by its strength in the fitted predictors, not by one site's Wald statistic.
 Then the shares need not depend on the study's size, and the cap made no difference. On fresh seeds and the final search, 7 of 80
 pairs of world and size were under 92.5%, and `warning-score` was marginal, so 5.5 became 6.2, which left 5.
+Two harsh worlds still covered under 93%, so it is now 7, is kept whole at sites too small to probe, and counts 0.8 with proxies.
+The results below were taken before that.
 
 A floor of half an SE wherever there is confounding cut the shortfall by half. I left it out: it would widen every real
 study on no evidence, and take simple ones to 97.5% coverage.

@@ -1,5 +1,7 @@
 # One canonical row order, made once for each table
 
+How the sort was later made quick, and the snapshot small, is in [reading tables](reading-tables.md).
+
 ## The problem
 
 Four requirements pull on how a site reads its rows. Folds and subsamples may not depend on a row's position.

@@ -46,6 +46,9 @@ unharmed, but the transport of its patient mix is wrong, and the warning names i
 
 ## Reading it back
 
+Later, encoded columns came to be [shared between studies](site-cost.md#work-that-is-no-longer-done), and rows that are only
+scored are no longer spilled.
+
 The cohort is encoded once and spilled: a bit for a flag, a byte for a level, two for a number. 1,000 covariates take
 140 bytes a row. Only two chunks are mapped at a time, because mapped pages count as the process's memory.
 

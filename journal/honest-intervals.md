@@ -49,8 +49,8 @@ names the column.
 
 ## Missing outcomes
 
-The model of being observed does not guide the search for features, and the bias allowance has no term for it. I
-expected that to show. On 40 sites and 200,000 rows, as the distance from an oracle who sees every outcome, in its
+The model of being observed does not guide the search for features, and the first bias allowance had no term for it
+([the present one](bias-allowance.md) has). I expected that to show. On 40 sites and 200,000 rows, as the distance from an oracle who sees every outcome, in its
 standard errors:
 
 | World | Without loss | With a quarter or so lost |

@@ -36,7 +36,8 @@ core-seconds summed over 40 sites on a busy machine. The errors are root mean sq
   fits, and gives each site's dispersion.
 - Pooling is mostly for the small sites: it more than halves their error.
 
-Curvature travels as a 16-bit Cholesky factor, so that no bytes from a site can make the pool indefinite.
+Curvature travels as a 16-bit Cholesky factor, so that no bytes from a site can make the pool indefinite. Its small
+cells were [hidden later](one-patient.md#a-rare-pair-of-traits).
 
 ## A corrupt site
 

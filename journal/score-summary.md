@@ -92,7 +92,7 @@ ratios within one run can be trusted:
 | The variance's shape from the first 524,288 rows | A second Gram matrix over every row | A fixed cost |
 
 Blocks of 8,192 rows fit the cache better than 32,768, but two threads then fought over the interpreter's lock and were
-slower than one. The pass now has no single hot spot, and fusing it in C is what is left.
+slower than one. The pass now has no single hot spot, and its sums were [later compiled](native-kernels.md).
 
 Whole studies of one site, in one process with two threads, on that table repeated to 8M rows and already ingested:
 

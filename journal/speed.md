@@ -1,5 +1,9 @@
 # Following the bottleneck
 
+This follows the work up to release 0.1.0, which is what "now" and "today's code" mean below. It goes on in
+[what a study costs a site](site-cost.md), [reading tables](reading-tables.md), [a second process](site-node.md#then-a-second-process),
+[the week's tail](week-tail.md) and [jams](jams.md).
+
 ## Where we started
 
 The commit tagged `baseline` (`eecb826`) was the first that ran a study end to end, in NumPy alone. Just before it, on a

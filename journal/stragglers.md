@@ -41,7 +41,8 @@ In a test where a third of 40 machines are six times as fast as the rest, the ol
 But **our model of the 1,000 sites did not reproduce the loss**: with four sites to a core and machines that differ fourfold, both rules
 kept 97% of patients. So the cause is inferred. The other suspect was that busy sites fell silent for 8 s, and a large network now allows 12.
 With 1,000 real processes, 42 to a core on a busy machine, the new rule named 30 stragglers, of which 26 were healthy. Version 1 still
-had 998 sites, since a round takes every answer that comes while it waits for any other.
+had 998 sites, since a round takes every answer that comes while it waits for any other. A later run on separate machines
+showed another cause: [jams](jams.md).
 
 A site that had just been found slow used to get its threefold time again in each round. It now gets 1.5 times, counted from the
 round's opening, which is enough for one that has recovered. A factor of 1 was no quicker. [The week](week-tail.md) has what that

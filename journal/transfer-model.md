@@ -1,5 +1,8 @@
 # Who borrows from whom
 
+This is method 1. Method 2 keeps the model, but replaces its limit on how far a site moves ([restraint](restraint.md)) and its
+test for odd sites ([discordant sites](discordant-sites.md)).
+
 ## The problem
 
 A 400-row hospital's own estimate is nearly useless, and the usual remedies fail in opposite ways. Pooling erases
