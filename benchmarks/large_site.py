@@ -38,7 +38,8 @@ def with_fedeffect(folder: Path, features: int) -> tuple[float, float, float, in
             time.sleep(0.02)
     if run.returncode:
         raise click.ClickException((folder / "progress.log").read_text())
-    print(f"first round after {ready_s:.1f} s")
+    if ready_s:  # a small table's first round can pass between two reports of progress
+        print(f"first round after {ready_s:.1f} s")
     effect = json.loads((folder / "result.json").read_text())["effect"]
     return effect["estimate"], effect["low"], effect["high"], peak
 

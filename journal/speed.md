@@ -9,16 +9,16 @@ This follows the work up to release 0.1.0, which is what "now" and "today's code
 The commit tagged `baseline` (`eecb826`) was the first that ran a study end to end, in NumPy alone. Just before it, on a
 busy machine, one site of 8M rows took 507 s and 335 MiB, and one of 800,000 rows took 282 s and 324 MiB. On a quiet one
 the tagged commit takes 269 s and about 160 s. So a tenth of the rows cost over half of the time: **the limit was the fixed
-work of searching for features and fitting, not the pass over the rows.** It still is. The same two sizes now take 35 and 25 s.
+work of searching for features and fitting, not the pass over the rows.** In 0.1.0 the same two sizes took 35 and 25 s, and they now take 26 and 14.
 
 [The manual](../docs/performance.md) has today's figures and the hardware. Those below were taken at the time, many of
 them on a busy machine, so compare them only within a row.
 
-## Each bottleneck, and what moved it
+## Up to 0.1.0: each bottleneck, and what moved it
 
 | Bottleneck | Change | Before and after |
 |---|---|---|
-| Bytes became floats for BLAS, and solves made a NumPy call a row | [Compiled kernels](native-kernels.md) | 171 to 35 s, on today's code |
+| Bytes became floats for BLAS, and solves made a NumPy call a row | [Compiled kernels](native-kernels.md) | 171 to 35 s, on 0.1.0's code |
 | Fixed work in the Python | Among others: both cores, keeping the leading blocks, searching few rows first. Not timed apart | 269 to 171 s, in NumPy alone |
 | Reading and sorting the table | Sort the buckets side by side | 11.1 to 7.9 s |
 | Scoring computed 4,260 features, of which 449 had a coefficient | Skip the others | 1.29 to 0.19 ms a block |
@@ -54,15 +54,38 @@ local work 0.67.
 - **That a busy machine's figures would do.** It doubled the baseline's time. It also gave reads a p99 of 80 ms with 200
   past studies and 23 ms with 50,000; a quiet machine gives 16 and 19.
 
+## From 0.1.0 to 0.2.0
+
+The week's p95 had missed on separate machines, so we started from there and not from the single study.
+
+| Bottleneck | Change | Before and after |
+|---|---|---|
+| [Queues at the largest sites](week-tail.md), and not the faults | A second process at each site, and [less work a study](site-cost.md) | A burst of eight studies: 166 to 92 s |
+| The Map round took a third of a study | [The search](term-search.md) starts on few rows and stops when it gains little | 9.1 to 3.4 core-seconds a site |
+| Reading and sorting the table | [A column at a time, eight flags to a byte](reading-tables.md) | 11.9 to 6.8 s until the first round |
+| 1,000 covariates | The same | 298 s, on another day, to 63 s |
+
+Some of that was spent on accuracy: [the probe](bias-allowance.md), a site's own terms and [the shared network](shared-network.md). The
+cold 8M-row study was down to 22 s (20.5-24.9) at `be834a3`, and is now 26 s (22.8-26.6) against 0.1.0's 36. The 22 s is from another
+table and machine, so the step back is approximate. For it the interval is half as wide as 0.1.0's. `layers` gained least, 36 to 34 s,
+since it now trains a network; its interval is an eighth to a twelfth as wide.
+
+Three things that the final measurements taught us:
+
+- **A busy machine can be the quicker one.** A Zen 4 at load 50 ran the study in 20 s, and a quiet Zen 3 in 26. Only runs that take
+  turns on one machine can be compared.
+- **Small inputs had never been set beside DoubleML.** We had quoted 17 times, from 8M rows. At 800,000 it is 4, and at 80,000 it is 1.3.
+- **The sites' work is linear in their number.** It had seemed to grow 17-fold for ten times the sites, with 1,000 processes on one
+  machine. From 40 to 400 it grows 8.5-fold; [the cost of idle nodes](site-cost.md#a-small-site) explains part of the difference.
+
 ## What is left
 
-- **The Map round** takes over a third of a study, at six sites, while the other 34 wait. Choosing those sites by a hash
-  of the question might spread a burst's load. We did not build it.
-- **The interpreter's lock.** From a ready table, one study took 15.0 s on one thread and 11.4-14.5 s on two, while two
-  processes did two studies in 15.3 s. A process for each task should raise a site's throughput by half, at a cost in memory.
-- **Wide tables.** With 1,000 covariates, 8M rows took 298 s, mostly [in reading](reading-tables.md). They now take 68 s.
-- **A killed coordinator** took the readers' p99 to 55 ms. Each reader that moves pays for a handshake.
-- **An upload** costs the coordinators [about 10 ms](coordinator-scale.md), which shows at 1,000 sites.
+- **Small tables miss ten times DoubleML's speed.** At 2,000 rows that would be 0.4 s, which is less than our imports take. At 80,000 and
+  800,000 the search is the largest part, and keeps [only 1.2 to 1.4 cores busy](site-cost.md#a-small-study-from-the-command-to-its-exit).
+- **Without a compiler nothing was gained:** 182 s (163-183), where 0.1.0 took 171 (166-180) on another table and day. We did not profile it.
+- **Reading** is a quarter of the ordinary study and over two fifths of the wide one, where [Arrow's decoding](reading-tables.md#what-is-left) is the floor.
+- **The demo's study is no quicker**, at 3.8 s against 3.6: small sites' cost is fixed, and [hardly fell](site-cost.md#a-small-site).
+- **A coordinator with 50,000 past studies** takes 9 s to start.
 
 ## How the benchmark stands in for a network
 
