@@ -9,7 +9,7 @@ This follows the work up to release 0.1.0, which is what "now" and "today's code
 The commit tagged `baseline` (`eecb826`) was the first that ran a study end to end, in NumPy alone. Just before it, on a
 busy machine, one site of 8M rows took 507 s and 335 MiB, and one of 800,000 rows took 282 s and 324 MiB. On a quiet one
 the tagged commit takes 269 s and about 160 s. So a tenth of the rows cost over half of the time: **the limit was the fixed
-work of searching for features and fitting, not the pass over the rows.** In 0.1.0 the same two sizes took 35 and 25 s, and they now take 26 and 14.
+work of searching for features and fitting, not the pass over the rows.** Just before 0.1.0 the same two sizes took 35 and 25 s, and they now take 26 and 14.
 
 [The manual](../docs/performance.md) has today's figures and the hardware. Those below were taken at the time, many of
 them on a busy machine, so compare them only within a row.
@@ -18,7 +18,7 @@ them on a busy machine, so compare them only within a row.
 
 | Bottleneck | Change | Before and after |
 |---|---|---|
-| Bytes became floats for BLAS, and solves made a NumPy call a row | [Compiled kernels](native-kernels.md) | 171 to 35 s, on 0.1.0's code |
+| Bytes became floats for BLAS, and solves made a NumPy call a row | [Compiled kernels](native-kernels.md) | 171 to 35 s, at `984fdec` |
 | Fixed work in the Python | Among others: both cores, keeping the leading blocks, searching few rows first. Not timed apart | 269 to 171 s, in NumPy alone |
 | Reading and sorting the table | Sort the buckets side by side | 11.1 to 7.9 s |
 | Scoring computed 4,260 features, of which 449 had a coefficient | Skip the others | 1.29 to 0.19 ms a block |
@@ -82,7 +82,7 @@ Three things that the final measurements taught us:
 
 - **Small tables miss ten times DoubleML's speed.** At 2,000 rows that would be 0.4 s, which is less than our imports take. At 80,000 and
   800,000 the search is the largest part, and keeps [only 1.2 to 1.4 cores busy](site-cost.md#a-small-study-from-the-command-to-its-exit).
-- **Without a compiler nothing was gained:** 182 s (163-183), where 0.1.0 took 171 (166-180) on another table and day. We did not profile it.
+- **Without a compiler nothing was gained:** 182 s (163-183), where `984fdec`, just before 0.1.0, took 171 (166-180) on another table and day. We did not profile it.
 - **Reading** is a quarter of the ordinary study and over two fifths of the wide one, where [Arrow's decoding](reading-tables.md#what-is-left) is the floor.
 - **The demo's study is no quicker**, at 3.8 s against 3.6: small sites' cost is fixed, and [hardly fell](site-cost.md#a-small-site).
 - **A coordinator with 50,000 past studies** takes 9 s to start.
