@@ -80,7 +80,7 @@ syncs, claims and news go in steps of 50 ms. The toy statistics hide one more sa
 
 ## What is left
 
-**Before that, an upload cost about 10 ms of CPU across three coordinators,** so a round of 1,000 sites took 3 to 4 s however
+**Before [that batching](#a-round-of-1000-answers), an upload cost about 10 ms of CPU across three coordinators,** so a round of 1,000 sites took 3 to 4 s however
 small its summaries are. We guessed that the claims were the cost, and batched them: about 25 to a message at that
 size. The cost barely moved (12 ms before, at 40 sites). The profile is flat, and mostly the files: each is written and
 synced three times, fetched by its own request twice, and hashed again in a thread at each step. Packing a round's small

@@ -47,7 +47,7 @@ These were reasoned through, not measured.
 
 ## A number can isolate a patient too
 
-The leverage test saw only flags. A tester took `stents`, which was 1 or 2 but 5 for one patient, with the subgroup
+The leverage test saw only flags. A later test took `stents`, which was 1 or 2 but 5 for one patient, with the subgroup
 `stents >= 2`. The number less a constant and the flag was zero for everyone else, and gave that patient's outcome
 exactly. Cosines, a square, or a product with a flag (a dose that one non-user has) do the same with no subgroup.
 
