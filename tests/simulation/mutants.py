@@ -95,6 +95,9 @@ MUTANTS = {
     "absences-unlisted": Mutant("studies", "3: marked", [(rounds, "bystanders", absences_unlisted)]),
     "coverage-rule-ignored": Mutant("studies", "3: marked", [(rounds, "decide", lambda *_: rounds.CLOSE)]),
     "readers-see-a-cached-view": Mutant("studies", "4: latest", [(Mirror, "sync", last_view)]),
+    "readers-see-a-cached-study": Mutant(
+        "studies", "4: latest", [(Mirror, "sync_study", lambda mirror, _: last_view(mirror))]
+    ),
     "acknowledge-from-one-disk": Mutant("storm", "durable", [(Term, "put", local_put)]),
     "no-write-back": Mutant("lost-race", "durable", [(Term, "_write_back", nothing)]),
     "files-not-spread": Mutant("storm", "durable", [(Replica, "_spread", nothing)]),

@@ -6,6 +6,7 @@ The fifth promise is about what leaves a site. It does not depend on faults, and
 import asyncio
 import json
 from contextlib import suppress
+from itertools import cycle
 
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.records import stage_key
@@ -32,12 +33,16 @@ class Promises:
     def __init__(self, world, declining):
         self.world, self.declining = world, declining
         self.rules, self.shown, self.reached = {}, {}, {}
+        self._as_show = cycle([True, False])
 
     async def read(self, coordinator, study, version=None):
-        """One request of a reader, as the web layer serves it."""
+        """One request of a reader, as the web layer serves it. `show` syncs one study, and the rest all."""
         before = self.reached.get(study)
         try:
-            found = await coordinator.studies.find(study, version)
+            if next(self._as_show):
+                found = await coordinator.studies.wait(study, version, wait_s=0, after=0)
+            else:
+                found = await coordinator.studies.find(study, version)
         except Denied as denied:
             self.world.check(before is None, "4: latest", f"{study} version {version} is gone: {denied}")
             return None
