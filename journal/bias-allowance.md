@@ -162,3 +162,24 @@ The worlds were used in tuning, so this flatters the method. Errors are from the
   `censored` covers 98% of 50 draws, against a ceiling of 98%. I did not halve the prior for proxies: with `warning-score`'s
   confounding beside the hidden one, the bridges had 1.9 SE of bias, and the whole prior was 1.6.
 - The probe costs 1.2 to 2 core-seconds at a site of 800,000 rows or more, and up to 3 behind a network.
+
+## The whole benchmark, and the last raise
+
+The first run of every case, at 200 draws, found what 50 draws had hidden. `tangle` had fallen from 98.5% coverage under the
+old allowance to 88%, with the same 5 SE of bias. Its sites have up to 30,000 rows, so the prior was already fading for a probe
+that few of them were large enough to run.
+
+| Prior | Draws | `tangle` | `warning-score` | `latent-curved`'s width |
+|---|---|---|---|---|
+| 6.2, fading from the first row | 200 | 88% | 92.5% | 1.48 |
+| Whole up to 25,000 rows | The same, and 300 more | 92.6% | 93.4% | 1.53 |
+| **That with 7, and 0.8 of it with proxies** | 200 new | 98.5% | 94.5% | 1.47 |
+
+The 0.8 holds studies with proxies where they were, since they covered already and had a width to meet. It is a choice made for a target.
+The raise has a price wherever confounding is nonlinear but easy: `bedside` is 1.84 times the oracle's width with 0.1 SE of bias,
+against 1.46 in release 0.1.0, and RHC 1.78 times its reference's against 1.48. We put coverage first. A measure with power at
+ordinary sizes is the open problem.
+
+The seven held-out worlds had no part in any choice. Three were run once before the last two recalibrations, and all seven once before
+this one, at both sizes; `blind-7`'s miss at 60M rows was seen then and left. The old search and allowance gave widths of 3.7, 10.6 and 9.0 in
+`blind-1` to `blind-3` at seed 0, where today's give 2.3, 1.9 and 2.7.
