@@ -58,7 +58,7 @@ a kill.
 ## On separate machines
 
 Loopback has no real partitions, and runs made one after the other meet different loads. So we ran two whole networks, one with each
-arbiter, on the same five 2-core machines for 32 minutes, and each fault struck both. [docs/promises.md](../docs/promises.md#on-separate-machines)
+arbiter, on the same five 2-core machines for 32 minutes, and each fault struck both. [outside-check](outside-check.md#both-arbiters-on-separate-machines)
 has the set-up and the table by kind. Both passed every check.
 
 These are the 32 faults in which one coordinator died, lost its disk, was paused or was cut off; 12 of them were partitions. Cells are the median

@@ -50,11 +50,64 @@ network, so that restarted sites sent summaries of a newer shape.
   site, and ended three long runs before their sweeps. Nodes now wait for room, and the nemesis finishes its record
   before it reports a crash.
 - **A return costs more than a death, and more with etcd,** which starts a new cluster for each epoch
-  ([figures](../docs/promises.md#results)). Once, two of five were cut off 2.5 s into an epoch, and no write succeeded
+  ([figures](#on-one-machine)). Once, two of five were cut off 2.5 s into an epoch, and no write succeeded
   for its first 5.5 s. Probably the cluster had not formed yet; I did not confirm it.
 
 The probe was heavier than I had planned: with 40 sites, 3,456 of 4,084 summaries were Profile rounds, mostly for studies
 that it had already cancelled. The long run on one machine therefore submits a probe every 1.5 s.
+
+## Runs of release 0.1
+
+### On one machine
+
+Five coordinators with `--hosts`, on seven cores of a busy machine that the sites and clients shared.
+
+In 30 minutes with etcd, 40 sites and five of them impaired at a time, 123 faults of all 17 kinds struck the
+coordinators. Every check passed, over 76,191 calls, 227 studies and 481 versions, of which 336 had absent sites. The 2 s
+target was missed on these crowded cores: some call took longer after 4 of 28 single deaths (worst 3.4 s), and after 14
+of 28 single returns (worst 9.2 s). A coordinator with an empty disk took up to 47 s to serve again.
+
+Each arbiter also met the same 48 faults, one run after the other, with eight sites. Every check passed in both. The
+table gives the probe's longest call in each fault, in seconds: the median, the worst, and how many were over 2 s.
+
+| Coordinators | etcd | Paxos |
+|---|---|---|
+| One dies | 0.5, 1.4 (0 of 11) | 0.5, 1.3 (0 of 11) |
+| One rejoins | 0.9, 2.3 (2 of 11) | 0.3, 1.1 (0 of 11) |
+| One is cut off, half connected or paused | 1.3, 1.8 (0 of 15) | 1.3, 2.1 (2 of 15) |
+| Two die | 0.5, 1.8 (0 of 7) | 0.3, 2.0 (0 of 7) |
+| Two rejoin | 3.1, 7.5 (5 of 7) | 0.9, 2.0 (0 of 7) |
+| Two are cut off, half connected or paused | 1.8, 2.4 (1 of 9) | 1.7, 1.9 (0 of 9) |
+
+The machine was quieter during Paxos's run: a read, which uses no arbiter, took 14 ms against 26. When both ran at once
+and the cores were saturated, one coordinator's return took over 2 s in 8 of 12 cases with etcd, and 6 of 13 with Paxos.
+
+### Both arbiters on separate machines
+
+The machines and sites are [those of the later run](../docs/promises.md#on-separate-machines). In 32 minutes, 41 faults struck the coordinators, and
+all 28 checks passed with both. With etcd there were 118,936 calls, 269 studies and 371 versions, 245 with absent sites. With Paxos there were 118,170, 243, 332 and 211.
+The table gives the probe's longest call in each fault, in seconds: the median, the worst, and in brackets how many were over 2 s. "After" is the 6 to 45 s
+that follow the fault's end.
+
+Each machine runs two networks, one with each arbiter, so both meet the same faults at the same moments, and the
+coordinators' cores are often 90-100% busy. This is an earlier build, whose clients ask no second coordinator while the first
+answers pings. That is why a slow disk costs so much here.
+
+| Fault | Times | etcd, during | Paxos, during | etcd, after | Paxos, after |
+|---|---|---|---|---|---|
+| One is killed or loses power | 13 | 1.6, 3.3 (5) | 1.2, 3.3 (3) | 1.3, 3.2 (4) | 1.4, 2.4 (2) |
+| One returns with an old or empty disk, or is replaced | 4 | 2.3, 4.1 (3) | 1.4, 2.3 (1) | 1.9, 2.6 (2) | 1.9, 2.4 (2) |
+| One is paused | 3 | 1.4, 1.8 (0) | 1.3, 1.9 (0) | 0.8, 1.0 (0) | 1.0, 1.4 (0) |
+| One is cut off | 7 | 1.3, 1.8 (0) | 1.7, 2.6 (3) | 1.0, 1.5 (0) | 1.0, 2.1 (1) |
+| One is cut off one way | 5 | 1.3, 2.2 (2) | 1.9, 3.3 (2) | 1.7, 3.9 (2) | 1.2, 2.2 (1) |
+| One has a slow disk | 5 | 13.3, 23.6 (5) | 8.5, 21.8 (4) | 1.4, 2.3 (2) | 2.0, 5.1 (2) |
+| Two are cut off | 1 | 2.3 | 2.4 | 1.9 | 1.6 |
+| Two are cut from two, and the fifth reaches all | 1 | 3.1 | 0.8 | 2.4 | 3.8 |
+| No majority for 12 s | 1 | 11.4 | 11.5 | 2.0 | 1.8 |
+| All lose power for 5 s | 1 | 12.4 | 11.3 | 2.1 | 1.7 |
+
+The arbiters cannot be told apart. On cores this busy **the 2 s target is missed,** during 10 of the first five rows' 32
+faults with etcd and 9 with Paxos. Even between faults, 18 and 9 of about 2,750 writes take over 2 s.
 
 ## A second reading
 
@@ -82,7 +135,7 @@ So it gained `--repeats`, and I read the nodes' logs to see that each part had b
 
 - **Twins cannot check a cache.** The second twin is answered from what the first stored, so they agree even if both are wrong. `--cold` runs
   each strict study again, alone in a new network.
-- **Two seeds were too few.** After three minutes sites had stored most strict answers, and faults struck little computing. The seed now moves on.
+- **Two seeds were too few.** The first large run's 19 strict studies were six distinct ones, so faults struck little computing. The seed now moves on.
 - **A refreshed table differs only in a column that no study reads,** so that the true counts and the digest stay known. That tests pins and
   rebuilding, but could not show a stale cache. For that I once replaced all of a warm network's tables by other patients. Two studies that it had
   already answered then gave the digests of a new network.
