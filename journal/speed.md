@@ -103,3 +103,18 @@ started early. Three clean runs took 23 to 30 s.
 
 At 1,000 sites we expected the 5% that we had broken to be the absent ones. With four sites to a core, healthy ones were also
 taken for stragglers, and version 1 lacked a fifth of the patients. The straggler rule assumes that a site has its cores to itself.
+
+### The full hour, and 1,000 machines
+
+[The week's model](week-tail.md) had promised a p95 of 28 s beyond a rule that needs 60% of patients, and 94 s for 90%. The real hour, at 80%,
+gave 65 s. The burst fell from 31 minutes to 22.
+
+**Reads got worse, and we had expected better.** Their p99 was 97 ms in the week and 62 ms in the burst, where 0.1.0 had given 38 and 48.
+The runs differ: this week ran for 57 of its minutes on two coordinators, and the burst got through its studies 1.4 times as fast.
+But we had also [traded CPU for freedom from the disk](coordinator-scale.md#readers-and-the-disk), on a rig whose commits were slowed to 60 ms.
+These machines sync in under a millisecond, so they paid the price and got nothing for it. The main processes used 1,750 and 2,000 CPU-s in the hour. Pending and
+published studies were equally slow to read, the load generator's own p99 was 1.4 ms, and there was no trend over the hour. That points to
+the shared event loop and the round trip to a peer's loop, but we did not profile it there. Serving reads from a process of their own is the next design to try.
+
+We rehearsed on 100 one-core machines (24 to 31 s a study) and saw nothing wrong. On 1,000, studies met their time, but two of three lost an
+eighth of the healthy patients from version 1. So the shared cores had not been the whole cause before: see [jams](jams.md).
