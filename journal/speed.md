@@ -109,7 +109,7 @@ taken for stragglers, and version 1 lacked a fifth of the patients. The straggle
 [The week's model](week-tail.md) had promised a p95 of 28 s beyond a rule that needs 60% of patients, and 94 s for 90%. The real hour, at 80%,
 gave 65 s. The burst fell from 31 minutes to 22.
 
-**Reads got worse, and we had expected better.** Their p99 was 97 ms in the week and 62 ms in the burst, where 0.1.0 had given 38 and 48.
+**Reads got worse, and we had expected better.** Their p99 was 97 ms in the week and 62 ms in the burst, where the runs above had given 38 and 48.
 The runs differ: this week ran for 57 of its minutes on two coordinators, and the burst got through its studies 1.4 times as fast.
 But we had also [traded CPU for freedom from the disk](coordinator-scale.md#readers-and-the-disk), on a rig whose commits were slowed to 60 ms.
 These machines sync in under a millisecond, so they paid the price and got nothing for it. The main processes used 1,750 and 2,000 CPU-s in the hour. Pending and
