@@ -8,18 +8,18 @@ by that term. Counts are of patients' first rows in a subsample, which can only 
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.nuisance.inputs import Cohort, Covariate, Rows
+from fedeffect.estimation.nuisance.inputs import Covariate, Recoded, Rows
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.terms import REACH, Columns, Term
-from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import Shape
-from fedeffect.exact.rows import look_up
+from fedeffect.exact.rows import Shorts, look_up
 
 Counts = NDArray[np.int64]
 
@@ -41,25 +41,11 @@ class View:
         return self.stand_in == np.arange(len(self.stand_in))
 
 
-@dataclass(frozen=True)
-class _Recoded:
-    cohort: Cohort
-    levels: dict[int, NDArray[np.int16]]
-
-    @property
-    def rows(self) -> int:
-        return self.cohort.rows
-
-    @property
-    def workspace(self) -> Workspace:
-        return self.cohort.workspace
-
-    def read(self, start: int, stop: int) -> Rows:
-        rows = self.cohort.read(start, stop)
-        codes = rows.codes.copy()
-        for covariate, table in self.levels.items():
-            look_up(table, rows.codes[covariate], codes[covariate])
-        return replace(rows, codes=codes)
+def _merged(levels: dict[int, Shorts], rows: Rows) -> Shorts:
+    codes = rows.codes.copy()
+    for covariate, table in levels.items():
+        look_up(table, rows.codes[covariate], codes[covariate])
+    return codes
 
 
 def without_rare_levels(
@@ -81,8 +67,9 @@ def without_rare_levels(
         for j, count in fewest.items()
         if count.min() < least
     }
+    merged = partial(_merged, levels)
     return [
-        replace(sample, cohort=_Recoded(sample.cohort, levels)) if levels else sample for sample in samples
+        replace(sample, cohort=Recoded(sample.cohort, merged)) if levels else sample for sample in samples
     ]
 
 

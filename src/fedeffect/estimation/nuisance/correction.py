@@ -85,7 +85,7 @@ def _corrected(design: Design, cohort: Cohort) -> Predictor:
     plan, columns, models = design.plan, design.columns, design.models
     terms = design.terms + seeded_terms(columns, plan.seeded(len(design.learned)), plan.problem.seed)
     head, whole = columns.compile(design.terms), columns.compile(terms)
-    guides = [m for m, model in enumerate(models) if model.guides]
+    guides = list(design.plan.problem.guides)
     control = np.array([-1 if columns.arm in term else 1 for term in terms])
     folds = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
 

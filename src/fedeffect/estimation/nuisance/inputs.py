@@ -1,6 +1,7 @@
 """What the nuisance models are told about a study, and how they read a site's rows."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from typing import Literal, Protocol
 
 import msgspec
@@ -58,6 +59,11 @@ class Problem(msgspec.Struct, frozen=True):
     features: int | None
     seed: int
 
+    @property
+    def guides(self) -> tuple[int, ...]:
+        """The places of the models that guide the map."""
+        return tuple(m for m, model in enumerate(self.models) if model.guides)
+
 
 @dataclass(frozen=True)
 class Rows:
@@ -84,3 +90,23 @@ class Cohort(Protocol):
     def workspace(self) -> Workspace: ...
 
     def read(self, start: int, stop: int) -> Rows: ...
+
+
+@dataclass(frozen=True)
+class Recoded:
+    """The same cohort, with each block's codes replaced by a function of the block."""
+
+    cohort: Cohort
+    codes: Callable[[Rows], NDArray[np.int16]]
+
+    @property
+    def rows(self) -> int:
+        return self.cohort.rows
+
+    @property
+    def workspace(self) -> Workspace:
+        return self.cohort.workspace
+
+    def read(self, start: int, stop: int) -> Rows:
+        rows = self.cohort.read(start, stop)
+        return replace(rows, codes=self.codes(rows))

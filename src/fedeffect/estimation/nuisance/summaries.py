@@ -105,7 +105,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
 
 def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Arrays) -> Draft:
     plan, columns = design.plan, design.columns
-    guides = tuple(m for m, model in enumerate(design.models) if model.guides)
+    guides = design.plan.problem.guides
     sample = Sample(cohort, guides, rows := min(cohort.rows, search_rows(plan.problem)))
     room = Room(*map(min, search_room(columns, rows, limits), plan.room))
     parts = tuple(Part(name, math.prod(shape), rows) for name, shape in room.shapes(columns).items())

@@ -23,7 +23,7 @@ _READ_ROWS = 16 * BATCH_ROWS
 def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> Draft:
     """The weights after this site's steps, or zeros if it has too few rows to send them."""
     course, columns = deep.course, Columns(problem.covariates)
-    guides = tuple(m for m, model in enumerate(problem.models) if model.guides)
+    guides = problem.guides
     # An indicator has a weight in each first unit, so it must hold for enough patients for them all.
     least = max(limits.min_cell, math.ceil(course.units[0] * limits.rows_per_entry))
     (sample,) = without_rare_levels([Sample(cohort, guides, course.rows)], problem.covariates, least)

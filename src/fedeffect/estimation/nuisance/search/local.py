@@ -7,13 +7,13 @@ never leave the site.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
 from fedeffect.estimation.nuisance.basis import ladder_terms
 from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT, Cohort, Covariate, Rows
+from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT, Cohort, Covariate, Recoded, Rows
 from fedeffect.estimation.nuisance.plan import fit_rows, search_rows
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample
 from fedeffect.estimation.nuisance.search.choose import renew
@@ -21,10 +21,10 @@ from fedeffect.estimation.nuisance.search.grow import additive, by_relevance, st
 from fedeffect.estimation.nuisance.search.offers import Scope
 from fedeffect.estimation.nuisance.search.state import State
 from fedeffect.estimation.nuisance.terms import LONGEST_RULE, Columns, Room, Term, column
-from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
+from fedeffect.exact.rows import Shorts
 
 LEAST_ROWS = 20_000
 
@@ -35,28 +35,10 @@ _ROOM = Room(200, 0, 0)
 _SCALE = 0.75 * CODE_UNIT  # codes to a unit of a predictor
 
 
-@dataclass(frozen=True)
-class _Extended:
-    """A cohort with its linear predictors, about their centres, as further covariates."""
-
-    cohort: Cohort
-    predictors: Callable[[Rows], Floats]
-    centres: Floats
-
-    @property
-    def rows(self) -> int:
-        return self.cohort.rows
-
-    @property
-    def workspace(self) -> Workspace:
-        return self.cohort.workspace
-
-    def read(self, start: int, stop: int) -> Rows:
-        rows = self.cohort.read(start, stop)
-        codes = np.rint((self.predictors(rows) - self.centres[:, None]) * _SCALE).clip(
-            -CODE_LIMIT, CODE_LIMIT
-        )
-        return replace(rows, codes=np.vstack([rows.codes, codes.astype(np.int16)]))
+def _extended(predictors: Callable[[Rows], Floats], centres: Floats, rows: Rows) -> Shorts:
+    """The codes, with the linear predictors about their centres as further covariates."""
+    codes = np.rint((predictors(rows) - centres[:, None]) * _SCALE).clip(-CODE_LIMIT, CODE_LIMIT)
+    return np.vstack([rows.codes, codes.astype(np.int16)])
 
 
 def own_terms(design: Design, cohort: Cohort, predictors: Callable[[Rows], Floats]) -> tuple[Term, ...]:
@@ -64,9 +46,9 @@ def own_terms(design: Design, cohort: Cohort, predictors: Callable[[Rows], Float
     plan, problem = design.plan, design.plan.problem
     if cohort.rows < LEAST_ROWS or not plan.learned or plan.rows <= min(cohort.rows, fit_rows(problem)):
         return ()
-    guides = tuple(m for m, model in enumerate(problem.models) if model.guides)
+    guides = problem.guides
     leading = predictors(cohort.read(0, BLOCK_ROWS))
-    extended = _Extended(cohort, predictors, total(leading) / leading.shape[1])
+    extended = Recoded(cohort, partial(_extended, predictors, total(leading) / leading.shape[1]))
     sample = Sample(extended, guides, min(cohort.rows, search_rows(problem)))
     trial = sample.first(_TRIAL_ROWS)
     if trial.known.min() < LEAST_ROWS // 4:
