@@ -13,7 +13,7 @@ from fedeffect.exact.message import Message, sha256
 from fedeffect.study.model import Question
 
 CURVE_POINTS = 10
-METHOD = 2
+METHOD = 3
 """Raised by any change to a bit or a word of an estimate. Older methods must then stay computable."""
 
 
