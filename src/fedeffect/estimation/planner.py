@@ -11,10 +11,11 @@ from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.consensus import agree
 from fedeffect.estimation.cohort.encoded import problem
 from fedeffect.estimation.cohort.profile import read_profile
+from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.protocol import Step
 from fedeffect.estimation.proximal import bridge_round
 from fedeffect.estimation.proximal.terms import plan_kinds
-from fedeffect.estimation.request import METHOD, Header, header_of
+from fedeffect.estimation.request import Header, header_of
 from fedeffect.estimation.score.basis_plan import plan_basis
 from fedeffect.exact.message import Message
 from fedeffect.study.model import Question

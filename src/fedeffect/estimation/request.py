@@ -7,14 +7,13 @@ from typing import Literal
 import msgspec
 
 from fedeffect.estimation.cohort.encoding import Encoding
+from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.score.basis import Basis
 from fedeffect.estimation.score.basis_plan import BasisPlan
 from fedeffect.exact.message import Message, sha256
 from fedeffect.study.model import Question
 
 CURVE_POINTS = 10
-METHOD = 3
-"""Raised by any change to a bit or a word of an estimate. Older methods must then stay computable."""
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):

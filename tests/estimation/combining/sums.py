@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.request import METHOD
+from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.transfer.evidence import Sums
 
 NAMED = 3

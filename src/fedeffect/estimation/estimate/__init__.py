@@ -2,6 +2,6 @@
 
 from fedeffect.estimation.estimate.assemble import PredictionError, combine, predict
 from fedeffect.estimation.estimate.types import Estimate, Interval
-from fedeffect.estimation.request import METHOD
+from fedeffect.estimation.methods import METHOD
 
 __all__ = ["METHOD", "Estimate", "Interval", "PredictionError", "combine", "predict"]

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.methods import JOINT_DISCORD
 from fedeffect.estimation.score.moments import Effect
 from fedeffect.estimation.transfer.evidence import Flags
 from fedeffect.estimation.transfer.posterior import Borrowing
@@ -43,7 +44,7 @@ def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discord:
     beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error
     suspect = beyond_chance & (gap > MARGIN * unit + allowance)
     dissent = (borrowing.family > 0) & (np.abs(borrowing.effect - borrowing.implied) > MARGIN * unit)
-    if evidence.method == 1:
+    if not JOINT_DISCORD.applies(evidence.method):
         unlike = _surprising(borrowing, suspect)
         return Discord(unlike, _is_minority(unlike | dissent, evidence.rows))
     stray = borrowing.stray

@@ -14,6 +14,7 @@ import numpy as np
 from fedeffect.estimation.estimate.discord import Discord, judge
 from fedeffect.estimation.estimate.intervals import UPPER_95, around, interval, reach, spanning, within
 from fedeffect.estimation.estimate.types import Interval
+from fedeffect.estimation.methods import JOINT_DISCORD
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.moments import Effect, pooled
 from fedeffect.estimation.score.view import SiteSums
@@ -43,7 +44,7 @@ class Network:
         stacked = _stack(request, ordered)
         borrowing = borrow(stacked)
         discord = judge(borrowing, [site.everyone for site in ordered])
-        if request.method > 1 and (out := discord.discordant).any():
+        if JOINT_DISCORD.applies(request.method) and (out := discord.discordant).any():
             # A discordant site that sways the sound ones also sways what replaces it.
             swaying = out & (np.max(np.abs(borrowing.weights()[~out]), 0) > _LEAST_SWAY)
             borrowing = borrow(stacked, barred=swaying) if swaying.any() else borrowing

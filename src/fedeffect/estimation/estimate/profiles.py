@@ -9,6 +9,7 @@ import numpy as np
 from fedeffect.estimation.estimate.intervals import around, spanning, with_bias
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.types import Heterogeneity, Interval, ModifierPoint
+from fedeffect.estimation.methods import OFF_BASIS
 from fedeffect.estimation.score import off_basis
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.estimation.transfer.curve import (
@@ -112,7 +113,8 @@ def _pool(network: Network, sites: Sequence[SiteSums]) -> Pooled | None:
     if not parts:
         return None
     gram, pull, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))
-    return Pooled(gram, pull, noise, bias, named, _missed(sites) if network.request.method > 1 else 0.0)
+    missed = _missed(sites) if OFF_BASIS.applies(network.request.method) else 0.0
+    return Pooled(gram, pull, noise, bias, named, missed)
 
 
 def _missed(sites: Sequence[SiteSums]) -> float:

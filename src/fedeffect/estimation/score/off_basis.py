@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.encoded import Block
 from fedeffect.estimation.disclosure import coarse
+from fedeffect.estimation.methods import OFF_BASIS
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_UNIT
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.basis import LARGEST, UNIT, Basis
@@ -48,7 +49,7 @@ class Scored:
 
 def grids(request: ScoreRequest) -> list[tuple[int, ...]]:
     """Each grid's covariates: a number alone, or any two. Modifiers that were listed first come first."""
-    if request.method == 1:
+    if not OFF_BASIS.applies(request.method):
         return []
     terms = [term for term in request.basis.terms if term.kind != "subgroup"]
     sources = list(dict.fromkeys(term.source for term in terms))

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.methods import LEAST_SPREAD
 from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, Evidence, median
 from fedeffect.estimation.transfer.families import Families, Forecast, fit_families, forecast
 from fedeffect.estimation.transfer.kinship import family_priors
@@ -71,7 +72,7 @@ def sweep(evidence: Evidence, guess: Guess) -> Model:
     gain = _log_likelihood(evidence, predicted, grid) - now[..., None]
     belief = shares(total(site_spread_likelihood(log_core, log_tail, gain), -2) + log(spread_prior()))
     spread = exp(total(belief * log(grid)))
-    if evidence.method > 1:
+    if LEAST_SPREAD.applies(evidence.method):
         spread = np.maximum(spread, _least_spread(evidence, predicted))
     # Judge again: a core chosen under a wide spread would let odd sites donate under a narrow one.
     then, next_core, _, log_evidence = _judge(evidence, guess, predicted, spread)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.methods import STEIN_RESTRAINT
 from fedeffect.estimation.transfer.evidence import LEVEL, Evidence, Flags, Sums, weigh_evidence
 from fedeffect.estimation.transfer.families import unknown_mix
 from fedeffect.estimation.transfer.logspace import log_add, log_total, shares
@@ -131,7 +132,7 @@ def borrow(sums: Sums, barred: Flags | None = None) -> Borrowing:
     allowed = allowed_share(evidence, move, lean)
     effect = evidence.own + allowed * move
     variance = MARGIN * total(cautious * (variances + (effects - effect) * (effects - effect)), 0)
-    if evidence.method > 1:  # a restrained site keeps the part of its own noise that it could not shed
+    if STEIN_RESTRAINT.applies(evidence.method):
         variance = np.maximum(variance, MARGIN * (1 - allowed * lean) * evidence.variance)
 
     best, unit = shrinkages[0], evidence.scaling.unit

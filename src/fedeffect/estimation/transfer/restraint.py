@@ -7,6 +7,7 @@ than chance would. So each third of the sites, by size, borrows less once it doe
 
 import numpy as np
 
+from fedeffect.estimation.methods import STEIN_RESTRAINT
 from fedeffect.estimation.transfer.evidence import Evidence
 from fedeffect.exact.maths import Floats, total
 
@@ -24,7 +25,7 @@ That is the widest bound found which keeps its error within 1.1 times site-alone
 def allowed_share(evidence: Evidence, move: Floats, lean: Floats) -> Floats:
     """The share of `move` that each site may make. `lean` is the weight that it put on its prediction."""
     error = np.sqrt(evidence.variance)
-    if evidence.method == 1:
+    if not STEIN_RESTRAINT.applies(evidence.method):
         limit = min(max(evidence.sites / 6, 0.5), MOST_MOVE) * error
     else:
         gap = np.abs(move) / np.maximum(lean, 1e-100)

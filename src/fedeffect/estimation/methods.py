@@ -1,0 +1,30 @@
+"""What each method does that the one before it did not.
+
+A published estimate must recompute bit for bit, so a change to a bit or a word of one opens a new method,
+and the older ones stay computable. Code asks this table, and never compares a method's number itself.
+"""
+
+from dataclasses import dataclass
+
+METHOD = 3
+"""The newest, which every new study uses."""
+
+
+@dataclass(frozen=True)
+class Change:
+    since: int
+
+    def applies(self, method: int) -> bool:
+        return method >= self.since
+
+
+JOINT_DISCORD = Change(2)
+"""Sites are judged together, and a discordant one that sways the rest is kept out of what replaces it."""
+LEAST_SPREAD = Change(2)
+"""While the families are fitted, the spread stays wide enough to hold the middle site."""
+STEIN_RESTRAINT = Change(2)
+"""Each third of the sites borrows less if it misses its predictions, and keeps the noise it did not shed."""
+OFF_BASIS = Change(2)
+"""Sites measure how much of the effect's variation the basis misses, and profiles allow for it."""
+
+# Method 3
