@@ -20,6 +20,7 @@ from aiohttp import web
 
 from fedeffect import ledger
 from fedeffect.coordinator.notebook import BackgroundNotebook
+from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.settings import Settings, read_settings
@@ -28,7 +29,7 @@ from fedeffect.coordinator.web.door import Door
 from fedeffect.coordinator.web.handlers import Handlers
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.pages import Pages
-from fedeffect.coordinator.workers import Pool, Workers
+from fedeffect.coordinator.workers import Workers
 from fedeffect.wire.home import Home, HomeError, Replica
 from fedeffect.wire.logs import log_as_json
 from fedeffect.wire.room import run_with_room

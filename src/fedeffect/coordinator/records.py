@@ -91,6 +91,11 @@ class Round(msgspec.Struct, frozen=True):
     asked: tuple[str, ...] | None
     final: bool
 
+    @property
+    def counts_cohorts(self) -> bool:
+        """Whether every site is asked, and its answer tells its cohort's size or why it has none."""
+        return self.final or self.step == "profile"
+
 
 class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """`age_s` is the time since submission that coordinators have seen pass, on their own timers.

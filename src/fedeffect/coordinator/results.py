@@ -9,10 +9,11 @@ from pathlib import Path
 import msgspec
 
 from fedeffect.coordinator import jobs, rounds
+from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.study_desk import Found
-from fedeffect.coordinator.workers import Pool, file_paths
+from fedeffect.coordinator.workers import file_paths
 from fedeffect.wire.api import SiteCount
 
 FILE_CACHE_BYTES = 256 << 20

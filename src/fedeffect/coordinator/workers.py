@@ -2,77 +2,33 @@
 
 import asyncio
 import logging
-import multiprocessing
-import os
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
 from typing import Any, TypeVar
 
 from fedeffect import estimation
 from fedeffect.coordinator import jobs
 from fedeffect.coordinator.compute import ComputeError, Plan
+from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.records import Round
 from fedeffect.estimation.protocol import BadSummary, Bystander
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.ledger import Ledger, MissingFile, Unavailable
-from fedeffect.study.model import Question
+from fedeffect.study.model import Question, StudyError
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-REQUEST_CACHE_BYTES = 128 << 20
-PLAN_CACHE_BYTES = 256 << 20
-ESTIMATE_CACHE_BYTES = 64 << 20
+REQUEST_CACHE_BYTES = 32 << 20
+PLAN_CACHE_BYTES = 32 << 20
+ESTIMATE_CACHE_BYTES = 16 << 20
 SIZES_CACHED = 10_000
-AFTER_DEATH_S = 2.0
-"""So that a job which exhausts memory is not started again several times a second."""
 DEATHS_IN_A_ROW = 5
 """A coordinator with no other to take its studies over then fails them, rather than try for ever."""
 FILES_AT_ONCE = 16
 QUICK_CHECK_BYTES = 64 << 10
 """A summary this small is checked in about a millisecond, and a trip to a thread would cost as much."""
-
-
-class Pool:
-    """Worker processes, started as they are needed, and again if one dies."""
-
-    def __init__(self, size: int) -> None:
-        # After kill -9, multiprocessing's helper tidies up, and would say so in the middle of a JSON log.
-        os.environ.setdefault("PYTHONWARNINGS", "ignore:resource_tracker")
-        self._size = size
-        self.deaths = 0
-        """Since a job last succeeded."""
-        self._executor = self._new()
-
-    def warm(self) -> None:
-        self._executor.submit(os.getpid)
-
-    async def run(self, job: Callable[..., T], *arguments: Any) -> T:
-        executor = self._executor
-        try:
-            result = await asyncio.wrap_future(executor.submit(job, *arguments))
-        except BrokenProcessPool as error:
-            if executor is self._executor:
-                log.error("a worker process died; is this machine short of memory?")
-                self._executor, self.deaths = self._new(), self.deaths + 1
-            await asyncio.sleep(AFTER_DEATH_S)
-            raise Unavailable("a worker process died") from error
-        except (OSError, MemoryError) as error:
-            raise Unavailable(f"a worker could not finish: {error!r}") from error
-        self.deaths = 0
-        return result
-
-    def close(self) -> None:
-        """Jobs have no effect until a stage is written, so nothing is lost by ending them."""
-        for child in multiprocessing.active_children():
-            child.kill()
-        self._executor.shutdown(cancel_futures=True)
-
-    def _new(self) -> ProcessPoolExecutor:
-        return ProcessPoolExecutor(self._size, multiprocessing.get_context("spawn"), jobs.begin)
 
 
 class Workers:
@@ -147,6 +103,8 @@ class Workers:
             if self._pool.deaths >= DEATHS_IN_A_ROW and len(self._ledger.status().replicas) == 1:
                 raise ComputeError("the coordinator's workers keep dying; is it short of memory?") from error
             raise
+        except StudyError:
+            raise
         except Exception as error:
             log.exception("the statistics failed")
             raise ComputeError(str(error) or type(error).__name__) from error
@@ -175,7 +133,7 @@ def _inspect(round: Round, request: Message, site: str, content: bytes) -> int |
     try:
         summary = Message.decode(content)
         estimation.check_summary(request, site, summary)
-        return estimation.cohort_rows(summary) if round.final or round.number == 1 else None
+        return estimation.cohort_rows(summary) if round.counts_cohorts else None
     except (BadSummary, MemoryError):
         raise
     except Exception as error:  # the bytes are a stranger's, so whatever they trip is their fault

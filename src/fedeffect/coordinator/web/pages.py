@@ -5,11 +5,11 @@ from aiohttp import web
 
 from fedeffect.console import pages
 from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.web.call import Call, Handler, content
-from fedeffect.coordinator.workers import Pool
 from fedeffect.wire import api
 
 PAGE_CACHE_BYTES = 64 << 20
