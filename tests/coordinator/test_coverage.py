@@ -183,6 +183,31 @@ def test_a_rule_that_cannot_be_met_fails_at_once_with_the_cause(simulated, rule,
         assert cause in status.reason and f"s5: {ONE_ARM.reason}" in status.reason
 
 
+def test_a_site_with_no_such_patients_counts_neither_way_unless_it_is_required(simulated):
+    @simulated
+    async def _(net):
+        none = api.Refusal(status="not_estimable", reason="It has no eligible patients.", cohort_rows=0)
+        await net.start(FIVE | {name: {"rows": 1000, "refusal": none} for name in ("s3", "s4", "s5")})
+        every = {"min_site_share": 1.0, "min_patient_share": 1.0}
+        study = await net.analyst.submit("every", coverage=every)
+        assert (await net.analyst.until(study)).state == "published"
+        assert [site["site"] for site in (await net.analyst.result(study))["bystanders"]] == [
+            "s3",
+            "s4",
+            "s5",
+        ]
+        status = await net.analyst.until(
+            await net.analyst.submit("s5", coverage=every | {"required": ["s5"]})
+        )
+        assert status.state == "failed" and "it requires s5" in status.reason
+        net.sites["s2"].stop()
+        study = await net.analyst.submit(
+            "half", coverage={"min_site_share": 0.6, "min_patient_share": 0.1, "wait_s": 0}
+        )
+        await asyncio.sleep(30)
+        assert (await net.analyst.status(study)).waiting_for == ("s2",)
+
+
 def test_a_withdrawn_site_is_listed_in_old_studies_and_left_out_of_new_ones(simulated):
     @simulated
     async def _(net):

@@ -56,7 +56,7 @@ def decide(
     """
     silent = {site for site in asked(round, seats) if site not in answers}
     rows = _rows(seats, answers)
-    if round.final or round.number == 1:
+    if round.counts_cohorts:
         refused = {site: a.refusal.reason for site, a in answers.items() if a.refusal is not None}
         if shortfall := _shortfall(rule, rows, refused):
             return Verdict("fail", f"The coverage rule cannot be met: {shortfall}. {_causes(refused)}")
@@ -67,7 +67,7 @@ def decide(
     if round.final:
         met = _shortfall(rule, rows, silent | refused.keys()) is None
         return CLOSE if met and age_s >= rule.wait_s else WAIT
-    if round.number == 1 and len(refused) == len(answers):
+    if round.counts_cohorts and len(refused) == len(answers):
         return WAIT
     heard = _share(sum(rows.values()) - sum(rows[site] for site in silent), sum(rows.values()))
     return CLOSE if heard >= min(rule.min_patient_share, PLANNING_SHARE) else WAIT
@@ -124,15 +124,19 @@ def _share(part: int, whole: int) -> float:
 
 
 def _shortfall(rule: Coverage, rows: Mapping[str, int], without: Collection[str]) -> str | None:
-    """How the rule is broken if just these sites do not contribute."""
+    """How the rule is broken if just these sites do not contribute.
+
+    A site that is known to have too few eligible patients to count is no part of the share of sites.
+    """
     sites = len(rows) - len(without)
+    counted = sites + sum(rows[site] > 0 for site in without)
     patients = _share(sum(n for site, n in rows.items() if site not in without), sum(rows.values()))
     if sites == 0:
         return "no site can contribute"
     if required := [site for site in rule.required if site in without]:
         return f"it requires {some_of(required, MAX_NAMED)}"
-    if sites / len(rows) < rule.min_site_share:
-        return f"{sites} of {len(rows)} sites can contribute, and min_site_share is {rule.min_site_share:g}"
+    if sites / counted < rule.min_site_share:
+        return f"{sites} of {counted} sites can contribute, and min_site_share is {rule.min_site_share:g}"
     if patients < rule.min_patient_share:
         return (
             f"the sites that can contribute hold {math.floor(patients * 1000) / 10:g}% of patients, "
