@@ -30,12 +30,13 @@ def test_stored_versions_stand_and_unfinished_studies_finish(archive, tmp_path):
     ):
         effects = []
         for title, before in studies.items():
-            study, version = before["study"], 2 if title == "late" else 1
-            result = client.wait(study, after=version - 1, timeout_s=PATIENCE_S, progress=False)
+            study = before["study"]
+            result = client.wait(study, after=1, timeout_s=PATIENCE_S, progress=False)
             assert (result.state, result.status.closed) == ("published", True), (title, result.status)
-            assert all(site.summary for site in result.estimate.sites), (title, result.estimate.sites)
-            assert audited(study, version) == result.publication.digest
+            absent = [site.status for site in result.estimate.sites if not site.summary]
+            assert absent == ["absent"] * (title == "late"), (title, result.estimate.sites)
+            assert audited(study, 1) == result.publication.digest
             if before["digest"]:
-                assert audited(study, 1) == before["digest"]
+                assert result.publication.digest == before["digest"]
             effects.append(result.estimate.effect)
     assert all(effects[0].low < effect.estimate < effects[0].high for effect in effects)

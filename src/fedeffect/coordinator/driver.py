@@ -16,6 +16,7 @@ from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import DiskFull, MissingFile, Unavailable
+from fedeffect.wire.api import PROTOCOL
 
 log = logging.getLogger(__name__)
 
@@ -86,7 +87,9 @@ class Driver:
             action, holds_place = None, not live.published
             if not parts.mirror.is_current(live):
                 pass
-            elif live.stage.round is None:
+            elif live.published and live.stage.format < PROTOCOL:
+                action = partial(parts.stages.end, live)  # no site answers its request any more
+            elif live.stage.round is None or live.stage.format < PROTOCOL:
                 queued.append(live)
                 continue
             elif live.published:
@@ -104,7 +107,7 @@ class Driver:
         line = ((live.id, live.submitted.owner) for live in queued)
         for study in admission.admit(line, running, parts.settings.running_studies):
             live = parts.mirror.live[study]
-            due.append((live, self._advance(live)))
+            due.append((live, partial(parts.stages.begin, live)))
         self._take_turns(due if parts.gossip.may_drive() else [], time)
         parts.board.prune(parts.mirror.is_over, time)
 

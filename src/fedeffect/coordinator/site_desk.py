@@ -129,7 +129,7 @@ class SiteDesk:
         mirror = self._mirror
         registered = site in mirror.roster.sites and site not in mirror.roster.withdrawn
         wanted = [live for live in mirror.live.values() if site in live.silent] if registered else []
-        wanted = [live for live in wanted if live.stage.format <= poll.protocol]
+        wanted = [live for live in wanted if live.stage.format == poll.protocol]
         wanted.sort(key=lambda live: (live.published, live.submitted.place))
         tasks = tuple(live.task(site) for live in wanted[: api.MAX_TASKS])
         finished = tuple(study for study in poll.pinned if self._is_finished(site, study))

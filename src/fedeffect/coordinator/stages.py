@@ -6,7 +6,8 @@ keeps one.
 
 import asyncio
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import AsyncIterator, Collection, Mapping
+from contextlib import asynccontextmanager
 from contextvars import ContextVar
 
 import msgspec
@@ -34,15 +35,19 @@ class Stages:
     def __init__(self, ledger: Ledger, compute: Compute, roster: Roster) -> None:
         self._ledger, self._compute, self._roster = ledger, compute, roster
 
+    async def begin(self, live: Live) -> None:
+        """Open the first round, of a queued study or of one that an earlier release left unfinished."""
+        async with self._failing(live):
+            await self._open(live, live.submitted.roll, await self._compute.first(live.study.question()))
+
     async def advance(self, live: Live, answers: Mapping[str, Answer], outdated: Collection[str]) -> None:
-        """Close the open round, if there is one, with exactly these answers."""
+        """Close the open round with exactly these answers."""
         seats = rounds.close(live.seats, answers, self._roster.extract_dates())
         round = live.stage.round
+        assert round is not None
         _closing.set((now(), len(answers), len(live.silent - answers.keys())))
-        try:
-            if round is None:
-                await self._open(live, live.stage.roll, await self._compute.first(live.study.question()))
-            elif live.submitted.dry_run:
+        async with self._failing(live):
+            if live.submitted.dry_run:
                 await self._count(live, seats, outdated)
             elif round.final:
                 await self._publish(live, round, seats, outdated)
@@ -51,6 +56,12 @@ class Stages:
             else:
                 plan = self._compute.next(round, rounds.summaries(seats))
                 await self._open(live, *await asyncio.gather(self._put_roll(seats), plan))
+
+    @asynccontextmanager
+    async def _failing(self, live: Live) -> AsyncIterator[None]:
+        """Ends the study on an error that every coordinator would meet."""
+        try:
+            yield
         except ComputeError as error:
             await self.end(live, f"The summaries could not be combined: {error}")
         except StudyError as error:

@@ -12,11 +12,11 @@ from msgspec import Meta
 Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
 
-PROTOCOL = 2
+PROTOCOL = 3
 """Raised by any release whose requests or summaries the one before could refuse or misread.
 
-A node reads those of every earlier protocol, but writes only its own. So a site gets no request of a later
-protocol than its own, and sends no summary while a coordinator has an earlier one. Both only wait.
+A site answers only requests of its own protocol, and waits while the coordinators have another. A study that
+an earlier protocol left unfinished is planned afresh. Its published versions stand, and can still be audited.
 """
 
 MAX_JSON_BYTES = 1 << 20
