@@ -84,7 +84,8 @@ class Driver:
         due: list[tuple[Live, Action]] = []
         queued, running, slow = [], [], parts.presence.slow_sites(time)
         for live in parts.mirror.live.values():
-            action, holds_place = None, not live.published
+            action: Action | None = None
+            holds_place = not live.published
             if not parts.mirror.is_current(live):
                 pass
             elif live.published and live.stage.format < PROTOCOL:
