@@ -11,7 +11,6 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -20,11 +19,9 @@ import click
 import threadpoolctl
 
 from fedeffect import estimation, synth
-from fedeffect.estimation.cohort.absent import WithBlanks
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local.inprocess import run_study
-from fedeffect.site.row_sets import row_sets
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.source import Source
 from fedeffect.study.parse import parse_study
@@ -69,19 +66,10 @@ def timed(name: str, work: Callable[[], bytes]) -> float:
 
 
 def one_study(rounds: list[Message], table: Snapshot, workspace: Workspace, skip: tuple[str, ...]) -> float:
-    def sketches() -> bytes:
-        question, rows = estimation.question_of(rounds[0]), table
-        with suppress(ImportError):  # as at older commits
-            from fedeffect.estimation.cohort.common import Common
-
-            rows = WithBlanks(table, question, Common.of(table, workspace))
-        return row_sets(question, rows).cohort.both.name
-
     def summary(request: Message) -> bytes:
         return estimation.answer(request, SITE, table, Limits(), workspace).summary.encode()
 
-    steps = [("sketches", sketches)]
-    steps += [
+    steps = [
         (each.meta.get("nuisance", {}).get("task", "profile"), partial(summary, each)) for each in rounds
     ]
     return sum(timed(name, work) for name, work in steps if name not in skip)

@@ -8,7 +8,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-
 from benchmarks.differencing import IST_STUDIES, ist_sites, large_enough
 
 FEW = 11

@@ -10,10 +10,9 @@ from fedeffect.exact.message import Message
 from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.gate import Answer, Gate, Refusal
-from fedeffect.site.history import Clearance, History, Released
+from fedeffect.site.outbox import Outbox
 from fedeffect.site.policy import Columns, Policy, open_policy
 from fedeffect.site.release_log import ReleaseLog, read_log
-from fedeffect.site.sketch import EMPTY
 from fedeffect.study.check import Offer
 from fedeffect.study.memory import MemoryTable
 from fedeffect.wire import api
@@ -36,9 +35,8 @@ def gate(tmp_path, database):
 def answer(tmp_path):
     request = estimation.first_step(question()).request
     draft = estimation.answer(request, SITE, MemoryTable.of(patients()), Limits(), Workspace(tmp_path))
-    clearance = Clearance("cleared", frozenset(), (Released(EMPTY),))
     return lambda **changes: Answer(
-        TASK, "pin", request, clearance, "key", dataclasses.replace(draft, **changes)
+        TASK, "pin", request, Limits(), "key", dataclasses.replace(draft, **changes)
     )
 
 
@@ -48,7 +46,7 @@ def test_a_sound_summary_is_logged_and_remembered(gate, answer, database, tmp_pa
     assert [(e.kind, e.study, e.analyst, e.bytes) for e in read_log(tmp_path / "log")] == [
         ("summary", "s", "ann", len(parcel.body))
     ]
-    assert History(database).clearance("cleared")
+    assert Outbox(database).answer("key") == parcel.body
 
 
 @pytest.mark.parametrize(
@@ -66,7 +64,7 @@ def test_a_summary_that_breaks_a_limit_becomes_a_refusal(gate, answer, database,
     parcel = gate.release(answer(**changes), open_policy())
     assert msgspec.json.decode(parcel.body, type=api.Refusal).status == "declined"
     assert [entry.kind for entry in read_log(tmp_path / "log")] == ["refusal"]
-    assert History(database).clearance("cleared") is None
+    assert Outbox(database).answer("key") is None
 
 
 def test_a_column_is_checked_in_its_role(gate, answer):

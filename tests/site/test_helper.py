@@ -77,7 +77,7 @@ async def test_the_helper_drafts_every_round_as_the_node_would(site, busy, tmp_p
         if step.final:
             break
         step = estimation.next_step(step, dict.fromkeys(step.asked or (SITE, "twin"), ours.summary))
-    with pytest.raises(NotEstimable, match="fewer than 11 eligible"):
+    with pytest.raises(NotEstimable, match="no eligible patients, or fewer than 11"):
         nobody = first_step(question(cohort="n < 0")).request
         busy.answer(nobody, SITE, snapshot, limits, Workspace(tmp_path))
 

@@ -1,19 +1,12 @@
 """The site's guards with real coordinators, as an analyst sees them."""
 
 import shutil
-from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 
-from benchmarks.differencing import IST_STUDIES, ist_sites, large_enough
-from fedeffect.site.database import Database
-from fedeffect.site.differencing import clear
-from fedeffect.site.history import History
-from fedeffect.site.policy import Release
 from tests.end_to_end.hospitals import table, write_sites, write_study
 from tests.end_to_end.network import Network, eventually
-from tests.machine import STROKE_TRIAL, needs_public_data
 
 WAITS_FOR_ALL = {"min_patient_share": 0.5, "required": ["st_marys"], "wait_s": 600}
 
@@ -30,20 +23,19 @@ def network(tmp_path):
         yield running
 
 
-def test_a_second_study_cannot_single_out_a_patient(network, tmp_path):
-    def submit(expect=0, **changes):
-        return network.json("submit", write_study(tmp_path / "s.toml", **changes), "--wait", expect=expect)
+def test_a_study_near_an_earlier_one_is_answered_and_changes_no_digest(network, tmp_path):
+    def submit(**changes):
+        return network.json("submit", write_study(tmp_path / "s.toml", **changes), "--wait")
 
     first = submit()
-    assert submit(title="Again")["digest"] == first["digest"]
     for change in (
         {"cohort": "n <> 5"},
         {"treatment": "early = 1 OR n < 9"},
         {"outcome": "readmitted OR n < 9"},
     ):
-        assert submit(expect=1, **change)["state"] == "failed"
-    subgroup = submit(subgroups={"old": "age >= 70 OR n < 9"})["subgroups"]["old"]
-    assert not subgroup or (subgroup["rows"], len(subgroup["omitted"])) == (0, 3)
+        assert {site["status"] for site in submit(**change)["sites"]} == {"included"}
+    assert submit(subgroups={"old": "age >= 70 OR n < 9"})["subgroups"]["old"]["omitted"] == []
+    assert submit(title="Again")["digest"] == first["digest"]
 
 
 def test_a_table_replaced_while_the_data_folder_was_lost_is_never_mixed_in(network, tmp_path):
@@ -61,14 +53,3 @@ def test_a_table_replaced_while_the_data_folder_was_lost_is_never_mixed_in(netwo
     (county,) = [site for site in result["sites"] if site["site"] == "county"]
     assert county["status"] == "declined"
     assert "no longer has the version" in county["reason"]
-
-
-@needs_public_data
-def test_the_stroke_trials_analyses_of_all_patients_lose_no_country_when_run_in_turn():
-    countries = 0
-    for studies in ist_sites(STROKE_TRIAL):
-        history, countries = History(Database(Path(":memory:"))), countries + large_enough(studies[0])
-        for (name, question), sets in zip(IST_STUDIES.items(), studies, strict=True):
-            if question.cohort is None and large_enough(sets):
-                history.record(clear(name, sets, history, Release()))
-    assert countries == 32

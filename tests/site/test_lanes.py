@@ -5,7 +5,7 @@ import os
 import pytest
 
 from fedeffect.estimation import first_step
-from tests.site.harness import Hospital, question, until
+from tests.site.harness import Hospital, question
 
 pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core works on one task")
 
@@ -44,11 +44,3 @@ async def test_cleared_studies_overlap_and_memory_delays_them_but_declines_none(
         site.script.post(f"s{seed}", first_step(question(seed=seed)))
     assert [(await site.script.answer(f"s{seed}")).route for seed in (1, 2)] == ["summary"] * 2
     assert ("abandoned" in site.events) == gives_way
-
-
-async def test_of_two_near_equal_cohorts_that_arrive_together_one_is_declined(site):
-    site.start(DAWDLES)
-    await until(lambda: site.script.registered)
-    site.script.post("all", first_step(question()))
-    site.script.post("nearly", first_step(question(cohort="n <> 7")))
-    assert [(await site.script.answer(study)).route for study in ("all", "nearly")] == ["summary", "refuse"]

@@ -39,6 +39,16 @@ def test_the_open_policy_allows_all_but_the_identifier(tmp_path):
     assert columns.roles(" Patient_ID") == ()
 
 
+def test_a_policy_of_an_earlier_release_still_opens(read):
+    assert read("[release]\nmin_cell = 20\nmin_difference = 1").release.min_cell == 20
+
+
+def test_the_noise_depends_on_the_site_only_if_its_policy_says_so(read):
+    shared, own = (read(f"[release]\nsite_secret = {flag}").release for flag in ("false", "true"))
+    assert shared.limits("v1", b"a") == shared.limits("v1", b"b") != shared.limits("v2", b"a")
+    assert len({own.limits(*each).secret for each in [("v1", b"a"), ("v1", b"b"), ("v2", b"a")]}) == 3
+
+
 @pytest.mark.parametrize(
     ("text", "cause"),
     [

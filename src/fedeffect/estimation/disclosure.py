@@ -14,11 +14,6 @@ MASKED = -1
 _HEAVY, _LIGHT = 1e8, 1e-3
 
 
-def modifier_name(column: str) -> str:
-    """What stands for a modifier among `Limits.withheld_subgroups`, since its levels are subgroups too."""
-    return f"\0{column}"
-
-
 def is_small(counts: ArrayLike, limits: Limits) -> NDArray[np.bool_]:
     return (np.asarray(counts) > 0) & (np.asarray(counts) < limits.min_cell)
 

@@ -31,9 +31,10 @@ class Limits(Struct, frozen=True, kw_only=True):
     min_cell: int = 11
     rows_per_entry: float = 3.0
     """The least rows behind each entry of a vector, and the least values behind each entry of a matrix."""
-    withheld_subgroups: frozenset[str] = frozenset()
-    repeated_counts: dict[str, int] = {}
-    """Counts of lost rows, released for an earlier cohort, that stand in for this one's."""
+    mu: float = 1.0
+    """One usual patient moves a summary by at most this many standard deviations of its noise."""
+    secret: str = ""
+    """Keys the noise. It names the version of the whole table, and never leaves the site."""
 
 
 @dataclass(frozen=True)
@@ -75,6 +76,11 @@ class Draft:
 
 class NotEstimable(Exception):
     """This site cannot contribute to the study. The message is a sentence that is safe to release."""
+
+    def __init__(self, reason: str, cohort_rows: int | None = None) -> None:
+        """`cohort_rows` is 0 for a cohort too small to count, and None if the cohort was not counted."""
+        super().__init__(reason)
+        self.cohort_rows = cohort_rows
 
 
 class BadSummary(ValueError):

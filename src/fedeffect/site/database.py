@@ -21,18 +21,13 @@ CREATE TABLE IF NOT EXISTS answers (
     key TEXT PRIMARY KEY, sha256 TEXT NOT NULL REFERENCES bodies (sha256) ON DELETE CASCADE);
 CREATE INDEX IF NOT EXISTS answers_by_body ON answers (sha256);
 CREATE INDEX IF NOT EXISTS bodies_by_size ON bodies (bytes);
-
-CREATE TABLE IF NOT EXISTS clearances (key TEXT PRIMARY KEY, withheld TEXT NOT NULL);
-CREATE TABLE IF NOT EXISTS sets (
-    within BLOB, size INTEGER, name BLOB, labels TEXT NOT NULL, marks BLOB NOT NULL,
-    PRIMARY KEY (within, size, name)) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS recent_sets (
-    within BLOB, name BLOB, labels TEXT NOT NULL, weights BLOB NOT NULL, UNIQUE (within, name));
 PRAGMA user_version = {FORMAT};
 COMMIT;
 """
-_ADDED = "CREATE TABLE IF NOT EXISTS repeats (key TEXT PRIMARY KEY, counts TEXT NOT NULL)"
-"""Missing from a file that release 0.1.0 made."""
+_ADDED = """CREATE TABLE IF NOT EXISTS spending (
+    key TEXT PRIMARY KEY, analyst TEXT NOT NULL, at REAL NOT NULL, question TEXT NOT NULL,
+    spent REAL NOT NULL)"""
+"""Missing from a file that release 0.1.0 or 0.2.0 made. Those hold other tables, which nothing reads."""
 
 
 class Database:

@@ -15,10 +15,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect import estimation
-from fedeffect.estimation.protocol import BadSummary, Draft
+from fedeffect.estimation.protocol import BadSummary, Draft, Limits
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.site.database import Database
-from fedeffect.site.history import Clearance, History
 from fedeffect.site.outbox import Outbox
 from fedeffect.site.policy import ROLES, Policy, Release
 from fedeffect.site.release_log import Kind, ReleaseLog
@@ -42,7 +41,7 @@ class Answer:
     task: api.Task
     pin: str
     request: Message
-    clearance: Clearance
+    limits: Limits
     key: str
     draft: Draft | None
 
@@ -80,7 +79,7 @@ Outgoing = Answer | Refusal | api.Registration | api.Poll | Withdrawal
 class Gate:
     def __init__(self, site: str, log: ReleaseLog, database: Database) -> None:
         self._site, self._log = site, log
-        self._outbox, self._history = Outbox(database), History(database)
+        self._outbox = Outbox(database)
         self._writing = threading.Lock()
 
     def release(self, outgoing: Outgoing, policy: Policy) -> Parcel:
@@ -88,11 +87,7 @@ class Gate:
         if isinstance(outgoing, Answer):
             outgoing = self._objection(outgoing, policy) or outgoing
         parcel = self._pack(outgoing, policy)
-        key = None
-        if isinstance(outgoing, Answer):
-            self._history.record(outgoing.clearance)
-            key = outgoing.key
-        self._outbox.keep(parcel.body, key)
+        self._outbox.keep(parcel.body, outgoing.key if isinstance(outgoing, Answer) else None)
         with self._writing:
             self._log.append(parcel.kind, parcel.body, parcel.note, parcel.task)
         return parcel

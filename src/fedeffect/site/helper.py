@@ -1,7 +1,7 @@
 """A child process that computes a site's second task, since two in one interpreter would share its lock.
 
 It is started only when tasks queue at a large site. It reads the snapshot and the study's working folder, and
-hands back a draft; the history, the gate and the network stay with the node. It ends when its standard input
+hands back a draft; the gate and the network stay with the node. It ends when its standard input
 closes, which the node's death does too. If it fails in any way, the node computes the task itself.
 """
 
@@ -53,10 +53,15 @@ class _Order(msgspec.Struct, frozen=True):
     common: str | None
 
 
-class _Drafted(msgspec.Struct, frozen=True):
+class _Drafted(msgspec.Struct, frozen=True, tag=True):
     summary: bytes
     cells: dict[str, Any]
     parts: tuple[Part, ...]
+
+
+class _Refused(msgspec.Struct, frozen=True, tag=True):
+    reason: str
+    cohort_rows: int | None
 
 
 class Cores:
@@ -81,8 +86,8 @@ class Cores:
         places = str(snapshot.folder), limits, str(workspace.folder), workspace.threads, common
         with self._there:
             reply = self._ask(_Order(RELEASE, request.encode(), site, *places), workspace.checkpoint)
-        if isinstance(reply, str):
-            raise NotEstimable(reply)
+        if isinstance(reply, _Refused):
+            raise NotEstimable(reply.reason, reply.cohort_rows)
         return Draft(Message.decode(reply.summary), reply.cells, reply.parts)
 
     def rest(self, idle_s: float = IDLE_S) -> None:
@@ -92,14 +97,14 @@ class Cores:
                 self._end()
             self._there.release()
 
-    def _ask(self, order: _Order, checkpoint: Callable[[], None]) -> _Drafted | str:
+    def _ask(self, order: _Order, checkpoint: Callable[[], None]) -> _Drafted | _Refused:
         try:
             process = self._process = self._process or _start()
             assert process.stdin and process.stdout
             _write(process.stdin, order)
             while not select.select([process.stdout], [], [], _LOOK_EVERY_S)[0]:
                 checkpoint()
-            return msgspec.msgpack.decode(_read(process.stdout), type=_Drafted | str)
+            return msgspec.msgpack.decode(_read(process.stdout), type=_Drafted | _Refused)
         except (OSError, EOFError, msgspec.DecodeError) as error:
             self._end()
             raise HelperLost from error
@@ -142,13 +147,13 @@ def _read(pipe: IO[bytes]) -> bytes:
     return body
 
 
-def _reply(order: _Order) -> _Drafted | str:
+def _reply(order: _Order) -> _Drafted | _Refused:
     snapshot, common = Snapshot(Path(order.snapshot)), Path(order.common) if order.common else None
     workspace = Workspace(Path(order.folder), order.threads, common=common)
     try:
         draft = _answer(Message.decode(order.request), order.site, snapshot, order.limits, workspace)
     except NotEstimable as refusal:
-        return str(refusal)
+        return _Refused(str(refusal), refusal.cohort_rows)
     cells = {name: np.asarray(counts).tolist() for name, counts in draft.cells.items()}
     return _Drafted(draft.summary.encode(), cells, draft.parts)
 

@@ -1,8 +1,7 @@
 """Lets a site work on two tasks at once, since one task rarely keeps two cores busy.
 
 All of a site's state is behind one turn, which a task holds from its first check to its release. It gives
-the turn up only to compute for a study whose sets of patients are already in the history. So no study
-can slip between another's differencing check and the record of what it released.
+the turn up only while it computes its summary.
 """
 
 import asyncio

@@ -3,12 +3,14 @@
 Only the hospital can change it. No request can relax it, and a column that it does not list is denied.
 """
 
+import hmac
 from pathlib import Path
 from typing import Annotated, get_args
 
 import msgspec
 from msgspec import Meta
 
+from fedeffect.estimation.protocol import Limits
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.roles import Role
 from fedeffect.study.strict import read_settings
@@ -16,8 +18,6 @@ from fedeffect.study.table import fold
 from fedeffect.wire.home import write_toml
 
 EVERY_COLUMN = "*"
-MAX_DIFFERENCE = 100
-"""The most patients by which the differencing check can tell two sets apart; see `sketch.BUCKETS`."""
 
 ROLES: tuple[Role, ...] = get_args(Role)
 Positive = Annotated[int, Meta(ge=1)]
@@ -34,12 +34,15 @@ class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 class Release(_Section, frozen=True):
     min_cell: Positive = 11
     rows_per_entry: Annotated[float, Meta(gt=0)] = 3
-    min_difference: Annotated[int, Meta(ge=1, le=MAX_DIFFERENCE)] | None = None
+    mu: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
+    site_secret: bool = False
+    min_difference: Positive | None = None
+    """Ignored. Policy files written for earlier releases may hold it."""
 
-    @property
-    def difference(self) -> int:
-        """The fewest patients in which two released sets may differ, if they differ at all."""
-        return self.min_difference or min(self.min_cell, MAX_DIFFERENCE)
+    def limits(self, version: str, site_secret: bytes) -> Limits:
+        """For one version of the table. Without `site_secret`, the same rows get the same noise anywhere."""
+        secret = hmac.digest(site_secret, version.encode(), "sha256").hex() if self.site_secret else version
+        return Limits(min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret)
 
 
 class Columns(_Section, frozen=True):
@@ -68,10 +71,6 @@ class Columns(_Section, frozen=True):
         if not listed.isdisjoint(self.any):
             return ROLES
         return tuple(role for role in ROLES if not listed.isdisjoint(getattr(self, role)))
-
-    def outcomes(self) -> set[str]:
-        """The columns that the hospital names as outcomes or follow-up, and not as known beforehand."""
-        return {*self.outcome, *self.follow_up} - {*self.covariate, *self.treatment, EVERY_COLUMN}
 
     def named(self) -> set[str]:
         """Every column that the policy mentions by name."""

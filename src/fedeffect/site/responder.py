@@ -12,31 +12,24 @@ from contextlib import AbstractContextManager, nullcontext
 from msgspec.structs import asdict
 
 from fedeffect import estimation
-from fedeffect.estimation.cohort.absent import WithBlanks
-from fedeffect.estimation.cohort.common import Common
-from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
+from fedeffect.estimation.protocol import NotEstimable, Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
-from fedeffect.site import differencing
 from fedeffect.site.approvals import Approvals
 from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.gate import Answer, Refusal, denied_use
 from fedeffect.site.helper import RELEASE, Cores, HelperLost
-from fedeffect.site.history import Clearance, History
 from fedeffect.site.home import SiteHome
 from fedeffect.site.memory import MB, give_back
 from fedeffect.site.outbox import Outbox
-from fedeffect.site.permitted import Permitted
 from fedeffect.site.pins import PinLost, Pins
 from fedeffect.site.policy import Policy
-from fedeffect.site.row_sets import definition, row_sets
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.source import TableError
 from fedeffect.site.workspaces import Abandoned, Workspaces, threads
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.parse import parse_study
-from fedeffect.study.table import Table
 from fedeffect.wire import api
 
 PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
@@ -51,12 +44,6 @@ class Held(Exception):
     """The study waits for the hospital's approval."""
 
 
-class TooFew(NotEstimable):
-    def __init__(self, reason: str, cohort_rows: int) -> None:
-        super().__init__(reason)
-        self.cohort_rows = cohort_rows
-
-
 class Responder:
     def __init__(self, home: SiteHome, site: str, database: Database, events: Events) -> None:
         self._site, self._events = site, events
@@ -66,7 +53,7 @@ class Responder:
         self._kept_versions: set[str] = set()
         self._pins = Pins(database, self._snapshots, home.pin_secret())
         self.approvals = Approvals(database)
-        self._history, self._outbox = History(database), Outbox(database)
+        self._outbox = Outbox(database)
         self._workspaces, self.cores = Workspaces(home.work_folder), Cores()
 
     def registration(self, policy: Policy) -> api.Registration:
@@ -106,10 +93,8 @@ class Responder:
         except (Held, Abandoned, HelperLost, MemoryError, *PASSING_FAULTS):
             raise
         except (NotEstimable, StudyError) as error:
-            rows = error.cohort_rows if isinstance(error, TooFew) else None
+            rows = error.cohort_rows if isinstance(error, NotEstimable) else None
             return Refusal(task, pin, "not_estimable", str(error), question, rows)
-        except differencing.TooClose as error:
-            reason = str(error)
         except PinLost:
             reason = (
                 "The site no longer has the version of its table that this study began on. Submit it again."
@@ -166,36 +151,12 @@ class Responder:
         workspace: Workspace,
         aside: Aside,
     ) -> Answer:
-        question = estimation.question_of(request)
-        table, release = Permitted(snapshot, question), policy.release
-        sets_key = sha256(canonical_json([definition(question), snapshot.version, release]))
-        recorded = self._history.clearance(sets_key)
-        clearance = recorded or self._clear(sets_key, question, table, policy, workspace)
-        essence = estimation.essence(request)
-        inputs = [essence, snapshot.version, release] if essence else [task.request, sets_key]
-        key = sha256(canonical_json([RELEASE, self._site, clearance.repeats, *inputs]))
-        if self._outbox.answer(key) is not None:
-            return Answer(task, pin, request, clearance, key, None)
-        limits = Limits(
-            min_cell=release.min_cell,
-            rows_per_entry=release.rows_per_entry,
-            withheld_subgroups=clearance.withheld,
-            repeated_counts=clearance.repeats,
+        limits = policy.release.limits(snapshot.version, self._home.pin_secret())
+        key = sha256(
+            canonical_json([RELEASE, self._site, estimation.essence(request) or task.request, limits])
         )
-        with aside() if recorded else nullcontext():
+        if self._outbox.answer(key) is not None:
+            return Answer(task, pin, request, limits, key, None)
+        with aside():
             draft = self.cores.answer(request, self._site, snapshot, limits, workspace)
-        return Answer(task, pin, request, clearance, key, draft)
-
-    def _clear(
-        self, key: str, question: Question, table: Table, policy: Policy, workspace: Workspace
-    ) -> Clearance:
-        table = WithBlanks(table, question, Common.of(table, workspace))
-        release, outcomes = policy.release, policy.columns.outcomes()
-        sets = row_sets(question, table, workspace.checkpoint, outcomes | self._history.outcome_columns())
-        control, treated, both = sets.cohort.parts
-        few = f"fewer than {release.min_cell}"
-        if both.patients < release.min_cell:
-            raise TooFew(f"The site has no eligible patients, or {few}.", 0)
-        if min(control.patients, treated.patients) < release.min_cell:
-            raise TooFew(f"The site has only one arm, or {few} patients in an arm.", both.rows)
-        return differencing.clear(key, sets, self._history, release)
+        return Answer(task, pin, request, limits, key, draft)

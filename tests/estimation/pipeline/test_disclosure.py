@@ -187,12 +187,6 @@ def test_each_arms_regression_is_released_only_where_no_cell_of_an_arm_is_small(
     )
 
 
-def test_a_subgroup_that_the_hospital_withholds_is_in_no_sum():
-    sites, subgroups = with_groups(a=range(500), b=range(300, 900))
-    sums = sums_of(run(sites, {"limits": Limits(withheld_subgroups=frozenset("a"))}, subgroups=subgroups))
-    assert (sums.subgroups["a"], sums.subgroups["b"].rows, sums.basis.levelled) == (None, 600, (1,))
-
-
 def test_what_is_released_never_depends_on_outcomes():
     changes = BINARY | {
         "subgroups": {"old": "age >= 75"},

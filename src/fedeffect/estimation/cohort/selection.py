@@ -23,8 +23,6 @@ from fedeffect.study.table import Labels, Table, read_columns, spans
 STEPS = ("outside the cohort", "treatment unknown", "follow-up ended by the landmark", "outcome unknown")
 """Rows leave at the first three steps. Those at the last stay, and others are weighted to stand for them."""
 
-UNKNOWN_IN_ARM = ("outcome unknown, untreated", "outcome unknown, treated")
-
 LARGEST_OUTCOME = 1e18
 """A larger number is a code for missing, as infinity is."""
 
@@ -59,15 +57,15 @@ class Census(Struct, frozen=True):
     reached: tuple[int, int]  # rows followed to the horizon
     lost: tuple[int, ...]  # rows at each of STEPS
     lost_patients: tuple[int, ...]
+    eligible_patients: int
 
     def attrition(self, limits: Limits) -> NDArray[np.int64]:
         """The first step is rounded: with the table's exact size, other studies could unmask theirs."""
         lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
-        shown = np.where(is_small(self.lost_patients, limits), MASKED, lost)
-        return np.array(list(map(limits.repeated_counts.get, STEPS, shown)), np.int64)
+        return np.where(is_small(self.lost_patients, limits), MASKED, lost).astype(np.int64)
 
     def unknown_by_arm(self, limits: Limits) -> NDArray[np.int64]:
-        return rounded(np.array(list(map(limits.repeated_counts.get, UNKNOWN_IN_ARM, self.unknown))), limits)
+        return rounded(self.unknown, limits)
 
     def cells(self, limits: Limits) -> dict[str, list[int]]:
         shown = [count for count in self.lost_patients if not is_small(count, limits)]
@@ -75,19 +73,16 @@ class Census(Struct, frozen=True):
 
     def check(self, limits: Limits) -> None:
         """Looks at whether outcomes were recorded, and never at what they were."""
-        if sum(self.rows) < limits.min_cell:
-            raise NotEstimable(f"It has {_too_few(limits)} eligible patients.")
-        for arm, patients in zip(("untreated", "treated"), self.patients, strict=True):
-            if patients < limits.min_cell:
-                raise NotEstimable(f"It has {_too_few(limits)} {arm} patients with a recorded outcome.")
+        few = f"fewer than {limits.min_cell}"
+        if self.eligible_patients < limits.min_cell:
+            raise NotEstimable(f"The site has no eligible patients, or {few}.", 0)
+        if min(self.patients) < limits.min_cell:
+            reason = f"The site has only one arm, or {few} patients with a recorded outcome in an arm."
+            raise NotEstimable(reason, sum(self.rows))
         if not any(self.reached) and 2 * sum(self.unknown) > sum(self.rows):
             raise NotEstimable(
                 "Its follow-up stops short of the horizon. An earlier horizon would include it."
             )
-
-
-def _too_few(limits: Limits) -> str:
-    return "no" if limits.min_cell == 1 else f"fewer than {limits.min_cell}"
 
 
 def truth(text: str, table: Table, start: int, stop: int) -> Truth:
@@ -172,14 +167,15 @@ def take_census(question: Question, table: Table, workspace: Workspace) -> Censu
         counted = kept & ~missing
         if repeats := not first_rows(keys).all():
             counted[kept] &= first_rows(keys[kept])
-        patients = [first_rows(keys[rows]) for rows in lost] if repeats else lost
+        patients = [first_rows(keys[rows]) for rows in (*lost, kept)] if repeats else [*lost, kept]
         reached = kept & ~unknown if selection.ending is None else kept & (selection.ending == Ending.HORIZON)
         groups = (kept, counted, lost[-1], reached)
         arms = [rows & arm for rows in groups for arm in (~selection.treated, selection.treated)]
         return np.array([np.count_nonzero(rows) for rows in (*arms, *lost, *patients)])
 
-    counts = np.zeros(8 + 2 * len(STEPS), np.int64)
+    counts = np.zeros(9 + 2 * len(STEPS), np.int64)
     for block in blocks.each_block(count, spans(table, 2 * blocks.BLOCK_ROWS), workspace):
         counts += block
     n = counts.tolist()
-    return Census((n[0], n[1]), (n[2], n[3]), (n[4], n[5]), (n[6], n[7]), tuple(n[8:12]), tuple(n[12:]))
+    arms = (n[0], n[1]), (n[2], n[3]), (n[4], n[5]), (n[6], n[7])
+    return Census(*arms, tuple(n[8:12]), tuple(n[12:16]), n[16])

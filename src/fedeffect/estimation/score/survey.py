@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.cohort.encoding import Number
-from fedeffect.estimation.disclosure import FlagSpan, is_small, modifier_name, rounded
+from fedeffect.estimation.disclosure import FlagSpan, is_small, rounded
 from fedeffect.estimation.nuisance.inputs import BLANK
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
@@ -76,10 +76,7 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         tallies |= {name: tallies.get(name, 0) + counts for name, counts in tally.items()}
     subgroups, levelled, cells = _choose_flags(request, atoms, tallies, limits)
     for column, term in enumerate(basis.terms, 1):
-        if term.kind == "number" and (
-            _is_withheld(request, column, limits)
-            or is_small(_minority(request, term.source, tallies), limits).any()
-        ):
+        if term.kind == "number" and is_small(_minority(request, term.source, tallies), limits).any():
             levelled[column] = 0.0
     while number := isolating_number(basis, cohort, subgroups, levelled, limits):
         levelled[number] = 0.0
@@ -169,7 +166,6 @@ def _choose_flags(
         tried = (span.extended(atoms.patterns[flag, arm]) for span, arm in zip(spans, arms, strict=True))
         axes = [new for new in tried if new is not None]
         safe = len(axes) == 2 and _same_ranks(tallies, [*summed, flag])
-        safe &= not _is_withheld(request, column, limits)
         if column <= len(names):
             empty = tallies["rows"][0, flag] == 0
             safe &= bool(empty or tallies["counted"][:, 0, flag].all())
@@ -187,14 +183,6 @@ def _choose_flags(
     cells = {"subgroups and flags": inside.ravel().tolist()}
     cells["pairs of flags"] = tallies["patients"][np.ix_(crossed, crossed)].ravel().tolist()
     return tuple(flag in summed for flag in range(1, len(names) + 1)), levelled, cells
-
-
-def _is_withheld(request: ScoreRequest, column: int, limits: Limits) -> bool:
-    """Whether the site's differencing check has barred the subgroup or modifier behind a basis column."""
-    term = request.basis.terms[column - 1]
-    if term.kind == "subgroup":
-        return request.basis.names[column] in limits.withheld_subgroups
-    return modifier_name(request.encoding.columns[term.source].name) in limits.withheld_subgroups
 
 
 def _same_ranks(tallies: dict[str, Counts], flags: Sequence[int]) -> bool:
