@@ -22,7 +22,7 @@ import uvloop
 from benchmarks.coordinator import history
 from benchmarks.coordinator.nodes import FOREVER_S, Habits, Nodes, lay_out, started
 from fedeffect import ledger
-from fedeffect.coordinator.node import ledger_folder
+from fedeffect.coordinator.home_record import ledger_folder
 from fedeffect.local.ports import Ports
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler

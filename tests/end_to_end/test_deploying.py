@@ -80,3 +80,14 @@ def test_a_network_is_created_joined_renewed_revoked_and_restored(study, tmp_pat
             step("network", "revoke", "analyst", "ada", "--authority", authority, "--home", operator)
             assert "revoked" in fedeffect("show", result.id, "--home", ada, expect=2).stderr
             step("show", result.id, "--home", operator)
+        issued = fedeffect_json("network", "members", "--authority", authority)
+        assert [each["identity"]["name"] for each in issued if each["revoked"]] == ["ada", "ada"]
+
+        for lost in (one / "data", one):
+            shutil.rmtree(lost)
+            if not one.exists():
+                enrol(tmp_path, "coordinator", "one")
+            step("coordinator", "restore", tmp_path / "backup", "--home", one)
+            with running("coordinator", one), Client(operator, patience_s=PATIENCE_S) as client:
+                assert client.show(result).publication.digest == result.publication.digest
+                assert "revoked" in fedeffect("show", result.id, "--home", ada, expect=2).stderr

@@ -19,7 +19,7 @@ def check(folder, *flags):
 
 
 def test_no_interleaving_loses_an_acknowledged_value(tmp_path):
-    report = check(tmp_path, "EPOCHS=2", "CRASHES=3")
+    report = check(tmp_path, "EPOCHS=2", "CRASHES=3", "RESTORES")
     assert "errors: 0" in report
     assert "not completed" not in report
     assert "too small" not in report
@@ -28,3 +28,8 @@ def test_no_interleaving_loses_an_acknowledged_value(tmp_path):
 @pytest.mark.parametrize("flag", ["NO_TRUST", "NO_FENCE", "NO_LATEST", "NO_LIMIT", "NO_TICKET"])
 def test_each_protection_is_needed(tmp_path, flag):
     assert "assertion violated" in check(tmp_path, "EPOCHS=3", "CRASHES=2", flag)
+
+
+@pytest.mark.parametrize("flag", ["NO_TIMELINE", "NO_MARK"])
+def test_each_protection_against_a_wrong_restore_is_needed(tmp_path, flag):
+    assert "assertion violated" in check(tmp_path, "EPOCHS=2", "CRASHES=2", "RESTORES", flag)

@@ -1,15 +1,16 @@
 """The scenarios, and the share of the schedules that each gets."""
 
-from tests.simulation import ledger_scenarios, study_scenario
+from tests.simulation import ledger_scenarios, restore_scenario, study_scenario
 from tests.simulation.world import simulate
 
 SCENARIOS = {
     "storm": (ledger_scenarios.storm, (3, 3, 3, 5)),
     "nuisance": (ledger_scenarios.nuisance, (3, 3, 5)),
     "lost-race": (ledger_scenarios.lost_race, (3, 3, 5)),
+    "restores": (restore_scenario.restores, (3, 3, 5)),
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
 }
-MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"]
+MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores"] * 2
 
 
 def scenario_for(seed):

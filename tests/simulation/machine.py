@@ -13,7 +13,7 @@ from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import SCHEMA, Rows
-from fedeffect.ledger.store import Store
+from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.term import SoleArbiter
 from tests.simulation.loop import now
 
@@ -28,7 +28,8 @@ class Machine:
         self.db = sqlite3.connect(":memory:")
         self.db.executescript(SCHEMA)
         self._blank = self.db.serialize(), {}
-        Store(self.db, self.db, "").found()
+        (store := Store(self.db, self.db, "")).found()
+        store.describe(Origin(("ours",)))
         self.files, self.unflushed = {}, set()
         self.images = [self.image()]
         self.rolled_back, self.rotted = False, set()

@@ -51,7 +51,15 @@ async def local_put(term, records):
 
 
 def any_majority(witnesses, replicas):
-    return len(witnesses) >= epoch.majority(replicas)
+    return dict(witnesses) if len(witnesses) >= epoch.majority(replicas) else {}
+
+
+def older_stores_too(witnesses, replicas):
+    return tuple(witnesses) if epoch._credible(witnesses, replicas) else ()
+
+
+def any_timeline(stores, replicas):
+    return dict(stores) if len(stores) >= epoch.majority(replicas) else {}
 
 
 async def no_reads_of_peers(term):
@@ -112,8 +120,9 @@ MUTANTS = {
     "read-without-a-majority": Mutant("storm", "fresh", [(Term, "_settle", no_reads_of_peers)]),
     "loser-told-it-won": Mutant("storm", "one value", [(Replica, "_create", own_value)]),
     "no-arbiter": Mutant("storm", "no crash", [(PaxosArbiter, "decide", own_proposal)]),
-    "trust-any-majority": Mutant("lost-race", "caught up", [(epoch, "enough", any_majority)]),
-    "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", tuple)]),
+    "trust-any-majority": Mutant("lost-race", "caught up", [(epoch, "_credible", any_majority)]),
+    "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", older_stores_too)]),
+    "trust-any-timeline": Mutant("restores", "caught up", [(epoch, "_on_the_agreed_timeline", any_timeline)]),
     "no-file-catch-up": Mutant("storm", "caught up", [(CatchUp, "_copy_files", nothing)]),
     "wait-for-every-member": Mutant("nuisance", "progress", [(Term, "quorum", wait_for_all)]),
 }

@@ -9,7 +9,7 @@ from fedeffect import ledger
 from fedeffect.cli import options
 from fedeffect.cli.terminal import note
 from fedeffect.console.wording import plural
-from fedeffect.coordinator.node import ledger_folder
+from fedeffect.coordinator import home_record
 from fedeffect.wire.home import Home
 
 
@@ -36,18 +36,19 @@ def found(home: Path) -> None:
 @click.option("--out", type=options.FOLDER, required=True, help="A new folder for the copy.")
 def backup(home: Path, out: Path) -> None:
     """Copy this coordinator's records and files, checking every hash. It may be running."""
-    files = ledger.back_up(ledger_folder(Home(home)), out)
+    files = ledger.back_up(home_record.ledger_folder(Home(home)), out)
     note(f"Copied the records and {plural(files, 'file')} to {out}. Keys and settings are not in the copy.")
 
 
 @coordinator.command()
 @click.argument("copy", metavar="BACKUP", type=options.EXISTING_FOLDER)
 @options.node_home
-def restore(copy: Path, home: Path) -> None:
+@click.option("--adopt", is_flag=True, help="Accept a backup that was made under another authority.")
+def restore(copy: Path, home: Path, adopt: bool) -> None:
     """Fill a stopped coordinator's empty data folder from a BACKUP.
 
     This is for when a majority of coordinators have lost their disks: restore on at least a majority.
     A single coordinator with an empty disk needs no backup, since it copies from the others.
     """
-    files = ledger.restore(copy, ledger_folder(Home(home)))
+    files = home_record.restore(copy, Home(home), adopt=adopt)
     note(f"Restored the records and {plural(files, 'file')}. Now: fedeffect coordinator --home {home}")

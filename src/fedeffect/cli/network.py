@@ -1,11 +1,13 @@
 """An operator's commands: the network's certificate authority, and its membership."""
 
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import get_args
 from urllib.parse import urlsplit
 
 import click
+from msgspec.structs import asdict
 
 from fedeffect.cli import options
 from fedeffect.cli.terminal import note, show, table
@@ -14,7 +16,7 @@ from fedeffect.console.wording import moment, plural
 from fedeffect.wire import api
 from fedeffect.wire.authority import Authority
 from fedeffect.wire.home import Network, Replica, write_toml
-from fedeffect.wire.pki import MEMBER_DAYS, Identity
+from fedeffect.wire.pki import MEMBER_DAYS, Credential, Identity
 
 _authority = click.option(
     "--authority", type=options.EXISTING_FOLDER, required=True, help="The folder that `network create` made."
@@ -81,12 +83,16 @@ def sign(role: api.Role, name: str, request: Path, authority: Path, out: Path, d
 @_authority
 @options.as_json
 def members(authority: Path, as_json: bool) -> None:
-    """List every certificate issued, revoked or not, with its expiry."""
-    issued = Authority(authority).issued()
+    """List every certificate issued, with its expiry and whether it has been revoked."""
+    issued, revoked = Authority(authority).issued(), Authority(authority).revoked()
     if as_json:
-        return options.print_json(issued)
-    rows = ([c.identity.role, c.identity.name, moment(c.expires), c.serial] for c in issued)
-    return show(table(["Role", "Name", "Expires", "Serial"], rows))
+        return options.print_json([asdict(c) | {"revoked": c.serial in revoked} for c in issued])
+
+    def standing(held: Credential) -> str:
+        return "revoked" if held.serial in revoked else "expired" if held.expires < time.time() else "valid"
+
+    rows = ([c.identity.role, c.identity.name, standing(c), moment(c.expires), c.serial] for c in issued)
+    return show(table(["Role", "Name", "Standing", "Expires", "Serial"], rows))
 
 
 @network.command()
@@ -100,6 +106,7 @@ def revoke(role: api.Role, name: str, authority: Path, home: Path, reason: str) 
     revocation = Authority(authority).revocation(Identity(role, name), reason)
     with Client(home) as client:
         client.call(api.REVOKE, revocation)
+    Authority(authority).keep_revoked(revocation.serials)
     note(f"Revoked {plural(len(revocation.serials), 'certificate')} of the {role} {name!r}.")
     if role == "site":
         note("Studies still wait for it, until it enrols again or you run `fedeffect network remove`.")

@@ -19,6 +19,8 @@ import uvloop
 from aiohttp import web
 
 from fedeffect import ledger
+from fedeffect.coordinator import home_record
+from fedeffect.coordinator.home_record import HomeRecord, ledger_folder
 from fedeffect.coordinator.notebook import BackgroundNotebook
 from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.replica import Coordinator
@@ -44,11 +46,7 @@ KEEP_ALIVE_S = 60.0
 
 
 def found(home: Path) -> None:
-    ledger.initialise(ledger_folder(Home(home)))
-
-
-def ledger_folder(home: Home) -> Path:
-    return home.data / "ledger"
+    home_record.found(Home(home))
 
 
 def serve(path: Path) -> None:
@@ -79,12 +77,13 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with AsyncExitStack() as stack:
-        coordinator = await _start(stack, home, me, settings)
+        coordinator, record = await _start(stack, home, me, settings)
         log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
         async with asyncio.TaskGroup() as group:
-            running = group.create_task(coordinator.run())
+            running = [group.create_task(part.run()) for part in (coordinator, record)]
             await stop.wait()
-            running.cancel()
+            for task in running:
+                task.cancel()
     log.info("stopped")
 
 
@@ -96,7 +95,9 @@ def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         loop.default_exception_handler(context)
 
 
-async def _start(stack: AsyncExitStack, home: Home, me: Replica, settings: Settings) -> Coordinator:
+async def _start(
+    stack: AsyncExitStack, home: Home, me: Replica, settings: Settings
+) -> tuple[Coordinator, HomeRecord]:
     store = await stack.enter_async_context(ledger.open_ledger(_ledger_config(home, me, settings)))
     statistics = Pool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
     documents = Pool(1)
@@ -114,18 +115,24 @@ async def _start(stack: AsyncExitStack, home: Home, me: Replica, settings: Setti
         settings=settings,
         calendar=time.time,
     )
-    await _listen(stack, home, (settings.listen or me.host, me.port), coordinator, documents)
-    return coordinator
+    record = HomeRecord(home, coordinator.parts)
+    await _listen(stack, home, (settings.listen or me.host, me.port), coordinator, record, documents)
+    return coordinator, record
 
 
 async def _listen(
-    stack: AsyncExitStack, home: Home, address: tuple[str, int], coordinator: Coordinator, documents: Pool
+    stack: AsyncExitStack,
+    home: Home,
+    address: tuple[str, int],
+    coordinator: Coordinator,
+    record: HomeRecord,
+    documents: Pool,
 ) -> None:
     scratch = home.data / "scratch"
     shutil.rmtree(scratch, ignore_errors=True)
     scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
-    handlers = Handlers(coordinator, results, metrics, scratch)
+    handlers = Handlers(coordinator, record, results, metrics, scratch)
     door = Door(coordinator.parts, metrics)
     door.add(handlers.changes(), sync_first=True)
     door.add(handlers.reads() | peers.peer_handlers(coordinator.gossip), sync_first=False)
@@ -147,6 +154,7 @@ def _ledger_config(home: Home, me: Replica, settings: Settings) -> ledger.Ledger
     return ledger.LedgerConfig(
         folder=ledger_folder(home),
         name=me.name,
+        network=home_record.network_name(home),
         peers=tuple(ledger.Peer(r.name, r.host, r.peer_port, r.arbiter_port) for r in replicas),
         credentials=ledger.Credentials(
             *(home.keys / name for name in ("certificate.pem", "key.pem", "coordinators.pem"))

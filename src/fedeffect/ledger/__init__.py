@@ -5,6 +5,7 @@ from fedeffect.ledger.etcd import find_etcd
 from fedeffect.ledger.folder import back_up, initialise, restore
 from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError, MissingFile, Status, Unavailable, View
 from fedeffect.ledger.node import open_ledger
+from fedeffect.ledger.store import Origin
 
 __all__ = [
     "Credentials",
@@ -13,6 +14,7 @@ __all__ = [
     "LedgerConfig",
     "LedgerError",
     "MissingFile",
+    "Origin",
     "Peer",
     "Status",
     "Unavailable",

@@ -3,11 +3,12 @@
 from collections.abc import Callable, Collection, Sequence
 
 from fedeffect.ledger.copies import AT_ONCE, Absent, Copies
+from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import BUCKETS, RELEASE, Record
 from fedeffect.ledger.seams import Disk, Request
-from fedeffect.ledger.store import Store
+from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.tasks import for_each, pages
 from fedeffect.ledger.term import fetch
 
@@ -31,9 +32,10 @@ class CatchUp:
     """One attempt. The donors are the epoch's sources, or any one member that has installed it."""
 
     def __init__(
-        self, nonce: str, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies
+        self, epoch: Epoch, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies
     ) -> None:
-        self._nonce, self._donors = nonce, donors
+        self._nonce, self._donors = epoch.nonce, donors
+        self._origin = Origin(epoch.timeline, len(mesh.names))
         self._mesh, self._store, self._disk, self._copies = mesh, store, disk, copies
         self._drop: list[str] = []
         self._add: list[bytes] = []
@@ -53,7 +55,7 @@ class CatchUp:
             await self._mesh.ask_all(self._donors, Sums(self._nonce))
         self._copies.wanted.update(dict.fromkeys(self._lost))
         self.installing = True
-        await self._disk(self._store.install, self._nonce, self._drop, self._add)
+        await self._disk(self._store.install, self._nonce, self._origin, self._drop, self._add)
 
     async def _copy_buckets(self, buckets: tuple[int, ...]) -> None:
         indexes = await self._mesh.ask_all(self._donors, Index(self._nonce, buckets))

@@ -32,6 +32,8 @@ class LedgerConfig(Struct, frozen=True, kw_only=True):
 
     folder: Path
     name: str = "embedded"
+    network: str = "unnamed"
+    """Names a ledger that has no name yet, for good. No two networks may share one."""
     peers: tuple[Peer, ...] = ()
     credentials: Credentials | None = None
     arbiter: Literal["etcd", "paxos"] = "etcd"

@@ -2,11 +2,18 @@
 
 Each run of a replica draws a random ticket, and an epoch lists its members' tickets. So a replica that
 restarts is outside every earlier epoch, and nothing that it promised before, and may have forgotten, counts.
+
+Epoch numbers order the stores of one history only. So an epoch that rests on disks alone, with no trusted
+majority, begins a new timeline: those disks may have been put back to any past.
 """
 
 from collections.abc import Collection, Mapping
 
 from msgspec import Struct
+from msgspec.structs import replace
+
+Timeline = tuple[str, ...]
+"""The network's name, then a random name for each new timeline on the way to this one."""
 
 
 class Epoch(Struct, frozen=True):
@@ -16,6 +23,7 @@ class Epoch(Struct, frozen=True):
     """Each member's name and ticket."""
     sources: tuple[str, ...] = ()
     """The members whose sealed stores together hold the epoch's first records. Empty until it is agreed."""
+    timeline: Timeline = ()
 
 
 class Standing(Struct, frozen=True):
@@ -28,6 +36,9 @@ class Standing(Struct, frozen=True):
     """The last epoch whose first records it holds. Zero on a blank disk."""
     trusted: bool
     """It has installed an epoch in this run, so its disk is not old."""
+    timeline: Timeline
+    restored: bool
+    """It came from a backup, and has installed no epoch since."""
 
 
 class Card(Struct, frozen=True):
@@ -53,21 +64,61 @@ def majority(replicas: int) -> int:
     return replicas // 2 + 1
 
 
-def enough(witnesses: Collection[Standing], replicas: int) -> bool:
-    """Whether every majority of the replicas includes one of these witnesses whose disk is sound.
+def sources_among(witnesses: Mapping[str, Standing], replicas: int) -> tuple[str, ...]:
+    """The stores that together hold every acknowledged record, or none if these witnesses cannot tell.
 
-    A replica cannot tell that its own disk is old. So either a majority has proved itself in this run,
-    or all are present and at most a minority is damaged. Too many blank disks disprove the second.
+    Only the latest count: an earlier one may hold a value that lost its key since.
     """
-    if sum(witness.trusted for witness in witnesses) >= majority(replicas):
-        return True
-    return len(witnesses) == replicas and sum(w.installed > 0 for w in witnesses) >= majority(replicas)
+    stores = _credible(witnesses, replicas)
+    latest = max(((store.installed, store.timeline) for store in stores.values()), default=None)
+    return tuple(name for name, store in stores.items() if (store.installed, store.timeline) == latest)
 
 
-def sources_among(witnesses: Mapping[str, Standing]) -> tuple[str, ...]:
-    """Only the latest stores count: an earlier one may hold a value that lost its key since."""
-    latest = max(witness.installed for witness in witnesses.values())
-    return tuple(name for name, witness in witnesses.items() if witness.installed == latest)
+def _credible(witnesses: Mapping[str, Standing], replicas: int) -> dict[str, Standing]:
+    """A replica cannot tell that its own disk is old, or from another history.
+
+    So either a majority has proved itself in this run, or all are present and at most a minority is damaged.
+    """
+    if has_trusted_majority(witnesses.values(), replicas):
+        return {name: witness for name, witness in witnesses.items() if witness.trusted}
+    if len(witnesses) < replicas:
+        return {}
+    written = {name: witness for name, witness in witnesses.items() if witness.installed}
+    own = {name: store for name, store in written.items() if not store.restored}
+    if len(own) >= majority(replicas):
+        return _on_the_agreed_timeline(own, replicas)
+    agreed = _on_the_agreed_timeline(written, replicas)
+    # Backups may add to what has survived, but never overrule it.
+    return {n: s for n, s in agreed.items() if all(leads_to(o.timeline, s.timeline) for o in own.values())}
+
+
+def _on_the_agreed_timeline(stores: Mapping[str, Standing], replicas: int) -> dict[str, Standing]:
+    """A majority must be on it or lead to it. A timeline that another such one has left is over."""
+    lines = [store.timeline for store in stores.values()]
+    backed = {line for line in lines if sum(leads_to(other, line) for other in lines) >= majority(replicas)}
+    last = {line for line in backed if not any(leads_to(line, other) for other in backed - {line})}
+    return {name: store for name, store in stores.items() if store.timeline in last}
+
+
+def has_trusted_majority(witnesses: Collection[Standing], replicas: int) -> bool:
+    return sum(witness.trusted for witness in witnesses) >= majority(replicas)
+
+
+def leads_to(earlier: Timeline, later: Timeline) -> bool:
+    return later[: len(earlier)] == earlier
+
+
+def agree(proposal: Epoch, witnesses: Mapping[str, Standing], replicas: int) -> Epoch:
+    sources = sources_among(witnesses, replicas)
+    timeline = witnesses[sources[0]].timeline
+    if not has_trusted_majority(witnesses.values(), replicas):
+        timeline += (proposal.nonce[:12],)
+    return replace(proposal, sources=sources, timeline=timeline)
+
+
+def is_foreign(standing: Standing, epoch: Epoch) -> bool:
+    """Another network's own data folder may be its only copy, so catching up must not overwrite it."""
+    return standing.installed > 0 and not standing.restored and standing.timeline[:1] != epoch.timeline[:1]
 
 
 def next_number(sealed: int, rank: int, replicas: int) -> int:

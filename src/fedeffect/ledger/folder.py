@@ -5,18 +5,20 @@ import os
 import secrets
 import shutil
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from msgspec.structs import replace
+
 from fedeffect.disk import sync_path
 from fedeffect.ledger.files import digest_of, make_shelves, path_of
-from fedeffect.ledger.interface import LedgerError
-from fedeffect.ledger.rows import FORMAT, SCHEMA, Damaged
+from fedeffect.ledger.interface import DiskFull, LedgerError
+from fedeffect.ledger.rows import FORMAT, FROM_FORMAT_1, SCHEMA, Damaged
 from fedeffect.ledger.seams import SHELVES
-from fedeffect.ledger.store import Store
+from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.tasks import log
 
 RECORDS, FILES = "records.db", "files"
@@ -49,8 +51,10 @@ def _store(folder: Path) -> Iterator[Store]:
             "pragma journal_size_limit = 67108864"
         )
         reader.execute("pragma cache_size = -65536")
-        if writer.execute("select count(*) from sqlite_schema").fetchone() == (0,):
+        if writer.execute("select count(*) from sqlite_master").fetchone() == (0,):
             writer.executescript(SCHEMA)
+        if writer.execute("pragma user_version").fetchone() == (1,):
+            writer.executescript(FROM_FORMAT_1)
         if (version := writer.execute("pragma user_version").fetchone()[0]) != FORMAT:
             raise LedgerError(f"{folder} has format {version}, and this version reads format {FORMAT}")
         for synced in (folder, folder.absolute().parent):
@@ -108,8 +112,11 @@ def initialise(folder: Path) -> None:
         store.found()
 
 
-def back_up(folder: Path, destination: Path) -> int:
-    """Copies a replica, running or not, to a new folder. Checks every hash, and counts the files."""
+def back_up(folder: Path, destination: Path, accept: Callable[[Origin], None] | None = None) -> int:
+    """Copies a replica, running or not, to a new folder. Checks every hash, and counts the files.
+
+    The copy is marked as one, however it is put back. `accept` may refuse it, by raising.
+    """
     if not (folder / RECORDS).exists():
         raise LedgerError(f"{folder} holds no ledger")
     if destination.exists() and any(destination.iterdir()):
@@ -124,12 +131,15 @@ def back_up(folder: Path, destination: Path) -> int:
             with _store(draft) as store:
                 if not store.installed:
                     raise LedgerError(f"{folder} has not caught up yet; use another coordinator's")
+                if accept:
+                    accept(store.origin)
+                store.describe(replace(store.origin, restored=True))
                 count = _copy_files(store, folder / FILES, draft / FILES)
             with closing(sqlite3.connect(draft / RECORDS)) as copy:  # so that read-only media can hold it
                 copy.execute("pragma journal_mode = delete")
         except Damaged as error:
             raise LedgerError(f"the records in {folder} are damaged; use another copy") from error
-        except (sqlite3.DatabaseError, OSError) as error:
+        except (sqlite3.DatabaseError, OSError, DiskFull) as error:
             raise LedgerError(f"{folder} cannot be copied to {destination}: {error}") from error
         sync_path(draft)
         draft.rename(destination)
@@ -151,7 +161,7 @@ def _copy_files(store: Store, source: Path, destination: Path) -> int:
     return count
 
 
-def restore(backup: Path, folder: Path) -> int:
-    """Fills a stopped replica's empty data folder. To its peers it is then a replica with an old disk."""
+def restore(backup: Path, folder: Path, accept: Callable[[Origin], None] | None = None) -> int:
+    """Fills a stopped replica's empty data folder. It counts only if most of the replicas' own are gone."""
     with locked(folder):
-        return back_up(backup, folder)
+        return back_up(backup, folder, accept)

@@ -43,6 +43,8 @@ class Status:
     """Why this replica is not serving, as a sentence."""
     write_s: float = 0.0
     """The quickest of its last few writes of records. One stall does not show in it, but a slow disk does."""
+    network: str = ""
+    """The name under which its ledger was first started. Empty on a blank disk."""
 
 
 class View(Protocol):

@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.epoch import Card, Epoch, Standing
 from fedeffect.ledger.interface import Unavailable
@@ -140,13 +138,13 @@ class Membership:
         self._busy += 1
         try:
             witnesses = await self._find_witnesses(epoch)
-            agreed = Begin(replace(epoch, sources=rules.sources_among(witnesses)))
+            agreed = Begin(rules.agree(epoch, witnesses, len(mesh.names)))
             await mesh.gather(epoch.members, lambda n: mesh.ask(n, agreed), lambda r: len(r) >= mesh.majority)
         finally:
             self._busy -= 1
 
     def _enough(self, witnesses: dict[str, Standing]) -> bool:
-        return rules.enough(witnesses.values(), len(self._mesh.names))
+        return bool(rules.sources_among(witnesses, len(self._mesh.names)))
 
     async def _find_witnesses(self, epoch: Epoch) -> dict[str, Standing]:
         """Each new seal starts another second round, so a witness that hangs after sealing is passed over."""
@@ -159,8 +157,7 @@ class Membership:
             return await self._confirm(epoch, dict(sealed))
 
         (witnesses,) = (await self._mesh.gather(epoch.members, seal, until=bool)).values()
-        trusted = {name: witness for name, witness in witnesses.items() if witness.trusted}
-        return trusted if self._enough(trusted) else witnesses  # a newcomer may soon be gone again
+        return witnesses
 
     async def _confirm(self, epoch: Epoch, sealed: dict[str, Standing]) -> dict[str, Standing]:
         """Those that answer again were all sealed at one moment: none had lost its seal with its disk."""

@@ -21,7 +21,7 @@ from fedeffect.ledger.tasks import Shared, Tasks, for_each, pages
 
 T = TypeVar("T")
 
-PROTOCOL = 1
+PROTOCOL = 2
 MAX_MESSAGE_BYTES = 16 << 20
 STREAM_BYTES = 4 << 20
 CONNECTIONS = 64
@@ -123,7 +123,6 @@ class HttpTransport:
                 return await self._keep(peer, digest, response.content.iter_any())
 
     async def _fetch_small(self, peer: str) -> _SmallFiles:
-        """A peer of release 0.1 does not know this call, so each of its files is fetched on its own."""
         asked, self._asked[peer] = self._asked[peer], []
         found: _SmallFiles = {}
 
@@ -131,9 +130,8 @@ class HttpTransport:
             assert self._bulk is not None
             url = f"{self._urls[peer]}/small-files/{'-'.join(page)}"
             async with self._bulk.get(url, timeout=_PATIENCE) as response:
-                if response.status != web.HTTPNotFound.status_code:
-                    await _check(peer, response)
-                    found.update(msgpack.decode(await response.read(), type=_SmallFiles))
+                await _check(peer, response)
+                found.update(msgpack.decode(await response.read(), type=_SmallFiles))
 
         with _reaching(peer):
             await for_each(pages(asked, SMALL_FILES), fetch, PAGES_AT_ONCE)

@@ -7,11 +7,13 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing
 from random import SystemRandom
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from fedeffect.ledger.config import LedgerConfig, Peer
 from fedeffect.ledger.etcd import EtcdArbiter
 from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.folder import FILES, locked, open_store
-from fedeffect.ledger.interface import Ledger, LedgerError
+from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.network import dial, listen
 from fedeffect.ledger.paxos import PaxosArbiter
@@ -54,6 +56,11 @@ async def open_ledger(config: LedgerConfig) -> AsyncIterator[Ledger]:
         stack.enter_context(locked(config.folder))
         files = stack.enter_context(closing(FileFolder(config.folder / FILES)))
         store = stack.enter_context(open_store(config.folder, replicated=own is not None))
+        if store.installed and not store.origin.timeline:
+            try:
+                store.describe(replace(store.origin, timeline=(config.network,)))
+            except DiskFull as error:
+                raise LedgerError(str(error)) from error
         disk = stack.enter_context(_DiskThread(1, "ledger-store"))
         names = sorted(peer.name for peer in config.peers) if own else [config.name]
         mesh = Mesh(config.name, names, await stack.enter_async_context(dial(config, files)), SystemRandom())

@@ -26,6 +26,7 @@ GRACE_S = 1.0
 """Callers wait through a change of epoch. Once service has stopped for this long, they are refused."""
 PATIENCE_S = 4.0
 RETRY_S = 0.02
+FOREIGN = "this data folder is another network's; move it away, and start the coordinator again"
 
 
 class Replica:
@@ -56,6 +57,12 @@ class Replica:
     # Epochs
 
     async def _serve(self, epoch: Epoch) -> None:
+        if rules.is_foreign(standing := self.store.standing(), epoch):
+            log.error(FOREIGN)
+            self.membership.able = False
+            await asyncio.Future()
+        if not rules.leads_to(standing.timeline, epoch.timeline):
+            log.warning("these records are of a history that the network has left; copying the others'")
         while not await self._catch_up(epoch):
             await asyncio.sleep(RETRY_S if self.membership.able else BEAT_S)
         self.copies.note_install()
@@ -81,7 +88,7 @@ class Replica:
 
         self.store.check_sealed(epoch.nonce)
         donors = [self.mesh.random.choice(caught_up())] if caught_up() else epoch.sources
-        work = CatchUp(epoch.nonce, donors, self.mesh, self.store, self._disk, self.copies)
+        work = CatchUp(epoch, donors, self.mesh, self.store, self._disk, self.copies)
         attempt = self.mesh.tasks.spawn(work.run(headway))
         try:
             while not (await asyncio.wait([attempt], timeout=BEAT_S))[0]:
@@ -142,20 +149,28 @@ class Replica:
         serving = self._serving()
         write_s = min(self._term.writes_s) if self._term else 0.0
         reason = None if serving else self._trouble()
-        return Status(self.mesh.name, self.mesh.names, serving, self.store.installed, reason, write_s)
+        network = "".join(self.store.origin.timeline[:1])
+        return Status(
+            self.mesh.name, self.mesh.names, serving, self.store.installed, reason, write_s, network
+        )
 
     def _trouble(self) -> str:
         heard, names = self.membership.heard, self.mesh.names
         silent = ", ".join(name for name in self.mesh.others if name not in heard)
-        standings = [self.store.standing(), *(card.standing for card in heard.values())]
+        standings = {name: card.standing for name, card in heard.items()}
+        standings[self.mesh.name] = own = self.store.standing()
         if self.store.damaged:
             return str(Damaged())
+        if self.membership.epoch and rules.is_foreign(own, self.membership.epoch):
+            return FOREIGN
         if len(standings) < self.mesh.majority:
             return f"no majority of coordinators answers; waiting for {silent}"
-        if self.membership.alive() or rules.enough(standings, len(names)):
+        if self.membership.alive() or rules.sources_among(standings, len(names)):
             return "catching up with the other coordinators"
         if silent:
             return f"a majority has restarted, and a restarted disk may be old; waiting for {silent}"
+        if sum(standing.installed > 0 for standing in standings.values()) >= self.mesh.majority:
+            return "the coordinators' data folders hold different histories; empty those that are wrong"
         return "most coordinators' data folders are empty; put them back, or restore a backup"
 
     async def ready(self) -> None:

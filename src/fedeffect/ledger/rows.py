@@ -10,7 +10,7 @@ from msgspec import DecodeError, msgpack
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.record import Record, fingerprint_of
 
-FORMAT = 1
+FORMAT = 2
 SCHEMA = f"""
     begin;
     create table record(
@@ -20,8 +20,15 @@ SCHEMA = f"""
     create table pin(digest blob, position integer, primary key(digest, position)) without rowid;
     create table staged(bucket integer not null, fingerprint blob not null, body blob not null);
     create index staged_by_bucket on staged(bucket);
-    create table mark(sealed integer not null, installed integer not null, checksum blob not null);
-    insert into mark values(0, 0, zeroblob(16));
+    create table mark(
+        sealed integer not null, installed integer not null, checksum blob not null, origin blob not null);
+    insert into mark values(0, 0, zeroblob(16), x'');
+    pragma user_version = {FORMAT};
+    commit;
+"""
+FROM_FORMAT_1 = f"""
+    begin;
+    alter table mark add column origin blob not null default x'';
     pragma user_version = {FORMAT};
     commit;
 """

@@ -6,12 +6,20 @@ from contextlib import contextmanager
 from functools import reduce
 from operator import xor
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
-from fedeffect.ledger.epoch import Standing
+from fedeffect.ledger.epoch import Standing, Timeline
 from fedeffect.ledger.interface import DiskFull, Unavailable
-from fedeffect.ledger.record import BUCKETS, RELEASE, Record, bucket_of
+from fedeffect.ledger.record import BUCKETS, RELEASE, Record, bucket_of, fingerprint_of
 from fedeffect.ledger.rows import Damaged, Rows
+
+
+class Origin(Struct, frozen=True):
+    """Where a store's records come from. Until its first start, and in format 1, it has no timeline."""
+
+    timeline: Timeline = ()
+    replicas: int = 0
+    restored: bool = False
 
 
 class Store:
@@ -24,17 +32,18 @@ class Store:
     def __init__(self, writer: sqlite3.Connection, reader: sqlite3.Connection, ticket: str) -> None:
         self._db, self._own, self.rows = writer, Rows(writer), Rows(reader)
         self.ticket = ticket
-        ((self.sealed, self.installed, checksum),) = self._own.select("select * from mark")
+        ((self.sealed, self.installed, checksum, origin),) = self._own.select("select * from mark")
         self.trusted = False
         self.nonce: str | None = None
         """The epoch that was last sealed in this run."""
         self.base = 0
         """The position of the last of the installed epoch's first records."""
-        self._sums = self._verify(checksum)
+        self._sums = self._verify(checksum, origin)
         """For each bucket, the exclusive or of its fingerprints."""
         self._base_sums = self._sums
+        self.origin = msgpack.decode(origin, type=Origin) if origin else Origin()
 
-    def _verify(self, checksum: bytes) -> list[int]:
+    def _verify(self, checksum: bytes, origin: bytes) -> list[int]:
         """A store that has lost or altered a record must not pass for the latest."""
         sums = [0] * BUCKETS
         for key, bucket, fingerprint, body in self._db.execute(
@@ -43,12 +52,13 @@ class Store:
             if self._own.decode(fingerprint, body).key != key or bucket != bucket_of(key):
                 raise Damaged
             sums[bucket] ^= int.from_bytes(fingerprint)
-        if _checksum(sums, self.sealed, self.installed) != checksum:
+        if _checksum(sums, self.sealed, self.installed, origin) != checksum:
             raise Damaged
         return sums
 
     def standing(self) -> Standing:
-        return Standing(self.ticket, self.sealed, self.installed, self.trusted)
+        trusted, installed, origin = self.trusted, self.installed, self.origin  # the reverse of `install`
+        return Standing(self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored)
 
     @property
     def damaged(self) -> bool:
@@ -66,26 +76,30 @@ class Store:
         self.check_sealed(nonce)
 
     @contextmanager
-    def _transaction(self, sealed: int, installed: int) -> Iterator[list[int]]:
+    def _transaction(self, sealed: int, installed: int, origin: Origin | None = None) -> Iterator[list[int]]:
         """Commits with an fsync. Memory changes only once the disk has."""
-        sums = self._sums.copy()
+        sums, described = self._sums.copy(), msgpack.encode(origin := origin or self.origin)
         try:
             with self._db:
                 yield sums
-                marks = sealed, installed, _checksum(sums, sealed, installed)
-                self._db.execute("update mark set sealed = ?, installed = ?, checksum = ?", marks)
+                marks = sealed, installed, _checksum(sums, sealed, installed, described), described
+                self._db.execute("update mark set sealed = ?, installed = ?, checksum = ?, origin = ?", marks)
         except sqlite3.OperationalError as error:
             raise DiskFull(f"the store cannot be written: {error}") from error
         except sqlite3.DatabaseError as error:
             self._own.damaged = True
             raise Damaged from error
-        self._sums = sums
+        self._sums, self.origin = sums, origin
 
     def found(self) -> None:
         """Declares a blank store to be a new network's, whose first epoch holds no records."""
         with self._transaction(1, 1):
             pass
         self.sealed = self.installed = 1
+
+    def describe(self, origin: Origin) -> None:
+        with self._transaction(self.sealed, self.installed, origin):
+            pass
 
     def seal(self, number: int, nonce: str, ticket: str | None) -> Standing:
         """Refuses every other epoch up to this number, from now on."""
@@ -118,12 +132,12 @@ class Store:
     def staged(self, buckets: Sequence[int]) -> list[Record]:
         return [r for bucket in buckets for r in self._own.records("from staged where bucket = ?", bucket)]
 
-    def install(self, nonce: str, drop: Sequence[str], add: Sequence[bytes]) -> None:
+    def install(self, nonce: str, origin: Origin, drop: Sequence[str], add: Sequence[bytes]) -> None:
         """Replaces the records with the epoch's first ones, at one stroke."""
         self.check_sealed(nonce)
         if self.installed == self.sealed:
             return
-        with self._transaction(self.sealed, self.sealed) as sums:
+        with self._transaction(self.sealed, self.sealed, origin) as sums:
             for key in drop:
                 self._delete(key, sums)
             lacking = set(add)
@@ -182,5 +196,6 @@ class Store:
             self._db.executemany(statement, [(bytes.fromhex(digest), position) for digest in digests])
 
 
-def _checksum(sums: Sequence[int], sealed: int, installed: int) -> bytes:
-    return (reduce(xor, sums) ^ sealed << 64 ^ installed).to_bytes(16)
+def _checksum(sums: Sequence[int], sealed: int, installed: int, origin: bytes) -> bytes:
+    described = int.from_bytes(fingerprint_of(origin)) if origin else 0
+    return (reduce(xor, sums) ^ sealed << 64 ^ installed ^ described).to_bytes(16)

@@ -1,10 +1,11 @@
 """The network's certificate authority: a folder that an operator keeps, best offline.
 
 No node needs it to run. It holds the two root keys, the list of coordinators, and a copy of every
-certificate issued, so that a member can be revoked by name.
+certificate issued, so that a member can be revoked by name, with the revocations so far.
 """
 
 import secrets
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -49,7 +50,8 @@ class Authority:
         key = pki.key_from_pem((self.path / f"{root}.key").read_bytes())
         certificate = pki.member_certificate(request_pem, self._root(root), key, days, host)
         write_file(self.path / "issued" / f"{pki.credential(certificate).serial}.pem", certificate.encode())
-        return Grant(certificate, self._root("coordinators"), self._root("members"), network)
+        revoked = tuple(sorted(self.revoked())) if identity.role == "coordinator" else ()
+        return Grant(certificate, self._root("coordinators"), self._root("members"), network, revoked)
 
     def enrol(self, path: Path, identity: pki.Identity) -> Home:
         """Request, sign and accept in one step, for a home on the authority's own machine."""
@@ -72,6 +74,12 @@ class Authority:
         if not serials:
             raise pki.CertificateError(f"no certificate was issued to the {identity.role} {identity.name!r}")
         return Revocation(serials=serials, reason=reason)
+
+    def revoked(self) -> set[str]:
+        return Home(self.path).revoked()
+
+    def keep_revoked(self, serials: Collection[str]) -> None:
+        Home(self.path).keep_revoked(serials)
 
     def _root(self, root: str) -> str:
         return (self.path / f"{root}.pem").read_text()

@@ -8,12 +8,14 @@ keys/members.pem         the root that signs everybody else
 coordinator.toml         a coordinator's optional settings
 site.toml, policy.toml   a site's table, and what it may release
 data/                    mutable state; losing it loses no key and no setting
-record/                  a site's account of what it has released
+record/                  what must outlast `data`: a site's releases, a coordinator's revocations
 """
 
+import hashlib
 import os
 import ssl
 import tempfile
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -64,13 +66,15 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         raise HomeError(f"the network {self.name!r} has no coordinator named {name!r}")
 
 
-class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The authority's answer to an enrolment request. Nothing in it is secret."""
 
     certificate: str
     coordinators_root: str
     members_root: str
     network: Network
+    revoked: tuple[str, ...] = ()
+    """For a coordinator, which may be a new machine that is about to restore an older backup."""
 
 
 @dataclass(frozen=True)
@@ -84,6 +88,18 @@ class Home:
     @property
     def keys(self) -> Path:
         return self.path / "keys"
+
+    def revoked(self) -> set[str]:
+        """The serial numbers of the revoked certificates that this home has been told of."""
+        return {serial for path in self.path.glob("record/revoked/*.json") for serial in _read_serials(path)}
+
+    def keep_revoked(self, serials: Collection[str]) -> None:
+        """Each call has its own file, so none can undo another."""
+        content = msgspec.json.encode(sorted(serials))
+        (folder := self.path / "record" / "revoked").mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file(folder / f"{hashlib.sha256(content).hexdigest()[:16]}.json", content)
+        for parent in folder.parents[:2]:
+            sync_path(parent)
 
     def network(self) -> Network:
         self._require_enrolment()
@@ -112,6 +128,8 @@ class Home:
         ]
         if not matching:
             raise HomeError(f"this grant answers a request that was not made in {self.path}")
+        if grant.revoked:
+            self.keep_revoked(grant.revoked)
         write_toml(self.path / "network.toml", grant.network)
         write_file(self.keys / "coordinators.pem", grant.coordinators_root.encode())
         write_file(self.keys / "members.pem", grant.members_root.encode())
@@ -144,6 +162,13 @@ class Home:
     def _require_enrolment(self) -> None:
         if not (self.keys / "key.pem").exists():
             raise HomeError(f"{self.path} is not the home of an enrolled member: it has no keys/key.pem")
+
+
+def _read_serials(path: Path) -> list[str]:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=list[str])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise HomeError(f"{path} is damaged. Delete it, and check `fedeffect network members`") from error
 
 
 def read_toml(path: Path, kind: type[T]) -> T:

@@ -11,6 +11,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.home_record import HomeRecord
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.study_desk import Found
@@ -23,12 +24,15 @@ UPLOAD_SILENCE_S = 60.0
 
 
 class Handlers:
-    def __init__(self, coordinator: Coordinator, results: Results, metrics: Metrics, scratch: Path) -> None:
+    def __init__(
+        self, coordinator: Coordinator, record: HomeRecord, results: Results, metrics: Metrics, scratch: Path
+    ) -> None:
         self._sites, self._studies, self._network = (
             coordinator.sites,
             coordinator.studies,
             coordinator.network,
         )
+        self._record = record
         self._parts, self._results, self._metrics, self._scratch = (
             coordinator.parts,
             results,
@@ -130,6 +134,7 @@ class Handlers:
 
     async def _revoke(self, call: Call) -> None:
         await self._network.revoke(await call.body(api.Revocation), call.caller.name)
+        await self._record.save_revocations()
 
     async def _ping(self, _: Call) -> None:
         if not self._parts.gossip.ready:
