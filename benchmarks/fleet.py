@@ -10,7 +10,7 @@ FLEET holds every private key, so it suits a test and nothing else.
 import json
 import shutil
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -20,9 +20,17 @@ from fedeffect import coordinator, synth
 from fedeffect.site.home import SiteHome
 from fedeffect.site.policy import open_policy
 from fedeffect.site.tables.source import Source
+from fedeffect.synth.model import Array, Rows
 from fedeffect.wire.authority import Authority
 from fedeffect.wire.home import Home, Network, Replica
 from fedeffect.wire.pki import Identity
+
+REGISTRIES = {"heart_programme": 0.15, "transplant": 0.015}
+"""Flags for cohorts that only every second site has patients in, with their share of those sites' rows."""
+
+
+def _enrolled(registry: str, rows: Rows) -> Array:
+    return rows.chance(registry, REGISTRIES[registry] * (rows.site.rank % 2 == 0))
 
 
 @dataclass(frozen=True)
@@ -34,6 +42,8 @@ class Fleet:
         recipe = json.loads((self.path / "world.json").read_text())
         kept = recipe.pop("sites", None)
         world = synth.make_world(**recipe)
+        world = world.having({registry: partial(_enrolled, registry) for registry in REGISTRIES})
+        world = replace(world, columns=(*world.columns, *REGISTRIES))
         step = len(world.sites) // (kept or len(world.sites))
         return replace(world, sites=world.sites[step // 2 :: step][:kept])
 

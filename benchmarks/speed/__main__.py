@@ -2,7 +2,7 @@
 
 \b
 python -m benchmarks.speed one FOLDER --far       # a cold study of Meridian
-python -m benchmarks.speed week FOLDER --far --offline 3 --slow 2 --kill --wait-s 30 --readers 300
+python -m benchmarks.speed week FOLDER --far --offline 3 --slow 2 --kill --readers 300
 python -m benchmarks.speed burst FOLDER --far --readers 300
 python -m benchmarks.speed one FOLDER --scenario thousand --site-cores 1 --offline 25 --slow 25 --wait-s 30
 
@@ -15,6 +15,7 @@ On separate machines, see also `benchmarks.speed.trouble` and `benchmarks.speed.
 """
 
 import asyncio
+import math
 import os
 import shutil
 import time
@@ -33,7 +34,7 @@ from benchmarks.speed.load import Load
 from benchmarks.speed.machine import Machine, started
 from benchmarks.speed.record import Record, Recorder, Start
 from benchmarks.speed.report import report
-from benchmarks.speed.traffic import Arrival, arrivals, peak_s
+from benchmarks.speed.traffic import Arrival, broad, distinct, peak_s, week
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.wire.home import Replica
 
@@ -44,6 +45,7 @@ WEEK_GAP_S = 3600 / 200
 class Trial:
     case: str
     studies: int
+    first_s: float
     readers: int
     wait_s: float | None
     patient_share: float
@@ -58,12 +60,15 @@ class Trial:
     def plan(self, fleet: Fleet) -> list[Arrival]:
         if self.case == "one":
             return [Arrival(0, 0, 0)]
-        over_s = WEEK_GAP_S * self.studies if self.case == "week" else 0.0
-        return arrivals(fleet.world, self.studies, over_s, len(fleet.analysts()), self.seed)
+        if self.case == "week":
+            plan = week(
+                fleet.world, self.studies, WEEK_GAP_S * self.studies, len(fleet.analysts()), self.seed
+            )
+            return [arrival for arrival in plan if arrival.at_s < self.first_s]
+        return distinct(broad(fleet.world), [0.0] * self.studies, len(fleet.analysts()), self.seed)
 
     async def run(self, fleet: Fleet, path: Path, machine: Machine | None = None) -> Record:
         settings: dict[str, object] = {"seed": self.seed, "features": self.features}
-        rule = None
         if self.wait_s is not None:
             rule = {"wait_s": self.wait_s, "min_site_share": 0.7, "min_patient_share": self.patient_share}
             settings["coverage"] = rule
@@ -72,10 +77,11 @@ class Trial:
         with closing(Recorder(path)) as recorder:
             async with Load(fleet, settings, self.linger_s, recorder) as load, asyncio.TaskGroup() as group:
                 start, troubles = self.start_at or time.time(), []
-                recorder.add(Start(start, rule, schedule))
+                recorder.add(Start(start, schedule))
                 print(f"recording in {path}; the peak is at {start + peak_s(plan):.0f}", flush=True)
                 if machine:
-                    troubles.append(trouble.afflict(schedule, machine.sites, start))
+                    homes = {name: fleet.home(name).path for name in machine.sites}
+                    troubles.append(trouble.afflict(schedule, homes, machine.sites, start))
                     troubles += [kill_at(machine, start + peak_s(plan))] if self.kill else []
                 tasks = list(map(group.create_task, troubles))
                 await load.run(plan, self.readers, start)
@@ -118,14 +124,15 @@ def measure(fleet: Fleet, machine: Machine, trial: Trial, path: Path) -> Record:
 @click.option("--record", "path", type=Path, help="Unless given, a new file in FOLDER.")
 @click.option("--start-at", type=float, help="Unix time. Unless given, now.")
 @click.option("--studies", default=200, help="For `week`, they arrive at 200 an hour.")
+@click.option("--first-s", default=math.inf, help="Submit only this much of the week.")
 @click.option("--readers", default=0, help="Analysts who read a result every two seconds meanwhile.")
-@click.option("--wait-s", type=float, help="Let studies go without sites after this long.")
+@click.option("--wait-s", type=float, help="One lenient rule for every study. A week has a mix otherwise.")
 @click.option("--patient-share", default=0.6, help="With --wait-s, the least that a version must cover.")
 @click.option("--linger-s", default=0.0, help="How long to wait for complete versions at the end.")
 @click.option("--features", type=int)
 @click.option("--seed", default=0, help="For the studies, their arrivals and the faults.")
-@click.option("--offline", default=0, help="Sites that are offline at any one time.")
-@click.option("--slow", default=0, help="Sites that run at a fifth of their speed at any one time.")
+@click.option("--offline", default=0, help="Sites that are frozen or crashed at one time, on average.")
+@click.option("--slow", default=0, help="Sites that run 2 to 10 times slower at one time, on average.")
 @click.option("--kill", is_flag=True, help="Kill a coordinator at the peak.")
 def main(
     folder: Path,

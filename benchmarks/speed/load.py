@@ -28,6 +28,7 @@ class _Glance(msgspec.Struct):
 
 class _Site(msgspec.Struct):
     site: str
+    status: str
     summary: str | None = None
 
 
@@ -42,7 +43,7 @@ class Load:
     def __init__(self, fleet: Fleet, settings: dict[str, Any], linger_s: float, recorder: Recorder) -> None:
         """`settings` go into every study. Later versions are followed for `linger_s` after the last study."""
         self._fleet, self._settings, self._linger_s = fleet, settings, linger_s
-        self._recorder = recorder
+        self._recorder, self._studies = recorder, catalogue(fleet.world)
         self._ids: list[str] = []
         self._stack = AsyncExitStack()
         self._diallers: list[Dialler] = []
@@ -75,22 +76,21 @@ class Load:
 
     async def _submit(self, arrival: Arrival) -> None:
         await asyncio.sleep(arrival.at_s)
-        study = catalogue(self._fleet.world)[arrival.study].document() | self._settings
+        study = self._studies[arrival.study].document() | arrival.changes | self._settings
         submission = api.Submission(key=f"{time.time()}-{arrival.study}", study=study)
         status = await self._diallers[arrival.analyst].call(api.SUBMIT, submission)
-        outcome = Outcome(arrival.study, arrival.analyst, status.study, arrival.at_s, [])
+        outcome = Outcome(
+            arrival.study, arrival.analyst, status.study, arrival.at_s, study.get("coverage"), []
+        )
         self._ids.append(outcome.id)
         self._recorder.add(outcome)
         await self._await_version(outcome)
         print(f"at {self._now():.1f} s, a study took {self._now() - arrival.at_s:.1f} s", file=sys.stderr)
-        if outcome.versions and not self._is_complete(outcome):
+        if outcome.versions:
             self._followers.append(asyncio.create_task(self._follow(outcome)))
 
-    def _is_complete(self, outcome: Outcome) -> bool:
-        return len(outcome.versions[-1].contributors) == len(self._fleet.world.sites)
-
     async def _follow(self, outcome: Outcome) -> None:
-        while not self._is_complete(outcome) and await self._await_version(outcome):
+        while outcome.versions[-1].absent and await self._await_version(outcome):
             pass
 
     async def _await_version(self, outcome: Outcome) -> bool:
@@ -104,7 +104,8 @@ class Load:
                 result = msgspec.json.decode(body, type=_Result)
                 effect = msgspec.structs.astuple(result.effect)
                 sites = [site.site for site in result.sites if site.summary]
-                outcome.versions.append(Version(after_s, result.digest, effect, sites))
+                absent = [site.site for site in result.sites if site.status == "absent"]
+                outcome.versions.append(Version(after_s, result.digest, effect, sites, absent))
                 self._recorder.add(outcome)
                 return True
             if status.closed or status.state in ("failed", "cancelled"):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from benchmarks.fleet import Fleet
 from benchmarks.speed.links import relay
-from benchmarks.speed.trouble import families
+from benchmarks.speed.trouble import family
 from fedeffect import coordinator, site
 from fedeffect.client.progress import Steps
 from fedeffect.local.network import prepare_to_fork, wait_until_ready
@@ -65,16 +65,16 @@ class Machine:
         os.kill(self.coordinators.popitem()[1], signal.SIGKILL)
 
     def cpu_s(self) -> dict[str, float]:
-        """With each node's workers, living or ended, and a coordinator's etcd."""
-        nodes = families(self.sites | self.coordinators)
-        return {name: sum(sum(p.cpu_times()[:4]) for p in family) for name, family in nodes.items()}
+        """With each node's workers, living or ended, and a coordinator's etcd. A crash loses a site's."""
+        nodes = (self.sites | self.coordinators).items()
+        return {name: sum(sum(process.cpu_times()[:4]) for process in family(pid)) for name, pid in nodes}
 
     def peak_mib(self) -> dict[str, float]:
         def peak_kib(process: psutil.Process) -> int:
             return int(Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split()[0])
 
-        nodes = families(self.sites | self.coordinators)
-        return {name: sum(map(peak_kib, family)) / 1024 for name, family in nodes.items()}
+        nodes = (self.sites | self.coordinators).items()
+        return {name: sum(map(peak_kib, family(pid))) / 1024 for name, pid in nodes}
 
 
 def _pinned(cores: list[int], serve: Callable[[Path], object], home: Path) -> None:
@@ -121,4 +121,8 @@ def started(
         os.sched_setaffinity(0, cores.load)
         with Steps() as steps:
             wait_until_ready(fleet.home("operator").path, processes, len(cores.sites), steps)
-        yield machine
+        try:
+            yield machine
+        finally:
+            for pid in set(machine.sites.values()) - processes.running.keys():  # started again after a crash
+                os.kill(pid, signal.SIGKILL)

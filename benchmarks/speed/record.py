@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -12,7 +13,6 @@ from benchmarks.speed.trouble import Schedule
 class Start(Struct, tag=True):
     time: float
     """Unix time. Every `at_s` counts from it."""
-    coverage: dict[str, float] | None
     schedule: Schedule
 
 
@@ -22,6 +22,7 @@ class Version(Struct):
     effect: tuple[float, float, float]
     """Estimate, low and high."""
     contributors: list[str]
+    absent: list[str]
     bundle_bytes: int = 0
     audited: bool = False
 
@@ -33,6 +34,7 @@ class Outcome(Struct, tag=True):
     analyst: int
     id: str
     at_s: float
+    coverage: dict[str, Any] | None
     versions: list[Version]
     failure: str | None = None
 

@@ -47,7 +47,8 @@ def write(fleet: Fleet, folder: Path) -> dict[str, Path]:
 
 
 def _cohorts(studies: list[int], world: synth.World, site: str) -> list[tuple[int, float]]:
-    bare = [replace(catalogue(world)[study], subgroups={}, profiles=()) for study in studies]
+    known = catalogue(world)
+    bare = [replace(known[study], subgroups={}, profiles=()) for study in studies]
     cohorts = (truth.sites[site].cohort for truth in synth.truths(world, bare, sites=[site]))
     return [(cohort.rows, cohort.effect if cohort.rows else 0.0) for cohort in cohorts]
 
