@@ -77,7 +77,7 @@ class SiteHome(Home):
         write_policy(self.policy_file, policy)
 
     def pin_secret(self) -> bytes:
-        """Kept with the keys, so that pins can still be recognised after `data` is lost."""
+        """For `release.site_secret`. Kept with the keys, so that it outlives `data`."""
         path = self.keys / "pin-secret"
         if not path.exists():
             write_file(path, secrets.token_bytes(32))

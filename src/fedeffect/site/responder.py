@@ -12,6 +12,7 @@ from contextlib import AbstractContextManager, nullcontext
 from msgspec.structs import asdict
 
 from fedeffect import estimation
+from fedeffect.checked import Damaged
 from fedeffect.estimation.protocol import NotEstimable, Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.site.approvals import Approvals
@@ -23,7 +24,7 @@ from fedeffect.site.helper import RELEASE, Cores, HelperLost
 from fedeffect.site.home import SiteHome
 from fedeffect.site.memory import MB, give_back
 from fedeffect.site.outbox import Outbox
-from fedeffect.site.pins import PinLost, Pins
+from fedeffect.site.pins import PinLost, Pins, token
 from fedeffect.site.policy import Policy
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.source import TableError
@@ -51,7 +52,7 @@ class Responder:
         self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
         self._offers: dict[tuple[str, int], tuple[api.Column, ...]] = {}
         self._kept_versions: set[str] = set()
-        self._pins = Pins(database, self._snapshots, home.pin_secret())
+        self._pins = Pins(database, self._snapshots)
         self.approvals = Approvals(database)
         self._outbox = Outbox(database)
         self._workspaces, self.cores = Workspaces(home.work_folder), Cores()
@@ -87,7 +88,7 @@ class Responder:
             if reason := denied_use(question, policy) or self._rejection(task, question, policy):
                 return Refusal(task, pin, "declined", reason, question)
             snapshot = self._pins.snapshot(task)
-            pin = self._pins.token(task.study, snapshot.version)
+            pin = token(task.study, snapshot.version)
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
             return self._answer(task, pin, request, snapshot, policy, workspace, aside)
         except (Held, Abandoned, HelperLost, MemoryError, *PASSING_FAULTS):
@@ -103,6 +104,12 @@ class Responder:
             self._events.log("fault", study=task.study, round=task.round, **fault(error))
             reason = "The site met an unexpected fault, which its own log locates."
         return Refusal(task, pin, "declined", reason, question)
+
+    def repair(self, damage: Damaged) -> None:
+        """Whatever was damaged is rebuilt when it is next needed."""
+        self._events.log("damaged", file=str(damage.path))
+        self._snapshots.doubt()
+        self._workspaces.discard(damage.path)
 
     def open_studies(self) -> list[str]:
         """Those that something is kept for, until the coordinators say that they have finished."""

@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fedeffect.checked import Damaged
 from fedeffect.site import memory
 from fedeffect.site.events import Events, cause
 from fedeffect.site.gate import Answer, Gate, Parcel, Refusal
@@ -157,6 +158,9 @@ class Worker:
                 self.responder.cores.rest(0)
             self.responder.make_room(policy, [each.task.study for each in list(self._in_hand.values())])
             return self.responder.respond(task, request, policy, wanted, self._lanes.aside)
+        except Damaged as damage:
+            self.responder.repair(damage)
+            raise
         except PASSING_FAULTS:
             job.faults += 1
             if job.faults < FAULTS_BEFORE_DECLINING:

@@ -63,6 +63,11 @@ class Workspaces:
         for folder in self._folder.glob(f"*/{_name(study)}"):
             shutil.rmtree(folder)
 
+    def discard(self, file: Path) -> None:
+        """With the rest of its folder, since one file's presence may stand for another's."""
+        if file.is_relative_to(self._folder):
+            shutil.rmtree(file.parent, ignore_errors=True)
+
     def keep_versions(self, versions: Collection[str]) -> None:
         for folder in self._folder.iterdir():
             if folder.name not in versions:

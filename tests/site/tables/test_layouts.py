@@ -7,11 +7,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from fedeffect.checked import Damaged
 from fedeffect.estimation.cohort.encoding import Category
 from fedeffect.estimation.cohort.flags import Flags
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.site.database import Database
-from fedeffect.site.pins import PinLost, Pins
+from fedeffect.site.pins import Pins, token
 from fedeffect.site.tables import ordering, readers, spill
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tables.source import Source, TableError
@@ -20,8 +21,7 @@ from fedeffect.study.table import Labels
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 STORED = Path(__file__).parents[2] / "fixtures" / "snapshots"
-(FIRST_LAYOUT,) = (STORED / "layout-1").iterdir()
-"""Written by release 0.1.0 from table.csv. Never write it again."""
+"""Releases 0.1.0 and 0.2.0 wrote layouts 1 and 2 from table.csv. Never write them again."""
 
 
 def assert_same_rows(ours, theirs):
@@ -36,31 +36,39 @@ def assert_same_rows(ours, theirs):
         np.testing.assert_array_equal(left, right, name)
 
 
-def upgraded_site(tmp_path, table=STORED / "table.csv"):
-    """One whose unfinished study `s` is pinned to the first layout."""
+def upgraded_site(tmp_path, version):
+    """One whose unfinished study `s` is pinned to that version."""
     database = Database(Path(":memory:"))
-    database.change("INSERT INTO pins VALUES (?, ?)", "s", FIRST_LAYOUT.name)
-    snapshots = Snapshots(tmp_path / "snapshots", Source(path=str(table)))
-    pins = Pins(database, snapshots, b"secret")
-    return snapshots, pins, SimpleNamespace(study="s", pin=pins.token("s", FIRST_LAYOUT.name))
+    database.change("INSERT INTO pins VALUES (?, ?)", "s", version)
+    snapshots = Snapshots(tmp_path / "snapshots", Source(path=str(STORED / "table.csv")))
+    return snapshots, Pins(database, snapshots)
 
 
-def test_a_study_keeps_the_snapshot_that_it_pinned_before_an_upgrade(tmp_path):
-    shutil.copytree(FIRST_LAYOUT.parent, tmp_path / "snapshots")
-    snapshots, pins, task = upgraded_site(tmp_path)
-    pinned, fresh = pins.snapshot(task), snapshots.current()
-    assert (pinned.folder.name, pinned.manifest.layout, fresh.manifest.layout) == (FIRST_LAYOUT.name, 1, 2)
+def stored_snapshot(tmp_path, layout):
+    (folder,) = (STORED / f"layout-{layout}").iterdir()
+    return shutil.copytree(folder, tmp_path / "snapshots" / folder.name)
+
+
+@pytest.mark.parametrize("layout", [1, 2])
+def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, layout):
+    version = stored_snapshot(tmp_path, layout).name
+    snapshots, pins = upgraded_site(tmp_path, version)
+    pinned, fresh = pins.snapshot(SimpleNamespace(study="s", pin=token("s", version))), snapshots.current()
+    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 3)
     assert_same_rows(pinned, fresh)
+    assert pins.snapshot(SimpleNamespace(study="s", pin=None)).version == fresh.version
 
 
-def test_such_a_study_survives_an_emptied_data_folder_but_not_a_changed_table(tmp_path):
-    snapshots, pins, task = upgraded_site(tmp_path)
-    assert pins.snapshot(task).version == FIRST_LAYOUT.name != snapshots.current().version
-    assert_same_rows(pins.snapshot(task), snapshots.current())
-    (tmp_path / "t.csv").write_text((STORED / "table.csv").read_text().replace(",0,,", ",1,,", 1))
-    _, pins, task = upgraded_site(tmp_path, tmp_path / "t.csv")
-    with pytest.raises(PinLost):
-        pins.snapshot(task)
+@pytest.mark.parametrize("layout", [1, 2])
+def test_an_earlier_releases_snapshot_is_verified_on_opening_and_on_reading(tmp_path, layout):
+    folder = stored_snapshot(tmp_path, layout)
+    snapshots, _ = upgraded_site(tmp_path, folder.name)
+    opened = snapshots.open(folder.name)
+    (folder / "keys").write_bytes((folder / "keys").read_bytes()[::-1])
+    with pytest.raises(Damaged):
+        opened.keys(0, 1)
+    snapshots.doubt()
+    assert snapshots.open(folder.name) is None
 
 
 @pytest.mark.parametrize("identifiers", [None, 700, 10**9])

@@ -3,8 +3,6 @@
 The files only save time: each holds, for every row, what could be computed from the table again.
 """
 
-import os
-import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect import checked
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.table import Table
@@ -40,18 +39,10 @@ class Common:
 
     def write(self, path: Path, piece: Callable[[int, int], NDArray[Any]]) -> None:
         """The pieces for consecutive ranges of rows. Two studies may write at once, so it is named last."""
-        with tempfile.TemporaryDirectory(dir=self.folder) as folder:
-            with Path(folder, "rows").open("wb") as file:
-                for start in range(0, self.rows, _ROWS):
-                    file.write(np.ascontiguousarray(piece(start, min(start + _ROWS, self.rows))).data)
-            Path(file.name).replace(path)
+        starts = range(0, self.rows, _ROWS)
+        checked.write(path, (piece(start, min(start + _ROWS, self.rows)) for start in starts))
 
 
 def read_into(array: NDArray[Any], path: Path, offset: int) -> None:
-    """Fills the array from `offset` bytes into the file."""
-    file = os.open(path, os.O_RDONLY)
-    try:
-        if os.preadv(file, [array.data], offset) != array.nbytes:
-            raise OSError(f"{path} is cut short")
-    finally:
-        os.close(file)
+    """Fills the array from `offset` bytes into the file. Raises `Damaged`."""
+    np.copyto(array, checked.read(path, offset, array.nbytes).view(array.dtype).reshape(array.shape))

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
+from fedeffect import checked
 from fedeffect.estimation.cohort.common import Common, read_into
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import GOLDEN
@@ -28,7 +29,7 @@ class Distinct:
     def of(cls, column: str, common: Common) -> "Distinct | None":
         """None unless `prepare` has found the column suitable."""
         listing = common.path("values", column)
-        values = np.fromfile(listing) if listing.exists() else np.zeros(0)
+        values = checked.read(listing).view(np.float64) if listing.exists() else np.zeros(0)
         return cls(values, common.path("places", column)) if len(values) else None
 
     def read(self, start: int, places: Shorts) -> None:

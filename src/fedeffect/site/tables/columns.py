@@ -23,6 +23,7 @@ class Column(Struct, frozen=True):
     """Only for a flag, which is 0 or 1 in every row: its place in each byte of the file."""
 
     def load(self, folder: Path, start: int, stop: int) -> NDArray[Any]:
+        """Unchecked, for a snapshot that is being built."""
         stored = np.empty(max(stop - start, 0), self.dtype)
         with (folder / self.file).open("rb", buffering=0) as file:
             if os.preadv(file.fileno(), [stored.data], start * stored.itemsize) != stored.nbytes:

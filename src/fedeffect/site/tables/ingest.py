@@ -23,7 +23,7 @@ from fedeffect.study.model import IDENTIFIER
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
-    layout: Literal[1, 2] = 1
+    layout: Literal[1, 2, 3] = 1
     """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
     rows: int
     columns: dict[str, Column]
@@ -63,7 +63,7 @@ def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
     if not identified:
         notes.append(f"There is no {IDENTIFIER} column, so every row counts as a different patient.")
     return Manifest(
-        layout=2,
+        layout=3,
         rows=rows,
         columns=columns,
         problems={name: f"Column {name!r} {problem}." for name, problem in sorted(problems.items())},

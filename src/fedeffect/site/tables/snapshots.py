@@ -7,13 +7,14 @@ import threading
 import time
 from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import Executor, ThreadPoolExecutor
-from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.checked import Checksums, Damaged
 from fedeffect.disk import sync_path
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
@@ -22,7 +23,7 @@ from fedeffect.site.tables.ingest import Manifest, ingest
 from fedeffect.site.tables.ordering import KEYS
 from fedeffect.site.tables.readers import signature
 from fedeffect.site.tables.source import Source, TableError
-from fedeffect.site.tables.versions import content_version, first_layout_version
+from fedeffect.site.tables.versions import LAYOUT, Map, measure
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Flagged, Kind, Values, fold
@@ -35,10 +36,16 @@ QUERY_EVERY_S = 3600.0
 class Snapshot:
     """A Table on disk. Its `version` is a hash of the rows, and must never leave the site."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, sums: Mapping[str, Checksums] | None = None, each: Map = map) -> None:
+        """Without its `sums`, every file is read to verify it. Any later read is checked against them."""
         self.folder = folder
         self.version = folder.name
         self.manifest = msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=Manifest)
+        if sums is None:
+            found, sums = measure(folder, self.manifest, each)
+            if found != self.version:
+                raise Damaged(folder)
+        self._files = {file: (folder / file, checksums) for file, checksums in sums.items()}
         self.rows = self.manifest.rows
         self.problems = self.manifest.problems
         self.notes = (*self.problems.values(), *self.manifest.notes)
@@ -47,11 +54,11 @@ class Snapshot:
         self.kinds: Mapping[str, Kind] = usable | dict.fromkeys(self.problems, "blank")
 
     def keys(self, start: int, stop: int) -> Keys:
-        return KEYS.load(self.folder, start, min(stop, self.rows))
+        return self.stored(KEYS, start, stop)
 
     def read(self, column: str, start: int, stop: int) -> Values:
         stored = self._column(column)
-        return stored.decode(stored.load(self.folder, start, min(stop, self.rows)))
+        return stored.decode(self.stored(stored, start, stop))
 
     def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
         bundles: dict[str, dict[str, Column]] = {}
@@ -60,15 +67,13 @@ class Snapshot:
                 bundles.setdefault(column.file, {})[name] = column
         stop = start + int(rows.max(initial=-1)) + 1
         for file, bundle in bundles.items():
-            stored = Column(file, "uint8").load(self.folder, start, stop).take(rows)
+            stored = self.stored(Column(file, "uint8"), start, stop).take(rows)
             yield from ((name, column.is_set(stored)) for name, column in bundle.items())
 
-    @cached_property
-    def in_first_layout(self) -> "Snapshot":
-        """The same rows under their version in layout 1, for a study that has lost such a snapshot."""
-        same = Snapshot(self.folder)
-        same.version = first_layout_version(self.folder, self.manifest)
-        return same
+    def stored(self, column: Column, start: int, stop: int) -> NDArray[Any]:
+        """A column's file, by rows. Raises `Damaged`."""
+        (path, sums), width = self._files[column.file], np.dtype(column.dtype).itemsize
+        return sums.read(path, start * width, (min(stop, self.rows) - start) * width).view(column.dtype)
 
     def _column(self, column: str) -> Column:
         name = fold(column)
@@ -114,12 +119,18 @@ class Snapshots:
         if version in self._checked and folder.exists():
             return self._checked[version]
         try:
-            snapshot = Snapshot(folder)
             with ThreadPoolExecutor(self._threads) as pool:
-                intact = content_version(folder, snapshot.manifest, pool) == version
-        except (OSError, msgspec.DecodeError):
+                return self._checked.setdefault(version, Snapshot(folder, each=pool.map))
+        except (Damaged, FileNotFoundError, msgspec.MsgspecError, UnicodeDecodeError):
             return None
-        return self._checked.setdefault(version, snapshot) if intact else None
+
+    def versions(self) -> list[str]:
+        """Those on disk, sound or not."""
+        return [manifest.parent.name for manifest in self._folder.glob(f"*/{_MANIFEST}")]
+
+    def doubt(self) -> None:
+        """Verify each snapshot again before its next use. A damaged one is then rebuilt, if it can be."""
+        self._checked.clear()
 
     def prune(self, keep: Collection[str]) -> None:
         """Delete every snapshot but these and the latest. While one is being built, do nothing."""
@@ -136,15 +147,17 @@ class Snapshots:
 
     def _state(self) -> str:
         try:
-            return sha256(canonical_json([self._source, signature(self._source)]))
+            return sha256(canonical_json([LAYOUT, self._source, signature(self._source)]))
         except OSError as error:
             raise TableError(f"Cannot read {self._source.path}: {error.strerror}.") from None
 
     def _recorded(self, state: str) -> str | None:
         record = self._folder / f"{state}.state"
-        return record.read_text().strip("\0") if record.exists() else None
+        noted = record.read_bytes() if record.exists() else None
+        return next((version for version in self.versions() if version.encode() == noted), None)
 
     def _build(self, state: str) -> tuple[str, Snapshot]:
+        self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
         for _ in range(_ATTEMPTS):
             with (
                 tempfile.TemporaryDirectory(dir=self._folder) as scratch,
@@ -160,7 +173,7 @@ class Snapshots:
 
     def _keep(self, folder: Path, manifest: Manifest, pool: Executor) -> Snapshot:
         (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
-        version = content_version(folder, manifest, pool)
+        version, sums = measure(folder, manifest, pool.map)
         list(pool.map(sync_path, [*folder.iterdir(), folder]))
         target = self._folder / version
         if self.open(version):
@@ -170,5 +183,5 @@ class Snapshots:
             folder.rename(target)
         for named in (target, self._folder, self._folder.parent):
             sync_path(named)
-        self._checked[version] = Snapshot(target)
+        self._checked[version] = Snapshot(target, sums)
         return self._checked[version]

@@ -1,44 +1,37 @@
 """A snapshot's version is a hash of its rows alone: the same rows give the same version from any file."""
 
 import hashlib
-from collections.abc import Mapping, Sequence
-from concurrent.futures import Executor
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from pathlib import Path
+from typing import Any
 
-from msgspec import UNSET
-
+from fedeffect.checked import Checksums
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.site.tables.columns import Column
 from fedeffect.site.tables.ingest import Manifest
-from fedeffect.site.tables.ordering import KEYS, RUN_ROWS
+from fedeffect.site.tables.ordering import KEYS
+
+LAYOUT = 3
+"""Its version is a hash of the files' block checksums, where those of layouts 1 and 2 hash the files."""
+
+Map = Callable[..., Iterable[Any]]
+
+_PIECE_BYTES = 1 << 20
 
 
-def content_version(folder: Path, manifest: Manifest, pool: Executor) -> str:
-    files = dict.fromkeys(folder / column.file for column in (KEYS, *manifest.columns.values()))
-    return _version(manifest, manifest.columns, list(pool.map(_file_digest, files)))
+def measure(folder: Path, manifest: Manifest, each: Map = map) -> tuple[str, Mapping[str, Checksums]]:
+    """The version of the rows as they are on disk, and the checksums of each file."""
+    files = list(dict.fromkeys(column.file for column in (KEYS, *manifest.columns.values())))
+    digests, sums = zip(*each(partial(_measure, folder, manifest.layout), files), strict=True)
+    version = sha256(canonical_json([manifest.rows, manifest.columns, manifest.problems, digests]))
+    return version, dict(zip(files, sums, strict=True))
 
 
-def first_layout_version(folder: Path, manifest: Manifest) -> str:
-    """The version that these rows have in layout 1, to which a study may still be pinned."""
-    places = {name: place for place, name in enumerate(sorted([*manifest.columns, *manifest.problems]))}
-    columns, digests = dict(manifest.columns), [_file_digest(folder / KEYS.file)]
-    for name, column in manifest.columns.items():
-        if column.bit is UNSET:
-            digests.append(_file_digest(folder / column.file))
-            continue
-        columns[name], digest = Column(str(places[name]), "int8"), hashlib.sha256()
-        for start in range(0, manifest.rows, RUN_ROWS):
-            digest.update(
-                column.is_set(column.load(folder, start, min(start + RUN_ROWS, manifest.rows))).data
-            )
-        digests.append(digest.hexdigest())
-    return _version(manifest, columns, digests)
-
-
-def _version(manifest: Manifest, columns: Mapping[str, Column], digests: Sequence[str]) -> str:
-    return sha256(canonical_json([manifest.rows, columns, manifest.problems, digests]))
-
-
-def _file_digest(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
+def _measure(folder: Path, layout: int, file: str) -> tuple[str, Checksums]:
+    sums = Checksums.of(folder / file)
+    if layout == LAYOUT:
+        return sha256(sums.blocks), sums
+    digest = hashlib.sha256()
+    for start in range(0, sums.size, _PIECE_BYTES):
+        digest.update(sums.read(folder / file, start, min(_PIECE_BYTES, sums.size - start)).data)
+    return digest.hexdigest(), sums
