@@ -28,3 +28,5 @@ OFF_BASIS = Change(2)
 """Sites measure how much of the effect's variation the basis misses, and profiles allow for it."""
 
 # Method 3
+BOUNDED_OVERLAP = Change(3)
+"""Where one arm lacks some kind of patient, intervals allow for any outcome in that arm, and say so."""

@@ -14,8 +14,10 @@ import numpy as np
 from fedeffect.estimation.estimate.intervals import reach
 from fedeffect.estimation.estimate.tables import standardised_differences
 from fedeffect.estimation.estimate.types import Diagnostic
+from fedeffect.estimation.methods import BOUNDED_OVERLAP
 from fedeffect.estimation.proximal.diagnostics import proxy_diagnostics
 from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.barred import FURTHEST
 from fedeffect.estimation.score.checks import balance_terms
 from fedeffect.estimation.score.moments import pooled
 from fedeffect.estimation.score.view import SiteSums, Support
@@ -52,9 +54,9 @@ def network_diagnostics(request: ScoreRequest, sites: Mapping[str, SiteSums]) ->
 def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
     checks = [
         _balance(request, sites),
-        *_support(sites),
+        *_support(request, sites),
         _model_fit(sites),
-        _bias(sites),
+        _bias(request, sites),
         _loss(request, sites),
     ]
     checks += [_follow_up(sites)] if request.times else []
@@ -100,7 +102,7 @@ def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
     return Diagnostic("balance", float(sizes[worst]), "fail", sentence)
 
 
-def _support(sites: Sites) -> list[Diagnostic]:
+def _support(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
     found = [(site.arm_rows, site.checks.support) for site in sites if site.checks.support is not None]
     if not found:
         return [_unevaluated(name) for name in ("equipoise", "overlap", "effective_sample_size")]
@@ -116,7 +118,7 @@ def _support(sites: Sites) -> list[Diagnostic]:
             f"{share:.0%} of patients could well have been in either arm (preference score 0.3 to 0.7).",
             f"Under {LEAST_EQUIPOISE:.0%}, the arms are different kinds of patient. {_REMEDY}",
         ),
-        _positivity(supports, control + treated),
+        _positivity(supports, control + treated, _is_bounded(request, sites)),
         _verdict(
             "effective_sample_size",
             min(effective),
@@ -128,7 +130,17 @@ def _support(sites: Sites) -> list[Diagnostic]:
     ]
 
 
-def _positivity(supports: Sequence[Support], rows: int) -> Diagnostic:
+def _is_bounded(request: ScoreRequest, sites: Sites) -> bool:
+    """Whether the allowance for patients whom one arm lacks is enough to show in the interval."""
+    effect = pooled([site.everyone for site in sites])
+    barred = sum(sum(site.checks.support.barred) for site in sites if site.checks.support)
+    unseen = (
+        1.0 if request.question.outcome_type != "continuous" else FURTHEST * request.encoding.outcome.scale
+    )
+    return BOUNDED_OVERLAP.applies(request.method) and unseen * barred / effect.rows > effect.standard_error
+
+
+def _positivity(supports: Sequence[Support], rows: int, bounded: bool) -> Diagnostic:
     """By the propensity model, or by a covariate's value at which an arm is empty, whichever finds more."""
     never = sum(max(support.never_treated, support.barred[1]) for support in supports)
     always = sum(max(support.always_treated, support.barred[0]) for support in supports)
@@ -141,13 +153,19 @@ def _positivity(supports: Sequence[Support], rows: int) -> Diagnostic:
     named = f"For about {barred:,} patients, one arm has nobody with such a value of {cause!r}. " * (
         barred > 0
     )
+    consequence = f"{named}Overlap is poor: their effect is extrapolated, not observed."
+    if bounded:
+        consequence = (
+            f"One arm has nobody like about {causes.total():,} patients, who differ from the rest most in "
+            f"{cause!r}. The data cannot show their effect, so the interval is widened to allow for any."
+        )
     return _verdict(
         "overlap",
         stuck,
-        stuck <= MOST_WITHOUT_CHOICE and barred <= MOST_BARRED * rows,
+        stuck <= MOST_WITHOUT_CHOICE and barred <= MOST_BARRED * rows and not bounded,
         f"About {never:,} patients are of a kind that is almost never treated, and {always:,} almost "
         f"always ({stuck:.1%} in all); weights are clipped for {capped:.1%}.",
-        f"{named}Overlap is poor: their effect is extrapolated, not observed. {_REMEDY}",
+        f"{consequence} {_REMEDY}",
     )
 
 
@@ -168,9 +186,12 @@ def _model_fit(sites: Sites) -> Diagnostic:
     )
 
 
-def _bias(sites: Sites) -> Diagnostic:
+def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
     """An allowance that dwarfs the sampling error does not matter if it is small beside the effect."""
     effect = pooled([site.everyone for site in sites])
+    if _is_bounded(request, sites):
+        sentence = "The allowance for the models' bias is within that for poor overlap."
+        return Diagnostic("model_bias", None, "not_evaluated", sentence)
     ratio = effect.allowance / effect.standard_error
     return _verdict(
         "model_bias",

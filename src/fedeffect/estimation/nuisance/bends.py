@@ -3,8 +3,8 @@
 Real chances level off short of 0 and 1, where a linear predictor keeps going. The few rows that it
 overshoots hardly matter to the likelihood, but they get huge weights in the score, and both models overshoot
 together. So beyond a few knots, placed by how many events lie past them, the predictor's slope is refitted.
-It may only flatten, and with no evidence it flattens a little. Where under one event is expected, the rows
-can confirm nothing, and it is level.
+It may only flatten, and with no evidence it flattens a little. At the very end, where the rows are too few
+to confirm a chance so small, it is level.
 """
 
 from dataclasses import dataclass
@@ -13,7 +13,7 @@ import numpy as np
 
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood, Linear
 from fedeffect.exact import linalg
-from fedeffect.exact.maths import Floats, expit, total
+from fedeffect.exact.maths import Floats, exp, expit, log, total
 
 _STEPS, _END = 32, 16  # bins to a logit, and logits either side
 _GRID = np.arange(-_END * _STEPS, _END * _STEPS + 1) / _STEPS
@@ -21,6 +21,8 @@ _EVENTS_BEYOND = (2000, 250, 30, 4)
 _LEAST_EVENTS = 700  # with fewer, a bend would be mostly its prior, and the score's cap on weights is tight
 _MOST_BEYOND = 0.25  # as a share of the rarer label
 _PRIOR_MEAN, _PRIOR_VARIANCE = 0.2, 0.09  # of the loss of slope at each knot
+_EVENTS_AT_FLOOR = 2.0  # in a smooth tail, that is where about one event is expected further out
+_MOST_LOSS = 4.0  # of log likelihood, which the prior may cost; more means that the knots missed a cluster
 _LABEL_UNIT = 2**16
 
 
@@ -56,11 +58,18 @@ def _bins(predictor: Floats) -> Index:
 
 
 def _lift(rows: Floats, events: Floats) -> Floats:
-    """How far to raise the lower end, from the rows and events in each bin."""
+    """How far to raise the lower end, from the rows and events in each bin. It costs little likelihood."""
     expected = np.add.accumulate(rows * expit(_GRID))
     rarer = min(expected[-1], float(total(rows)) - expected[-1])
     if rarer < _LEAST_EVENTS:
         return np.zeros(len(_GRID))
+    lifted = _GRID + _flattening(rows, events, expected, rarer)
+    if _loss(rows, events, lifted) > _loss(rows, events, _GRID) + _MOST_LOSS:
+        lifted = _GRID
+    return np.maximum(lifted, _floor(rows, lifted)) - _GRID
+
+
+def _flattening(rows: Floats, events: Floats, expected: Floats, rarer: float) -> Floats:
     knots = _GRID[
         np.searchsorted(expected, [count for count in _EVENTS_BEYOND if count < _MOST_BEYOND * rarer])
     ]
@@ -74,5 +83,14 @@ def _lift(rows: Floats, events: Floats) -> Floats:
             total(basis[:, None] * basis * (rows * risk * (1 - risk))) + np.eye(len(knots)) / _PRIOR_VARIANCE
         )
         losses = losses + linalg.solve(curvature, score).clip(-0.3, 0.3)
-    lifted = _GRID + linalg.matvec(hinges.T, np.diff(np.add.accumulate(losses).clip(0, 1), prepend=0))
-    return np.maximum(lifted, lifted[np.searchsorted(expected, 1.0)]) - _GRID
+    return linalg.matvec(hinges.T, np.diff(np.add.accumulate(losses).clip(0, 1), prepend=0))
+
+
+def _floor(rows: Floats, predictor: Floats) -> float:
+    """The level at which the rows beneath it would expect a few events, which they cannot tell from none."""
+    beneath = np.add.accumulate(rows) * expit(predictor)
+    return float(predictor[max(int(np.count_nonzero(beneath <= _EVENTS_AT_FLOOR)) - 1, 0)])
+
+
+def _loss(rows: Floats, events: Floats, predictor: Floats) -> float:
+    return float(total(rows * log(1 + exp(predictor)) - events * predictor))

@@ -9,6 +9,7 @@ import numpy as np
 from fedeffect.estimation.nuisance import tail
 from fedeffect.estimation.nuisance.basis import prior_of_correction, seeded_terms
 from fedeffect.estimation.nuisance.bends import Bend, fit_bends
+from fedeffect.estimation.nuisance.constant import or_constant
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort, Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
@@ -103,11 +104,14 @@ def _corrected(design: Design, cohort: Cohort) -> Predictor:
             coefficients[guides] = tail.extend(
                 guiding, result.coefficients[guides], result.dispersion[guides]
             )
+        bends = fit_bends(likelihood, result.coefficients)
+        coefficients, bends = or_constant(Likelihood(sample, models, whole), coefficients, bends)
         rows = [
             [row * control, row] if m.by_arm else [row] for row, m in zip(coefficients, models, strict=True)
         ]
-        bends = zip(fit_bends(likelihood, result.coefficients), rows, strict=True)
-        return _Fold(Linear(np.concatenate(rows)), [bend for bend, own in bends for _ in own])
+        return _Fold(
+            Linear(np.concatenate(rows)), [b for b, own in zip(bends, rows, strict=True) for _ in own]
+        )
 
     return Predictor(design, whole, each_fold(fold_of, folds, cohort, len(head)))
 

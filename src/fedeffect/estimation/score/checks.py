@@ -13,10 +13,10 @@ from fedeffect.estimation.cohort.selection import Census, Ending
 from fedeffect.estimation.disclosure import rounded
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT
 from fedeffect.estimation.protocol import Limits
-from fedeffect.estimation.score.barred import barred, code_counts
 from fedeffect.estimation.score.fixed import ALONE, ONE, Integers, product, product_totals
 from fedeffect.estimation.score.scores import Scores, in_own_arm, least_propensities
 from fedeffect.exact.maths import Floats
+from fedeffect.study.conditions import Mask
 
 BINS = 20
 BALANCE_ROWS = 1 << 18
@@ -81,22 +81,26 @@ def support_sums(block: Block, scores: Scores, census: Census, survival: bool) -
     terms.append(mean * (mean + 2 * outcome.residual))  # with `squared`, this makes the outcome's square
     return {
         "groups": np.array([np.count_nonzero(group) for group in groups]),
-        "events": np.array([np.count_nonzero(events & arm) for arm in arms]),
+        "events": np.array([_patients(events & arm, block.first) for arm in arms]),
         "histogram": np.bincount(bins, minlength=2 * BINS).reshape(2, BINS),
         "arms": product_totals(np.array(terms), [(at, ALONE) for at in range(len(terms))], arms)[1:],
     }
+
+
+def _patients(rows: Mask, first: Mask) -> int:
+    """How many patients these rows belong to."""
+    return int(np.count_nonzero(rows)) if first.all() else len(np.unique(np.cumsum(first)[rows]))
 
 
 def residual_variances(sums: dict[str, Floats], census: Census) -> Floats:
     return sums["arms"][:, 3] / ONE / np.array(census.rows)
 
 
-def support(sums: dict[str, Floats], encoding: Encoding, census: Census, limits: Limits) -> NDArray[np.int64]:
+def support(sums: dict[str, Floats], limits: Limits) -> NDArray[np.int64]:
     """Four groups' rows, then by arm: its effective size, the rows barred from it, and by which covariate."""
-    columns, shares = np.array([barred(encoding, sums["codes"], arm) for arm in (0, 1)]).T
     weights, squares = sums["arms"][:, 0] / ONE, sums["arms"][:, 1] / ONE
-    counts = rounded(np.r_[sums["groups"], weights * weights / squares, shares * sum(census.rows)], limits)
-    return np.r_[counts, columns.astype(np.int64) * (counts[-2:] > 0)]
+    counts = rounded(np.r_[sums["groups"], weights * weights / squares, sums["barred"]], limits)
+    return np.r_[counts, sums["barred by"].astype(np.int64) * (counts[-2:] > 0)]
 
 
 def explained(sums: dict[str, Floats], census: Census) -> NDArray[np.int16]:
@@ -127,10 +131,7 @@ def balance_sums(block: Block, scores: Scores, encoding: Encoding, start: int) -
         [arm * each for each in (block.first[rows], 1.0, weight) for arm in (~treated, treated)]
     )
     sums = product(values, weights, CODE_LIMIT).T
-    return {
-        "balance": np.vstack([sums, np.array(squares, object)]),
-        "codes": code_counts(encoding, block.codes[:, rows], treated),
-    }
+    return {"balance": np.vstack([sums, np.array(squares, object)])}
 
 
 def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits) -> NDArray[np.int16]:

@@ -128,7 +128,7 @@ def draft(
         "proxies": sums.get("proxies"),
         "off_basis": sums.get("off_basis"),
         "explained": explained,
-        "support": checks.support(sums, request.encoding, census, limits),
+        "support": checks.support(sums, limits),
         "histogram": rounded(sums["histogram"], limits),
         "balance": checks.balance(sums, checks.balance_terms(request.encoding), limits),
     }

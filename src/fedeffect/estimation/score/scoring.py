@@ -1,11 +1,13 @@
 """A site's part in the Score round: one pass in which every cohort row is scored and summed."""
 
+import numpy as np
+
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
 from fedeffect.estimation.proximal.score import ProximalScorer
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import checks, estimands, off_basis, release
+from fedeffect.estimation.score import barred, checks, estimands, off_basis, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
@@ -17,11 +19,18 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     proximal = ProximalScorer(request, cohort, limits) if request.question.proxies else None
     scorer = proximal or (survival_scorer if survival else plain_scorer)(request, cohort, survey)
     gridded, first_rows = bool(off_basis.grids(request)), dict[int, off_basis.Scored]()
+    sample = cohort.block(0, min(barred.SAMPLE_ROWS, cohort.rows))
+    propensity = scorer(sample).propensity
+    closed = barred.Barred.find(request.encoding, cohort.census, sample, propensity)
 
     def sum_block(start: int, stop: int) -> dict[str, Integers]:
         block = cohort.block(start, stop)
-        scores = scorer(block)
-        sums = estimands.effect_sums(block, scores, survey)
+        scores, sums = scorer(block), {"barred": np.zeros(2, np.int64)}
+        if closed:
+            unseen = closed.among(block, scores.propensity)
+            scores = barred.bounded(scores, unseen, risk=request.question.outcome_type != "continuous")
+            sums["barred"] = np.count_nonzero(unseen, axis=1)
+        sums |= estimands.effect_sums(block, scores, survey)
         sums |= estimands.basis_sums(block, scores, request.basis, survey, start)
         sums |= checks.support_sums(block, scores, cohort.census, survival)
         if start < checks.BALANCE_ROWS:
@@ -33,6 +42,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         return sums
 
     sums = add_up(blocks.each_block(sum_block, cohort.spans(), workspace))
+    sums["barred by"] = closed.causes(sample, propensity).astype(float)
     if gridded:
         parts = [first_rows[start] for start in sorted(first_rows)]
         sums["off_basis"] = off_basis.measure(request, parts, survey.levelled)

@@ -37,7 +37,7 @@ class Support:
     always_treated: int  # propensity near 1
     capped: int  # whose weight, in the arm that they are least likely to be in, is capped
     effective: tuple[int, int]  # (sum w)^2 / sum w^2
-    barred: tuple[int, int] = (0, 0)  # with a covariate's value at which this arm has nobody
+    barred: tuple[int, int] = (0, 0)  # of a kind of which this arm has nobody
     barred_by: tuple[str | None, ...] = (None, None)
 
 

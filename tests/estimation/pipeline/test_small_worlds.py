@@ -1,0 +1,154 @@
+"""Seeded worlds of a few kinds of patient, with exact effects, and with chances of 0 and 1 among them."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.wards import check, joined, run
+
+STUDY = {
+    "outcome": "y",
+    "outcome_type": "binary",
+    "covariates": ["age", "egfr", "frail", "ward"],
+    "features": None,
+}
+RULES = {
+    "threshold": lambda c: c["egfr"] < 35,
+    "few": lambda c: c["age"] > 87,
+    "band": lambda c: (c["egfr"] > 50) & (c["egfr"] < 70),
+    "level": lambda c: c["ward"] == "c",
+    "combination": lambda c: (c["age"] > 65) & (c["frail"] == 1),
+    "either": lambda c: (c["ward"] == "d") | (c["egfr"] > 100),
+    "sum": lambda c: c["age"] - 0.4 * c["egfr"] > 55,
+}
+
+
+def patients(rows, random):
+    return {
+        "age": np.rint(random.normal(65, 12, rows)),
+        "egfr": random.integers(8, 111, rows) * 1.0,
+        "frail": (random.random(rows) < 0.4) * 1.0,
+        "ward": random.choice(np.array(list("abcd"), object), rows, p=[0.4, 0.3, 0.2, 0.1]),
+    }
+
+
+def network(sizes, law, seed, spread=None):
+    """`law` gives each patient's propensity and mean outcome in either arm."""
+    sites = {}
+    for at, rows in enumerate(sizes):
+        random = np.random.default_rng([seed, at])
+        columns = patients(rows, random)
+        chance, *means = law(columns)
+        treated = random.random(rows) < chance
+        mean = np.where(treated, means[1], means[0])
+        outcome = random.normal(mean, spread) if spread else random.random(rows) < mean
+        truth = {"chance": chance, "effect": means[1] - means[0]}
+        sites[f"site_{at}"] = columns | truth | {"treated": treated * 1.0, "y": outcome * 1.0}
+    return sites
+
+
+def clusters(seed, chances):
+    """Eight kinds of patient, each with its own chance of treatment and risk, often none or certain."""
+    random = np.random.default_rng(seed)
+    chance = random.choice(chances, 8)
+    chance[:2] = 0.5
+    control = random.choice([0, 0, 1e-3, 0.02, 0.3, 0.5, 0.9, 1], 8)
+    control[:2] = random.uniform(0.3, 0.7, 2)
+    treated = np.where((control == 1) & (random.random(8) < 0.5), 1, control * random.uniform(0.6, 0.9))
+
+    def law(columns):
+        kind = 2 * np.searchsorted(list("abcd"), columns["ward"].astype(str)) + columns["frail"].astype(int)
+        return chance[kind], control[kind], treated[kind]
+
+    return law
+
+
+def barring(rule, arm, exceptions=0.0):
+    """The treatment helps, but would harm those whom the rule keeps in one arm."""
+
+    def law(columns):
+        barred, risk = RULES[rule](columns), 0.2 + 0.002 * (columns["age"] - 65)
+        chance = np.where(barred, abs(arm - exceptions), expit(0.03 * (columns["age"] - 65)))
+        return chance, risk, risk + np.where(barred, 0.4, -0.04)
+
+    return law
+
+
+def miss(interval, truth):
+    """In the standard errors that the interval implies."""
+    return 1.96 * abs(interval.estimate - truth) / ((interval.high - interval.low) / 2)
+
+
+def tilted(sites, tilt):
+    rows = joined(sites)
+    return np.average(rows["effect"], weights=tilt(rows["chance"]))
+
+
+SIZES = [(300,) * 6, (2500,) * 3, (9000,) * 2, (30000,)]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_clusters_of_risk_and_structural_zeros_give_the_right_effect(seed):
+    sites = network(SIZES[seed % 4], clusters(seed, [0.1, 0.3, 0.5, 0.8]), seed)
+    estimate = run(sites, **STUDY).estimate
+    assert miss(estimate.effect, tilted(sites, np.ones_like)) < 3
+    assert estimate.effect.high - estimate.effect.low < 8 / np.sqrt(estimate.rows)
+    assert check(estimate, "model_fit").value > 0
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_separation_in_both_models_gives_the_right_effect_for_every_population(seed):
+    sites = network(SIZES[seed % 4], clusters(seed, [0, 0, 0.3, 0.5, 1]), seed)
+    estimate = run(sites, **STUDY).estimate
+    assert miss(estimate.effect, tilted(sites, np.ones_like)) < 3
+    assert miss(estimate.estimands.treated, tilted(sites, lambda e: e)) < 3
+    overlap = estimate.estimands.overlap
+    assert miss(overlap, tilted(sites, lambda e: e * (1 - e))) < 3
+    assert overlap.high - overlap.low < 12 / np.sqrt(estimate.rows)
+
+
+@pytest.mark.parametrize(("rule", "arm"), [(rule, at % 2) for at, rule in enumerate(RULES)])
+def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
+    sites = network((5000,) * 3, barring(rule, arm), 1)
+    estimate, rows = run(sites, **STUDY, subgroups={"old": "age >= 60"}).estimate, joined(sites)
+    assert estimate.effect.low < rows["effect"].mean() < estimate.effect.high
+    assert (
+        estimate.subgroups["old"].low
+        < rows["effect"][rows["age"] >= 60].mean()
+        < estimate.subgroups["old"].high
+    )
+    assert miss(estimate.estimands.overlap, -0.04) < 3
+    assert estimate.estimands.overlap.high - estimate.estimands.overlap.low < 0.04
+    assert any("widened" in warning for warning in estimate.warnings)
+
+
+@pytest.mark.parametrize(("sizes", "exceptions"), [((150,) * 30, 0), ((8000,) * 2, 0.001)])
+def test_a_bar_is_found_at_small_sites_and_despite_a_few_exceptions(sizes, exceptions):
+    sites = network(sizes, barring("threshold", 0, exceptions), 2)
+    effect = run(sites, **STUDY).estimate.effect
+    assert effect.low < joined(sites)["effect"].mean() < effect.high
+
+
+def test_a_continuous_outcome_is_bounded_too_and_a_subgroup_with_overlap_stays_narrow():
+    sites = network((4000,) * 2, barring("threshold", 0), 3, spread=0.2)
+    estimate = run(sites, **STUDY | {"outcome_type": "continuous"}, subgroups={"well": "egfr >= 50"}).estimate
+    assert estimate.effect.low < joined(sites)["effect"].mean() < estimate.effect.high
+    assert miss(well := estimate.subgroups["well"], -0.04) < 3
+    assert well.high - well.low < 0.04
+    assert "'egfr'" in check(estimate, "overlap").sentence
+
+
+def test_strong_but_smooth_confounding_is_not_taken_for_a_bar():
+    def law(columns):
+        severity = (columns["age"] - 65) / 9 - (columns["egfr"] - 60) / 25
+        return expit(severity), expit(severity / 2 - 1), expit(severity / 2 - 1.3)
+
+    estimate = run(network((400, 2000, 10000), law, 4), **STUDY).estimate
+    assert estimate.bias_allowance < estimate.standard_error
+
+
+def test_one_patients_many_events_are_not_shown():
+    (columns,) = network((2000,), barring("few", 0), 5).values()
+    columns["patient_id"], columns["y"] = np.maximum(np.arange(2000), 13), np.arange(2000) < 14
+    columns["treated"][:14] = 1
+    assert run({"site": columns}, **STUDY).estimate.arms.treated.events is None
