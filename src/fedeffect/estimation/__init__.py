@@ -5,6 +5,7 @@ A study runs `first_step`, then `answer` at the sites and `next_step` in turn un
 """
 
 from fedeffect.estimation.answers import answer, check_summary, cohort_rows, summary_bytes
+from fedeffect.estimation.disclosure.protect import protect
 from fedeffect.estimation.estimate.attrition import site_attrition as attrition
 from fedeffect.estimation.planner import first_step, next_step
 from fedeffect.estimation.request import essence, question_of
@@ -17,6 +18,7 @@ __all__ = [
     "essence",
     "first_step",
     "next_step",
+    "protect",
     "question_of",
     "summary_bytes",
 ]

@@ -1,0 +1,103 @@
+"""Keyed Gaussian noise, and an account of what each release of it costs a patient.
+
+A sum that one patient can move by `bound`, sent with noise of deviation bound / m, is m-Gaussian
+differentially private, and the squares of m add up over all that is sent. So each part of a summary gets a
+share of mu squared. The draws are a function of the key alone, with the same bits on every processor.
+"""
+
+import hashlib
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedeffect.estimation.protocol import Limits
+from fedeffect.exact.maths import Floats, cos, exp, floats, log, total
+from fedeffect.exact.random import Shape
+
+SAMPLING_SHARE = 0.04
+"""Of a sum's sampling variance, added as further noise. It widens an interval by 2%, and makes a study of a
+large site cost its patients almost nothing. See journal/noise.md."""
+
+_GRID_BITS = 6
+
+
+@dataclass(frozen=True)
+class Share:
+    """A part's share of mu squared."""
+
+    size: float
+    reads_outcome: bool = False
+
+
+@dataclass(frozen=True)
+class Noisy:
+    values: Floats
+    variance: Floats
+
+    def towards(self, prior: ArrayLike, doubt: ArrayLike) -> "Noisy":
+        """The best guess at a value that was thought to be within about `doubt` of `prior`."""
+        believed = np.maximum(np.square(floats(doubt)), 1e-300)
+        trust = believed / (believed + self.variance)
+        return Noisy(trust * self.values + (1 - trust) * floats(prior), trust * trust * self.variance)
+
+
+class Noise:
+    """A policy that allows sums over one patient has nothing to hide, and gets none."""
+
+    def __init__(self, limits: Limits, *ingredients: bytes) -> None:
+        """The ingredients must include the exact values, or two different sums could share one draw."""
+        self.is_off = limits.min_cell == 1 or math.isinf(limits.mu)
+        self.spent = self.spent_on_outcome = 0.0
+        self._mu, self._draws = limits.mu, 0
+        self._key = b"".join(hashlib.sha256(each).digest() for each in (limits.secret.encode(), *ingredients))
+
+    def normal(self, shape: Shape) -> Floats:
+        """From SHAKE-256, so that a draw which someone can work out says nothing of the others."""
+        self._draws += 1
+        count = shape if isinstance(shape, int) else math.prod(shape)
+        stream = hashlib.shake_256(self._key + self._draws.to_bytes(8, "little")).digest(16 * count)
+        bits = np.frombuffer(stream, "<u8").reshape(2, count) >> np.uint64(12)
+        radius, turn = (bits.astype(np.float64) + 0.5) / 2**52
+        return (np.sqrt(-2 * log(radius)) * cos(2 * math.pi * turn)).reshape(shape)
+
+    def allowed(self, share: Share) -> float:
+        return math.inf if self.is_off else share.size * self._mu * self._mu
+
+    def charge(self, share: Share, cost: float) -> None:
+        self.spent += cost
+        self.spent_on_outcome += cost * share.reads_outcome
+
+    def variance(self, share: Share, bound: ArrayLike, sampling: ArrayLike = 0.0) -> Floats:
+        """Of the noise on each entry of a part that one patient moves by at most `bound` in length."""
+        return np.square(floats(bound)) / self.allowed(share) + SAMPLING_SHARE * floats(sampling) * (
+            not self.is_off
+        )
+
+    def add(self, share: Share, values: ArrayLike, bound: ArrayLike, sampling: ArrayLike = 0.0) -> Noisy:
+        """`bound` and `sampling`, the values' sampling variance, must come from what is already noisy.
+
+        The results lie on a coarse grid, since the last bits of a float could show what was added.
+        """
+        exact = floats(values)
+        variance = np.broadcast_to(self.variance(share, bound, sampling), exact.shape)
+        if self.is_off or not exact.size:
+            return Noisy(exact, variance)
+        deviation = np.sqrt(np.maximum(variance, 1e-200))
+        costs = np.square(floats(bound) / deviation).ravel()
+        self.charge(share, float(total(costs)) / len(costs))
+        grid = np.ldexp(1.0, np.frexp(deviation)[1] - _GRID_BITS)
+        return Noisy(np.rint((exact + deviation * self.normal(exact.shape)) / grid) * grid + 0.0, variance)
+
+    def scale(self, share: Share, values: ArrayLike, bound: ArrayLike, most: float = 0.5) -> Floats:
+        """For positive values that one patient moves by a fraction `bound`, and that set others' noise.
+
+        They are wrong by no more than about a fraction `most`. At a tiny site that costs more than the share.
+        """
+        if self.is_off:
+            return floats(values)
+        cost = max(self.allowed(share), float(np.max(np.square(floats(bound) / most))))
+        widened = Share(cost / (self._mu * self._mu), share.reads_outcome)
+        noisy = self.add(widened, log(np.maximum(floats(values), 1e-100)), bound)
+        return exp(noisy.values - noisy.variance / 2)
