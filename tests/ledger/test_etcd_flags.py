@@ -1,6 +1,7 @@
 import pytest
 
-from fedeffect.ledger.etcd import flag_to_skip_address_check
+from fedeffect.ledger import LedgerError
+from fedeffect.ledger.etcd_process import checked_etcd, flag_to_skip_address_check
 
 NEW = "peer-skip-client-san-verification"
 OLD = f"experimental-{NEW}"
@@ -13,3 +14,18 @@ def test_the_flag_is_named_as_this_etcd_names_it(tmp_path, listed, chosen):
     )
     program.chmod(0o700)
     assert flag_to_skip_address_check(str(program)) == chosen
+
+
+@pytest.mark.parametrize(
+    ("says", "complaint"),
+    [("3.3.25", "is 3.3.25"), ("3.4.9", "is 3.4.9"), ("", "no version"), ("3.10.0", None)],
+)
+def test_an_old_etcd_is_refused_by_its_version(tmp_path, monkeypatch, says, complaint):
+    (program := tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {says}'\n")
+    program.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    if complaint is None:
+        assert checked_etcd() == str(program)
+    else:
+        with pytest.raises(LedgerError, match=complaint):
+            checked_etcd()

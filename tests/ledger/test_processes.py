@@ -256,6 +256,44 @@ async def test_etcd_dies_with_its_replica_and_is_replaced_if_it_dies_alone(nodes
 
 
 @needs_etcd
+async def test_a_hung_etcd_is_replaced(nodes):
+    await nodes[0].publish("before")
+    for node in nodes:
+        await node.retry("create", node.config.name, b"")
+
+    async def running_etcd():
+        return nodes[0].children()
+
+    (hung,) = await eventually(running_etcd)
+    os.kill(hung, signal.SIGSTOP)
+
+    async def fault():
+        return (await nodes[0].call("status"))["fault"]
+
+    async def recovered():
+        return not await fault()
+
+    assert "etcd decides nothing" in await eventually(fault)
+    await eventually(recovered)
+    assert not is_running(hung)
+    nodes[1].kill()
+    await nodes[2].publish("by the new etcd")
+
+
+async def test_a_replica_whose_folder_is_taken_away_acknowledges_nothing_until_it_is_back(nodes):
+    await nodes[0].publish("before")
+    nodes[2].pause()
+    away = nodes[0].folder.rename(nodes[0].folder.with_suffix(".away"))
+    with pytest.raises(Unavailable):
+        await nodes[1].call("create", "on one disk", b"")
+    await nodes[0].waits_because("data folder has gone")
+    nodes[2].resume()
+    await nodes[1].publish("without it")
+    away.rename(nodes[0].folder)
+    assert await nodes[0].retry("get", "without it")
+
+
+@needs_etcd
 async def test_both_ports_refuse_a_certificate_from_another_authority(nodes, tmp_path):
     await nodes[0].publish("up")
     config = nodes[0].config

@@ -7,10 +7,11 @@ SCENARIOS = {
     "storm": (ledger_scenarios.storm, (3, 3, 3, 5)),
     "nuisance": (ledger_scenarios.nuisance, (3, 3, 5)),
     "lost-race": (ledger_scenarios.lost_race, (3, 3, 5)),
+    "sick": (ledger_scenarios.sick, (3, 3, 5)),
     "restores": (restore_scenario.restores, (3, 3, 5)),
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
 }
-MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores"] * 2
+MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick"]
 
 
 def scenario_for(seed):

@@ -220,3 +220,36 @@ async def nuisance(world):
     world.tally["stalled ms"] += round(1000 * stalled_s)
     for task in torments:
         task.cancel()
+
+
+async def sick(world):
+    """A minority falls sick and stays so. It must say why, and the rest must serve with few new epochs."""
+    clients, random = Clients(world), world.random
+    world.boot_all()
+    await world.all_serving(5)
+    await eventually(world, world.pick(), clients.create, 5)
+    machines = random.sample(list(world.machines.values()), len(world.machines))
+    healthy, ailing = machines[: world.majority], machines[world.majority :]
+    illness = random.choice(["broken arbiter", "vanished folder", "full disk"])
+    world.tally[illness] += 1
+    for machine in ailing:
+        if illness == "broken arbiter":
+            machine.arbiter_broken = True
+            machine.run.arbiter_killed.set()
+        elif illness == "vanished folder":
+            machine.vanish()
+        else:
+            machine.full = True
+    installs = []
+    world.event_hooks.append(lambda run, event: event == "install" and installs.append(run.name))
+    for turn in range(60):
+        if turn == 20 and illness != "vanished folder":
+            healthy[0].crash()
+            healthy[0].boot()
+            await eventually(world, healthy[0], clients.read, 3)
+        for action in (clients.create, clients.read):
+            await eventually(world, random.choice(healthy), action, 2)
+        await asyncio.sleep(0.2)
+    world.check(installs.count(healthy[1].name) <= 1, "no stall", f"epochs were installed by {installs}")
+    for machine in ailing:
+        world.check(machine.run.ledger.status().fault, "honest", f"{machine.name} hides its {illness}")

@@ -9,12 +9,12 @@ import sqlite3
 from collections import defaultdict
 
 from fedeffect.ledger import DiskFull, Unavailable
+from fedeffect.ledger.arbiter import SoleArbiter
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import SCHEMA, Rows
 from fedeffect.ledger.store import Origin, Store
-from fedeffect.ledger.term import SoleArbiter
 from tests.simulation.loop import now
 
 
@@ -34,6 +34,7 @@ class Machine:
         self.images = [self.image()]
         self.rolled_back, self.rotted = False, set()
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
+        self.arbiter_broken = False
 
     def image(self):
         kept = {d: c for d, c in self.files.items() if self.has_file(d)}
@@ -44,6 +45,11 @@ class Machine:
         records, files = image or self._blank
         self.db.deserialize(records)
         self.files, self.unflushed, self.rolled_back = dict(files), set(), True
+
+    def vanish(self):
+        """The data folder is deleted. A running replica still has its database open."""
+        self.db = sqlite3.connect(":memory:")
+        self.load()
 
     def has_file(self, digest):
         """Whether a sound copy would survive a power loss."""
@@ -83,6 +89,7 @@ class Run:
         self.began, self.stopped, self._queue = now(), False, asyncio.Lock()
         mesh = self.mesh = Mesh(self.name, list(self.world.machines), self, self.world.random)
         self.files = Files(self)
+        self.db = machine.db
         store = Store(machine.db, machine.db, mesh.token())
         self.ledger = Replica(mesh, store, self, self.files, Mortal(self.world.arbiter(self), self))
         mesh.tasks.spawn(self.ledger.start())
@@ -106,13 +113,19 @@ class Run:
         """As with a thread, the work goes on even if its caller gives up."""
         return await asyncio.shield(self.mesh.tasks.spawn(self._on_disk(work, arguments)))
 
+    async def examine(self):
+        self.ledger.store.gone = self.db is not self.machine.db
+        self.ledger.store.check_sound()
+
     async def _on_disk(self, work, arguments):
         async with self._queue:
             writes = work.__name__ in ("seal", "stage", "install", "put")
             await (self.disk_delay() if writes else self.delay(0))
-            self.machine.db.execute(f"pragma query_only = {self.machine.full}")
+            is_full = self.machine.full and work.__name__ != "seal"  # the ballast leaves room for that
+            self.machine.db.execute(f"pragma query_only = {is_full}")
             try:
                 result = work(*arguments)
+                await self.examine()
             finally:
                 self.machine.db.execute("pragma query_only = false")
             if work.__name__ == "install":
@@ -141,6 +154,9 @@ class Files:
     def check_room(self):
         if self._machine.full:
             raise DiskFull("full")
+
+    async def examine(self):
+        self.check_room()
 
     async def put(self, content):
         if not isinstance(content, bytes):
@@ -197,10 +213,11 @@ class IdealEtcd:
     def __init__(self, run, clusters):
         self._run, self._clusters = run, clusters
 
-    async def run(self, term):
+    async def run(self, term, working):
         members = self._clusters[term.nonce]["members"]
         await self._run.delay(self._run.world.random.uniform(0.05, 0.5))
         members[self._run.name] = self._run
+        working()
         try:
             await asyncio.Future()
         finally:
@@ -224,8 +241,13 @@ class Mortal:
         self._arbiter, self._run, self.decide = arbiter, run, arbiter.decide
         run.arbiter_killed = asyncio.Event()
 
-    async def run(self, term):
-        running = asyncio.create_task(self._arbiter.run(term))
+    async def rehearse(self):
+        if self._run.machine.arbiter_broken:
+            raise Unavailable("the arbiter cannot start")
+
+    async def run(self, term, working):
+        await self.rehearse()
+        running = asyncio.create_task(self._arbiter.run(term, working))
         try:
             self._run.arbiter_killed.clear()
             await self._run.arbiter_killed.wait()

@@ -9,6 +9,7 @@ from fedeffect.coordinator import rounds
 from fedeffect.coordinator.mirror import Mirror
 from fedeffect.coordinator.stages import Stages
 from fedeffect.ledger import epoch
+from fedeffect.ledger.arbiter import Supervisor
 from fedeffect.ledger.catch_up import CatchUp
 from fedeffect.ledger.copies import Copies
 from fedeffect.ledger.paxos import PaxosArbiter
@@ -16,7 +17,7 @@ from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Rows, Snapshot
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
-from tests.simulation.machine import Files
+from tests.simulation.machine import Files, Run
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,10 @@ class Mutant:
 
 async def nothing(*_):
     pass
+
+
+async def always(*_):
+    return True
 
 
 async def own_proposal(_, term, record):
@@ -124,5 +129,7 @@ MUTANTS = {
     "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", older_stores_too)]),
     "trust-any-timeline": Mutant("restores", "caught up", [(epoch, "_on_the_agreed_timeline", any_timeline)]),
     "no-file-catch-up": Mutant("storm", "caught up", [(CatchUp, "_copy_files", nothing)]),
+    "no-rehearsal": Mutant("sick", "no stall", [(Supervisor, "_rehearses", always)]),
+    "vanishing-unnoticed": Mutant("sick", "honest", [(Run, "examine", nothing)]),
     "wait-for-every-member": Mutant("nuisance", "progress", [(Term, "quorum", wait_for_all)]),
 }

@@ -81,6 +81,8 @@ class Nemesis:
         "rot",
         "ambush",
         "kill_arbiter",
+        "break_arbiter",
+        "vanish",
     )
 
     def __init__(self, world):
@@ -141,6 +143,22 @@ class Nemesis:
     def kill_arbiter(self, machine):
         if machine.run and len(self.world.machines) > 1:
             machine.run.arbiter_killed.set()
+
+    def break_arbiter(self, machine):
+        if len(self.world.machines) > 1:
+            machine.arbiter_broken = True
+            self.kill_arbiter(machine)
+            self._later(lambda: setattr(machine, "arbiter_broken", False))
+
+    def vanish(self, machine):
+        def restart():
+            if machine.run and machine.run.db is not machine.db:
+                machine.crash()
+                machine.boot()
+
+        if self._may_damage(machine):
+            machine.vanish()
+            self._later(restart)
 
     def pause(self, machine):
         machine.paused_until = now() + self.random.uniform(0.1, 3)

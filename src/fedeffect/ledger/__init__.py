@@ -1,7 +1,7 @@
 """Write-once records and content-addressed files, durable on a majority of replicas."""
 
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
-from fedeffect.ledger.etcd import find_etcd
+from fedeffect.ledger.etcd_process import find_etcd
 from fedeffect.ledger.folder import back_up, initialise, restore
 from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError, MissingFile, Status, Unavailable, View
 from fedeffect.ledger.node import open_ledger

@@ -5,38 +5,25 @@ epoch's cluster starts once and is thrown away, and nothing that it stores needs
 """
 
 import asyncio
-import ctypes
-import os
-import shutil
-import signal
-import socket
-import ssl
-import subprocess
-from base64 import b64decode, b64encode
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from collections.abc import Callable
+from contextlib import suppress
 from itertools import cycle
 
-import aiohttp
-from msgspec import msgpack
-
 from fedeffect.ledger.config import LedgerConfig
-from fedeffect.ledger.interface import LedgerError, Unavailable
+from fedeffect.ledger.etcd_process import Launcher, Member
+from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
-from fedeffect.ledger.network import address, tls_context
+from fedeffect.ledger.network import address
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.term import Term
 
-HEARTBEAT_MS, ELECTION_MS = 50, 400
-QUOTA_BYTES = 256 << 20
-"""A cluster that fills this is replaced, like one that fails."""
 HEDGE_S, ATTEMPTS = 0.2, 8
 TURN_S, START_S = 0.15, 0.5
-MAX_REST_S = 30.0
-_PR_SET_PDEATHSIG = 1
-_ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
+PROBE_S, GLANCE_S = 1.0, 0.05
+PROBES_TO_START, PROBES_TO_HANG = 15, 5
+"""Probes are counted, not timed, so a machine that was paused as a whole keeps its etcd."""
+_PROBE = Record("", b"")
 
 
 class Decide(Request[Record], frozen=True):
@@ -52,55 +39,64 @@ class Started(Request[bool], frozen=True):
     nonce: str
 
 
-@dataclass(frozen=True)
-class _Member:
-    term: Term
-    process: subprocess.Popen[bytes]
-    url: str
-    peer_url: str
-    session: aiohttp.ClientSession
-
-
-def find_etcd() -> str | None:
-    return shutil.which("etcd")
-
-
-def flag_to_skip_address_check(program: str) -> str:
-    """etcd 3.6 took `experimental-` off this flag's name, and 3.7 refuses to start with the old one."""
-    usage = subprocess.run([program, "--help"], env=_ENVIRONMENT, capture_output=True, check=False)
-    flag = "peer-skip-client-san-verification"
-    return flag if f"--{flag}".encode() in usage.stdout + usage.stderr else f"experimental-{flag}"
-
-
 class EtcdArbiter:
     def __init__(self, config: LedgerConfig, mesh: Mesh) -> None:
-        if (program := find_etcd()) is None:
-            raise LedgerError("replicated coordinators need etcd 3.4.16 or later on the PATH; install it")
-        assert config.credentials is not None
-        self._program, self._config, self._credentials, self._mesh = program, config, config.credentials, mesh
-        self._skip_address_check = flag_to_skip_address_check(program)
-        self._folder = config.folder.absolute() / "arbiter"
-        self._tls = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
-        self._tls.check_hostname = False  # reached on loopback, under the replica's own certificate
-        self._member: _Member | None = None
-        self._ports = asyncio.Lock()
-        self._rest_s = 0.0
-        self._nonce: str | None = None
+        self._mesh, self._launcher = mesh, Launcher(config)
+        self._member: Member | None = None
+        self._term: Term | None = None
         self._peer_urls = {peer.name: address(peer.host, peer.arbiter_port) for peer in config.peers}
         mesh.serve(Decide, self._transact)
         mesh.serve(Started, self._has_started)
 
-    async def run(self, term: Term) -> None:
-        clock = asyncio.get_running_loop().time
-        began, self._nonce = clock(), term.nonce
+    async def run(self, term: Term, working: Callable[[], None]) -> None:
+        self._term = term
         await self._await_turn(term)
-        async with self._ports, self._started(term) as member:
-            while member.process.poll() is None:
-                await asyncio.sleep(0.1)
-        # Leaving costs everyone an epoch, so an etcd that cannot run at all does so ever more rarely.
-        self._rest_s = 0.0 if clock() - began > MAX_REST_S else min(MAX_REST_S, 2 * self._rest_s + 0.25)
-        await asyncio.sleep(self._rest_s)
-        raise Unavailable(f"etcd exited with {member.process.returncode}; see {self._folder}.log")
+        urls = {name: self._peer_urls[name] for name in term.epoch.members}
+        async with self._launcher.started(term.nonce, urls) as member:
+            self._member = member
+            try:
+                await self._await_decision(member, PROBES_TO_START, term)
+                working()
+                while True:
+                    await self._outlive(member, PROBE_S)
+                    await self._await_decision(member, PROBES_TO_HANG, term)
+            finally:
+                self._member = None
+
+    async def rehearse(self) -> None:
+        await self._launcher.check_program()
+        alone = {self._mesh.name: self._peer_urls[self._mesh.name]}
+        async with self._launcher.started(self._mesh.token(), alone) as member:
+            await self._await_decision(member, PROBES_TO_START)
+
+    async def _await_decision(self, member: Member, probes: int, term: Term | None = None) -> None:
+        """A member that is cut off has no leader, so a miss counts only while its replica has a majority."""
+        misses = 0
+        while misses < probes:
+            if await self._decides(member):
+                return
+            try:
+                if term:
+                    await term.settle()
+                misses += 1
+            except Unavailable:
+                misses = 0
+        raise Unavailable(f"its etcd decides nothing; see {self._launcher.log}")
+
+    async def _decides(self, member: Member) -> bool:
+        clock = asyncio.get_running_loop().time
+        until = clock() + PROBE_S
+        while (left_s := until - clock()) > 0:
+            with suppress(Unavailable):
+                return await member.create(_PROBE, left_s) == _PROBE
+            await self._outlive(member, GLANCE_S)
+        return False
+
+    async def _outlive(self, member: Member, seconds: float) -> None:
+        for _ in range(round(seconds / GLANCE_S)):
+            await asyncio.sleep(GLANCE_S)
+            if (code := member.process.poll()) is not None:
+                raise Unavailable(f"its etcd exited with {code}; see {self._launcher.log}")
 
     async def _await_turn(self, term: Term) -> None:
         """A starting member asks the others about itself, in the order of their addresses.
@@ -120,92 +116,12 @@ class EtcdArbiter:
             await asyncio.sleep(0.01)
 
     async def _has_started(self, request: Started) -> bool:
-        if request.nonce != self._nonce:
+        if self._term is None or request.nonce != self._term.nonce:
             raise Unavailable("not in this epoch yet")
-        if (member := self._member) and member.term.nonce == request.nonce:
-            with suppress(aiohttp.ClientError, OSError):
-                async with asyncio.timeout(TURN_S / 2), member.session.get(f"{member.peer_url}/version"):
-                    return True
-        return False
-
-    @asynccontextmanager
-    async def _started(self, term: Term) -> AsyncIterator[_Member]:
-        listen_url = await asyncio.to_thread(self._prepare)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            url = address(*probe.getsockname())
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
-            process = self._spawn(self._arguments(term, listen_url, url))
-            try:
-                self._member = _Member(term, process, url, self._peer_urls[self._mesh.name], session)
-                yield self._member
-            finally:
-                self._member = None
-                process.kill()
-                while process.poll() is None:
-                    await asyncio.sleep(0.002)
-
-    def _prepare(self) -> str:
-        """Throws the last cluster away, and resolves our host, since etcd binds only to addresses."""
-        shutil.rmtree(self._folder, ignore_errors=True)
-        own = next(peer for peer in self._config.peers if peer.name == self._mesh.name)
-        try:
-            found = socket.getaddrinfo(self._config.listen_host or own.host, None)
-        except OSError as error:
-            raise Unavailable(f"{own.host} does not resolve: {error}") from error
-        return address(str(min(found)[4][0]), own.arbiter_port)
-
-    def _spawn(self, arguments: list[str]) -> subprocess.Popen[bytes]:
-        prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
-
-        def die_with_parent() -> None:
-            prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-            if os.getppid() != parent:
-                os._exit(1)
-
-        try:
-            with self._folder.with_suffix(".log").open("wb") as log:  # a full pipe would block etcd
-                return subprocess.Popen(
-                    [self._program, *arguments],
-                    env=_ENVIRONMENT,
-                    stdin=subprocess.DEVNULL,
-                    stdout=log,
-                    stderr=log,
-                    preexec_fn=die_with_parent,
-                )
-        except OSError as error:
-            raise Unavailable(f"etcd cannot start: {error}") from error
-
-    def _arguments(self, term: Term, listen_url: str, client_url: str) -> list[str]:
-        urls = {f"member{i}": self._peer_urls[name] for i, name in enumerate(term.epoch.members)}
-        index = list(term.epoch.members).index(self._mesh.name)
-        files = {
-            "cert-file": self._credentials.certificate,
-            "key-file": self._credentials.key,
-            "trusted-ca-file": self._credentials.authority,
-            "client-cert-auth": "true",
-        }
-        flags = {
-            "name": f"member{index}",
-            "data-dir": self._folder,
-            "initial-cluster": ",".join(f"{name}={url}" for name, url in urls.items()),
-            "initial-cluster-token": term.nonce,
-            "initial-advertise-peer-urls": urls[f"member{index}"],
-            "listen-peer-urls": listen_url,
-            "listen-client-urls": client_url,
-            "advertise-client-urls": client_url,
-            **files,
-            **{f"peer-{flag}": value for flag, value in files.items()},
-            self._skip_address_check: "true",
-            "heartbeat-interval": HEARTBEAT_MS,
-            "election-timeout": ELECTION_MS,
-            "pre-vote": "true",
-            "unsafe-no-fsync": "true",
-            "quota-backend-bytes": QUOTA_BYTES,
-            "snapshot-count": 5000,
-            "logger": "zap",
-            "log-level": "error",
-        }
-        return [f"--{flag}={value}" for flag, value in flags.items()]
+        member = self._member
+        return (
+            member is not None and member.cluster == request.nonce and await member.answers_peers(TURN_S / 2)
+        )
 
     async def decide(self, term: Term, record: Record) -> Record:
         """A request sent as etcd's leader dies hangs for seconds, so others follow it at intervals."""
@@ -227,31 +143,11 @@ class EtcdArbiter:
                 attempt.cancel()
 
     async def _transact(self, request: Decide) -> Record:
-        """Create if absent. Having a put, the whole transaction goes through etcd's log, reads too."""
-        member, record = self._member, request.record
-        if member is None or member.term.nonce != request.nonce:
+        member, term = self._member, self._term
+        if member is None or term is None or not member.cluster == term.nonce == request.nonce:
             raise Unavailable("etcd is not running in this epoch")
-        key = b64encode(f"{request.nonce}/{record.key}".encode()).decode()
-        transaction = {
-            "compare": [{"key": key, "target": "CREATE", "create_revision": 0}],
-            "success": [{"request_put": {"key": key, "value": b64encode(msgpack.encode(record)).decode()}}],
-            "failure": [{"request_range": {"key": key}}],
-        }
-        try:
-            async with (
-                asyncio.timeout(CALL_S),
-                member.session.post(f"{member.url}/v3/kv/txn", json=transaction) as response,
-            ):
-                reply = await response.json(content_type=None)
-        except (aiohttp.ClientError, OSError, ValueError) as error:
-            raise Unavailable(f"etcd does not answer: {error}") from error
-        member.term.check()  # or else the next epoch's cluster may have answered
-        if not response.ok:
-            if "database space exceeded" in str(reply):
-                member.process.kill()
-            raise Unavailable(f"etcd refused: {reply}")
-        if reply.get("succeeded"):
-            return record
-        return msgpack.decode(
-            b64decode(reply["responses"][0]["response_range"]["kvs"][0]["value"]), type=Record
-        )
+        record = await member.create(request.record, CALL_S)
+        if member is not self._member:  # the next cluster may have been given its port, and have answered
+            raise Unavailable("etcd has been replaced")
+        term.check()
+        return record

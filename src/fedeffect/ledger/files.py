@@ -9,6 +9,7 @@ import shutil
 from collections.abc import AsyncIterable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from tempfile import TemporaryFile
 from threading import Lock
 from typing import BinaryIO, TypeVar
 
@@ -108,8 +109,25 @@ class FileFolder:
         return path_of(self._folder, digest)
 
     def check_room(self) -> None:
-        if shutil.disk_usage(self._folder).free < RESERVE_BYTES:
+        try:
+            free_bytes = shutil.disk_usage(self._folder).free
+        except OSError as error:
+            raise Unavailable(f"a coordinator's disk failed: {error.strerror}") from error
+        if free_bytes < RESERVE_BYTES:
             raise DiskFull("a coordinator's disk is full")
+
+    async def examine(self) -> None:
+        await self._run(self._try_a_write)
+        self.check_room()
+
+    def _try_a_write(self) -> None:
+        """Folders that were deleted from under us are made again, and the scrubber refills them."""
+        for folder in (self._folder, self._drafts, *(self._folder / shelf for shelf in SHELVES)):
+            if not folder.is_dir():
+                folder.mkdir()
+                sync_path(folder.parent)
+        with TemporaryFile(dir=self._drafts) as probe:
+            probe.write(bytes(4096))
 
     async def put(self, content: bytes | AsyncIterable[bytes]) -> str:
         draft = _Draft(self._drafts)

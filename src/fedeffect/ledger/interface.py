@@ -45,6 +45,8 @@ class Status:
     """The quickest of its last few writes of records. One stall does not show in it, but a slow disk does."""
     network: str = ""
     """The name under which its ledger was first started. Empty on a blank disk."""
+    fault: str | None = None
+    """What is wrong with its disk or its arbiter. It may be serving, but could not stand in for another."""
 
 
 class View(Protocol):

@@ -69,8 +69,7 @@ class Membership:
         return Card(standing, self.epoch, self.able, self.alive(), self._busy > 0, (*self.heard,), position)
 
     async def _greet(self, _: Greet) -> Card:
-        if self._store.damaged:
-            raise Unavailable("damaged")
+        self._store.check_sound()
         return self.card()
 
     async def _listen(self, name: str) -> None:
@@ -176,13 +175,12 @@ class Membership:
         ticket = epoch.members.get(self._mesh.name)
         self._busy += 1
         try:
-            standing = await self._disk(self._store.seal, epoch.number, epoch.nonce, ticket)
+            return await self._disk(self._store.seal, epoch.number, epoch.nonce, ticket)
         finally:
             self._busy -= 1
-        if self._part and self._latest and self._latest.number < epoch.number:
-            self._part.cancel()
-            self.epoch, self.able = None, False
-        return standing
+            if self._part and self._latest and self._latest.number < self._store.sealed:
+                self._part.cancel()
+                self.epoch, self.able = None, False
 
     async def _begin(self, request: Begin) -> None:
         epoch, store = request.epoch, self._store

@@ -1,14 +1,12 @@
 """Puts a replica together with real disks and sockets."""
 
-import asyncio
-from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 from random import SystemRandom
-from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from fedeffect.ledger.arbiter import Arbiter, SoleArbiter
 from fedeffect.ledger.config import LedgerConfig, Peer
 from fedeffect.ledger.etcd import EtcdArbiter
 from fedeffect.ledger.files import FileFolder
@@ -18,14 +16,7 @@ from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.network import dial, listen
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
-from fedeffect.ledger.term import Arbiter, SoleArbiter
-
-T = TypeVar("T")
-
-
-class _DiskThread(ThreadPoolExecutor):
-    async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
-        return await asyncio.wrap_future(self.submit(work, *arguments))
+from fedeffect.ledger.volume import Volume
 
 
 def _own_address(config: LedgerConfig) -> Peer | None:
@@ -61,7 +52,7 @@ async def open_ledger(config: LedgerConfig) -> AsyncIterator[Ledger]:
                 store.describe(replace(store.origin, timeline=(config.network,)))
             except DiskFull as error:
                 raise LedgerError(str(error)) from error
-        disk = stack.enter_context(_DiskThread(1, "ledger-store"))
+        disk = stack.enter_context(closing(Volume(config.folder, store)))
         names = sorted(peer.name for peer in config.peers) if own else [config.name]
         mesh = Mesh(config.name, names, await stack.enter_async_context(dial(config, files)), SystemRandom())
         stack.push_async_callback(mesh.tasks.close)

@@ -1,6 +1,7 @@
 """The arbiter as single-decree Paxos. Votes stay in memory, since a restart leaves the epoch."""
 
 import asyncio
+from collections.abc import Callable
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -40,8 +41,12 @@ class PaxosArbiter:
         self._votes: dict[str, Vote] = {}
         mesh.serve(Canvass, self._vote)
 
-    async def run(self, term: Term) -> None:
+    async def run(self, term: Term, working: Callable[[], None]) -> None:
         self._term, self._votes = term, {}
+        working()
+
+    async def rehearse(self) -> None:
+        pass
 
     async def _vote(self, request: Canvass) -> Vote:
         term = self._term

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from fedeffect.ledger import epoch as rules
+from fedeffect.ledger.arbiter import Arbiter, Supervisor
 from fedeffect.ledger.catch_up import CatchUp, Index, Sums
 from fedeffect.ledger.copies import AT_ONCE, Copies, Hold
 from fedeffect.ledger.epoch import Epoch
@@ -14,11 +15,11 @@ from fedeffect.ledger.interface import DiskFull, Status, Unavailable, View
 from fedeffect.ledger.membership import BEAT_S, Membership
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
-from fedeffect.ledger.rows import Damaged, Snapshot
+from fedeffect.ledger.rows import Snapshot
 from fedeffect.ledger.seams import SHELVES, Disk, Files
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.tasks import for_each, log
-from fedeffect.ledger.term import Arbiter, Fetch, Put, Tail, Term
+from fedeffect.ledger.term import Fetch, Put, Tail, Term
 
 T = TypeVar("T")
 
@@ -26,6 +27,7 @@ GRACE_S = 1.0
 """Callers wait through a change of epoch. Once service has stopped for this long, they are refused."""
 PATIENCE_S = 4.0
 RETRY_S = 0.02
+EXAMINE_S = 1.0
 FOREIGN = "this data folder is another network's; move it away, and start the coordinator again"
 
 
@@ -37,6 +39,8 @@ class Replica:
         self.membership = Membership(mesh, store, disk, self._serve)
         self.copies = Copies(mesh, files, store.rows, lambda: list(self.membership.heard))
         self._clock = asyncio.get_running_loop().time
+        self._supervisor = Supervisor(arbiter)
+        self._disk_fault: str | None = None
         self._term: Term | None = None
         self._served_at = -float("inf")
         self._news = asyncio.Event()
@@ -51,7 +55,12 @@ class Replica:
         for shelf in SHELVES:
             await self.copies.survey(shelf)
         self.membership.start()
-        for work in (self._follow(), self.copies.replenish_forever(), self.copies.scrub_forever()):
+        for work in (
+            self._follow(),
+            self._examine_disk(),
+            self.copies.replenish_forever(),
+            self.copies.scrub_forever(),
+        ):
             self.mesh.tasks.spawn(work)
 
     # Epochs
@@ -70,8 +79,7 @@ class Replica:
         self._news.set()
         log.info("caught up in epoch %d", epoch.number)
         try:
-            await self._arbiter.run(term)
-            await asyncio.Future()
+            await self._supervisor.run(term)
         finally:
             term.end()
 
@@ -138,9 +146,21 @@ class Replica:
                         self._term.pull_soon(name)
             await asyncio.sleep(BEAT_S)
 
+    async def _examine_disk(self) -> None:
+        while True:
+            try:
+                await self._disk.examine()
+                await self.copies.files.examine()
+                self._disk_fault = None
+            except Unavailable as error:
+                if str(error) != self._disk_fault:
+                    log.error("%s", error)
+                self._disk_fault = str(error)
+            await asyncio.sleep(EXAMINE_S)
+
     def _serving(self) -> tuple[str, ...]:
         epoch = self.membership.epoch
-        if epoch is None or self._term is None or self._term.epoch is not epoch or self.store.damaged:
+        if epoch is None or self._term is None or self._term.epoch is not epoch or not self.store.sound:
             return ()
         allies = [name for name, card in self.membership.heard.items() if card.caught_up_in(epoch)]
         return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= self.mesh.majority else ()
@@ -149,9 +169,10 @@ class Replica:
         serving = self._serving()
         write_s = min(self._term.writes_s) if self._term else 0.0
         reason = None if serving else self._trouble()
+        fault = self._disk_fault or self._supervisor.fault
         network = "".join(self.store.origin.timeline[:1])
         return Status(
-            self.mesh.name, self.mesh.names, serving, self.store.installed, reason, write_s, network
+            self.mesh.name, self.mesh.names, serving, self.store.installed, reason, write_s, network, fault
         )
 
     def _trouble(self) -> str:
@@ -159,8 +180,10 @@ class Replica:
         silent = ", ".join(name for name in self.mesh.others if name not in heard)
         standings = {name: card.standing for name, card in heard.items()}
         standings[self.mesh.name] = own = self.store.standing()
-        if self.store.damaged:
-            return str(Damaged())
+        try:
+            self.store.check_sound()
+        except Unavailable as error:
+            return str(error)
         if self.membership.epoch and rules.is_foreign(own, self.membership.epoch):
             return FOREIGN
         if len(standings) < self.mesh.majority:

@@ -28,12 +28,18 @@ class Disk(Protocol):
     async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
         """Runs a method of the store. Such calls run one at a time, in order."""
 
+    async def examine(self) -> None:
+        """Finds out whether the store is `gone`, though nothing is being written."""
+
 
 class Files(Protocol):
     """One replica's content-addressed files. Failures raise `Unavailable` or `DiskFull`."""
 
     def check_room(self) -> None:
         """Refuses new work a little before the disk is full, so that work in hand can finish."""
+
+    async def examine(self) -> None:
+        """Raises unless a file could be stored now."""
 
     async def put(self, content: bytes | AsyncIterable[bytes]) -> str: ...
 

@@ -34,6 +34,8 @@ class Store:
         self.ticket = ticket
         ((self.sealed, self.installed, checksum, origin),) = self._own.select("select * from mark")
         self.trusted = False
+        self.gone = False
+        """Its files are no longer where the next run would look for them."""
         self.nonce: str | None = None
         """The epoch that was last sealed in this run."""
         self.base = 0
@@ -61,12 +63,17 @@ class Store:
         return Standing(self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored)
 
     @property
-    def damaged(self) -> bool:
-        return self.rows.damaged or self._own.damaged
+    def sound(self) -> bool:
+        return not (self.rows.damaged or self._own.damaged or self.gone)
+
+    def check_sound(self) -> None:
+        if self.rows.damaged or self._own.damaged:
+            raise Damaged
+        if self.gone:
+            raise Unavailable("its data folder has gone; put it back, or restart the coordinator without it")
 
     def check_sealed(self, nonce: str) -> None:
-        if self.damaged:
-            raise Damaged
+        self.check_sound()
         if nonce != self.nonce:
             raise Unavailable("the epoch has changed")
 

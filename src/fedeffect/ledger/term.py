@@ -4,7 +4,7 @@ import asyncio
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from functools import partial
-from typing import Any, Protocol, TypeVar
+from typing import Any, TypeVar
 
 from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.interface import DiskFull, Unavailable
@@ -196,27 +196,3 @@ class Term:
     async def _write_back(self, keys: Sequence[str]) -> None:
         async for records in fetch(self.mesh, self.mesh.name, self.nonce, keys):
             await self.put(records)
-
-
-class Arbiter(Protocol):
-    """Picks one record for a key, within one epoch. It needs no memory of any other epoch."""
-
-    async def run(self, term: Term) -> None:
-        """Takes part in the epoch until cancelled. Raises `Unavailable` if it can no longer do so."""
-
-    async def decide(self, term: Term, record: Record) -> Record: ...
-
-
-class SoleArbiter:
-    """With one replica, the first proposal wins."""
-
-    def __init__(self) -> None:
-        self._chosen: dict[str, Record] = {}
-
-    async def run(self, term: Term) -> None:
-        self._chosen = {}
-
-    async def decide(self, term: Term, record: Record) -> Record:
-        while self._chosen and term.held(oldest := next(iter(self._chosen))):
-            del self._chosen[oldest]
-        return term.held(record.key) or self._chosen.setdefault(record.key, record)

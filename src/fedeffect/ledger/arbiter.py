@@ -1,0 +1,89 @@
+"""What picks a key's value, and how a replica gets a new one when its own has failed."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Protocol
+
+from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.record import Record
+from fedeffect.ledger.tasks import log
+from fedeffect.ledger.term import Term
+
+LASTING_S = 30.0
+FIRST_REST_S, LONGEST_REST_S = 0.25, 300.0
+REHEARSE_EVERY_S = 3.0
+
+
+class Arbiter(Protocol):
+    """Picks one record for a key, within one epoch. It needs no memory of any other epoch."""
+
+    async def run(self, term: Term, working: Callable[[], None]) -> None:
+        """Takes part in the epoch, and calls `working` once it does. Raises `Unavailable` if that ends."""
+
+    async def rehearse(self) -> None:
+        """Raises `Unavailable` unless it could take part in a new epoch. It disturbs no other replica."""
+
+    async def decide(self, term: Term, record: Record) -> Record: ...
+
+
+class SoleArbiter:
+    """With one replica, the first proposal wins."""
+
+    def __init__(self) -> None:
+        self._chosen: dict[str, Record] = {}
+
+    async def run(self, term: Term, working: Callable[[], None]) -> None:
+        self._chosen = {}
+        working()
+
+    async def rehearse(self) -> None:
+        pass
+
+    async def decide(self, term: Term, record: Record) -> Record:
+        while self._chosen and term.held(oldest := next(iter(self._chosen))):
+            del self._chosen[oldest]
+        return term.held(record.key) or self._chosen.setdefault(record.key, record)
+
+
+class Supervisor:
+    """A new arbiter needs a new epoch, which delays everyone. Until then the others' arbiters decide for us.
+
+    So the replica stays in its epoch until a rehearsal succeeds, and longer each time that its arbiter fails.
+    """
+
+    def __init__(self, arbiter: Arbiter) -> None:
+        self._arbiter, self._clock = arbiter, asyncio.get_running_loop().time
+        self.fault: str | None = None
+        self._working_since: float | None = None
+        self._rest_s = 0.0
+
+    async def run(self, term: Term) -> None:
+        """Raises `Unavailable` when it is time to leave the epoch."""
+        self._working_since = None
+        try:
+            await self._arbiter.run(term, self._note_working)
+            await asyncio.Future()
+        except Unavailable as error:
+            self._note_fault(error)
+        lasted = self._working_since is not None and self._clock() - self._working_since > LASTING_S
+        self._rest_s = 0.0 if lasted else min(LONGEST_REST_S, 2 * self._rest_s + FIRST_REST_S)
+        await asyncio.sleep(self._rest_s)
+        while not await self._rehearses():
+            await asyncio.sleep(REHEARSE_EVERY_S)
+        raise Unavailable(self.fault)
+
+    async def _rehearses(self) -> bool:
+        try:
+            await self._arbiter.rehearse()
+        except Unavailable as error:
+            self._note_fault(error)
+            return False
+        return True
+
+    def _note_working(self) -> None:
+        self.fault, self._working_since = None, self._clock()
+
+    def _note_fault(self, error: Unavailable) -> None:
+        if str(error) != self.fault:
+            log.error("%s", error)
+        self.fault = str(error)

@@ -1,0 +1,204 @@
+"""One etcd process: finding the program, checking its version, and running it as a cluster's member."""
+
+import asyncio
+import ctypes
+import os
+import re
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+from base64 import b64decode, b64encode
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
+
+import aiohttp
+from msgspec import msgpack
+
+from fedeffect.ledger.config import LedgerConfig
+from fedeffect.ledger.interface import LedgerError, Unavailable
+from fedeffect.ledger.network import address, tls_context
+from fedeffect.ledger.record import Record
+
+OLDEST = (3, 4, 16)
+ASK_S = 10.0
+HEARTBEAT_MS, ELECTION_MS = 50, 400
+QUOTA_BYTES = 256 << 20
+"""A cluster that fills this is replaced, like one that fails."""
+_NEEDED = f"replicated coordinators need etcd {'.'.join(map(str, OLDEST))} or later on the PATH"
+_PR_SET_PDEATHSIG = 1
+_ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
+
+
+def find_etcd() -> str | None:
+    return shutil.which("etcd")
+
+
+def _ask(program: str, option: str) -> bytes:
+    try:
+        done = subprocess.run([program, option], env=_ENVIRONMENT, capture_output=True, timeout=ASK_S)
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise LedgerError(f"{_NEEDED}, and {program} does not run: {error}") from error
+    return done.stdout + done.stderr
+
+
+def checked_etcd() -> str:
+    if (program := find_etcd()) is None:
+        raise LedgerError(f"{_NEEDED}; install it")
+    if (found := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", _ask(program, "--version"))) is None:
+        raise LedgerError(f"{_NEEDED}, and {program} states no version")
+    if (version := tuple(map(int, found.groups()))) < OLDEST:
+        raise LedgerError(f"{_NEEDED}, and {program} is {'.'.join(map(str, version))}; upgrade it")
+    return program
+
+
+def flag_to_skip_address_check(program: str) -> str:
+    """etcd 3.6 took `experimental-` off this flag's name, and 3.7 refuses to start with the old one."""
+    flag = "peer-skip-client-san-verification"
+    return flag if f"--{flag}".encode() in _ask(program, "--help") else f"experimental-{flag}"
+
+
+@dataclass(frozen=True)
+class Member:
+    cluster: str
+    process: subprocess.Popen[bytes]
+    url: str
+    peer_url: str
+    session: aiohttp.ClientSession
+
+    async def answers_peers(self, timeout_s: float) -> bool:
+        with suppress(aiohttp.ClientError, OSError):
+            async with asyncio.timeout(timeout_s), self.session.get(f"{self.peer_url}/version"):
+                return True
+        return False
+
+    async def create(self, record: Record, timeout_s: float) -> Record:
+        """Create if absent. Having a put, the whole transaction goes through etcd's log, reads too."""
+        key = b64encode(f"{self.cluster}/{record.key}".encode()).decode()
+        transaction = {
+            "compare": [{"key": key, "target": "CREATE", "create_revision": 0}],
+            "success": [{"request_put": {"key": key, "value": b64encode(msgpack.encode(record)).decode()}}],
+            "failure": [{"request_range": {"key": key}}],
+        }
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self.session.post(f"{self.url}/v3/kv/txn", json=transaction) as response,
+            ):
+                reply = await response.json(content_type=None)
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            raise Unavailable(f"etcd does not answer: {error}") from error
+        if not response.ok:
+            if "database space exceeded" in str(reply):
+                self.process.kill()
+            raise Unavailable(f"etcd refused: {reply}")
+        if reply.get("succeeded"):
+            return record
+        return msgpack.decode(
+            b64decode(reply["responses"][0]["response_range"]["kvs"][0]["value"]), type=Record
+        )
+
+
+class Launcher:
+    """Runs this replica's members, one at a time, since they share its port and its folder."""
+
+    def __init__(self, config: LedgerConfig) -> None:
+        assert config.credentials is not None
+        self._config, self._credentials = config, config.credentials
+        self._skip_address_check = flag_to_skip_address_check(checked_etcd())
+        self._folder = config.folder.absolute() / "arbiter"
+        self.log = self._folder.with_suffix(".log")
+        self._tls = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
+        self._tls.check_hostname = False  # reached on loopback, under the replica's own certificate
+        self._turn = asyncio.Lock()
+
+    async def check_program(self) -> None:
+        """It may have been removed, upgraded or put back since the replica started."""
+        try:
+            self._skip_address_check = await asyncio.to_thread(
+                lambda: flag_to_skip_address_check(checked_etcd())
+            )
+        except LedgerError as error:
+            raise Unavailable(f"its etcd cannot start: {error}") from error
+
+    @asynccontextmanager
+    async def started(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Member]:
+        async with self._turn:
+            listen_url = await asyncio.to_thread(self._prepare)
+            with socket.create_server(("127.0.0.1", 0)) as probe:
+                url = address(*probe.getsockname())
+            async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
+                process = self._spawn(self._arguments(cluster, peer_urls, listen_url, url))
+                try:
+                    yield Member(cluster, process, url, peer_urls[self._config.name], session)
+                finally:
+                    process.kill()
+                    while process.poll() is None:
+                        await asyncio.sleep(0.002)
+
+    def _prepare(self) -> str:
+        """Throws the last cluster away, and resolves our host, since etcd binds only to addresses."""
+        shutil.rmtree(self._folder, ignore_errors=True)
+        own = next(peer for peer in self._config.peers if peer.name == self._config.name)
+        try:
+            found = socket.getaddrinfo(self._config.listen_host or own.host, None)
+        except OSError as error:
+            raise Unavailable(f"{own.host} does not resolve: {error}") from error
+        return address(str(min(found)[4][0]), own.arbiter_port)
+
+    def _spawn(self, arguments: list[str]) -> subprocess.Popen[bytes]:
+        prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+
+        def die_with_parent() -> None:
+            prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            if os.getppid() != parent:
+                os._exit(1)
+
+        try:
+            with self.log.open("wb") as log:  # a full pipe would block etcd
+                return subprocess.Popen(
+                    [find_etcd() or "etcd", *arguments],
+                    env=_ENVIRONMENT,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    preexec_fn=die_with_parent,
+                )
+        except OSError as error:
+            raise Unavailable(f"its etcd cannot start: {error}") from error
+
+    def _arguments(
+        self, cluster: str, peer_urls: Mapping[str, str], listen_url: str, client_url: str
+    ) -> list[str]:
+        urls = {f"member{i}": url for i, url in enumerate(peer_urls.values())}
+        index = list(peer_urls).index(self._config.name)
+        files = {
+            "cert-file": self._credentials.certificate,
+            "key-file": self._credentials.key,
+            "trusted-ca-file": self._credentials.authority,
+            "client-cert-auth": "true",
+        }
+        flags = {
+            "name": f"member{index}",
+            "data-dir": self._folder,
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in urls.items()),
+            "initial-cluster-token": cluster,
+            "initial-advertise-peer-urls": urls[f"member{index}"],
+            "listen-peer-urls": listen_url,
+            "listen-client-urls": client_url,
+            "advertise-client-urls": client_url,
+            **files,
+            **{f"peer-{flag}": value for flag, value in files.items()},
+            self._skip_address_check: "true",
+            "heartbeat-interval": HEARTBEAT_MS,
+            "election-timeout": ELECTION_MS,
+            "pre-vote": "true",
+            "unsafe-no-fsync": "true",
+            "quota-backend-bytes": QUOTA_BYTES,
+            "snapshot-count": 5000,
+            "logger": "zap",
+            "log-level": "error",
+        }
+        return [f"--{flag}={value}" for flag, value in flags.items()]

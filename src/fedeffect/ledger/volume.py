@@ -1,0 +1,72 @@
+"""The disk under a store: its one thread, whether the store is still there, and room for when it is full."""
+
+import asyncio
+import os
+import shutil
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fedeffect.ledger.folder import RECORDS
+from fedeffect.ledger.interface import DiskFull
+from fedeffect.ledger.store import Store
+
+T = TypeVar("T")
+
+BALLAST_BYTES, SLICE_BYTES = 8 << 20, 512 << 10
+ROOM_FOR_BALLAST_BYTES = 3 * BALLAST_BYTES
+
+
+class Volume:
+    """Implements `Disk`.
+
+    A full disk must still seal an epoch, or no other replica could restart. So a file of ballast holds some
+    room, which is given up a slice at a time: half for records, and the rest for seals alone.
+    """
+
+    def __init__(self, folder: Path, store: Store) -> None:
+        self._store, self._ballast = store, folder / "ballast"
+        self._inodes = {path: path.stat().st_ino for path in (folder / RECORDS, folder / f"{RECORDS}-wal")}
+        self._thread = ThreadPoolExecutor(1, "ledger-store")
+
+    def close(self) -> None:
+        self._thread.shutdown()
+
+    async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
+        return await asyncio.wrap_future(self._thread.submit(self._run, work, arguments))
+
+    async def examine(self) -> None:
+        await self(self._refill)
+
+    def _run(self, work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
+        """SQLite goes on committing to a file that has been deleted, so each result waits for a check."""
+        while True:
+            try:
+                result = work(*arguments)
+                break
+            except DiskFull:
+                if not self._give_room(keep_bytes=0 if work == self._store.seal else BALLAST_BYTES // 2):
+                    raise
+        self._store.gone = not self._is_in_place()
+        self._store.check_sound()
+        return result
+
+    def _is_in_place(self) -> bool:
+        try:
+            return all(path.stat().st_ino == inode for path, inode in self._inodes.items())
+        except OSError:
+            return False
+
+    def _give_room(self, keep_bytes: int) -> bool:
+        with suppress(OSError):
+            if (size := self._ballast.stat().st_size) > keep_bytes:
+                os.truncate(self._ballast, max(size - SLICE_BYTES, 0))
+                return True
+        return False
+
+    def _refill(self) -> None:
+        with suppress(OSError), self._ballast.open("ab") as file:
+            if file.tell() < BALLAST_BYTES and shutil.disk_usage(self._ballast).free > ROOM_FOR_BALLAST_BYTES:
+                file.write(os.urandom(BALLAST_BYTES - file.tell()))  # zeros take no room if compressed
