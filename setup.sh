@@ -12,19 +12,30 @@ has_compiler() {
   command -v cc >/dev/null && [ -e "$(python3 -c 'import sysconfig; print(sysconfig.get_path("include"))')/Python.h" ]
 }
 
+has_etcd() {
+  python -c 'from fedeffect.ledger.etcd_process import checked_etcd; checked_etcd()' 2>/dev/null
+}
+
+# Installing Debian's package would start a system service, so only its program is unpacked.
+unpack_etcd() (
+  mkdir -p "$root/.tools" && cd "$root/.tools"
+  apt-get download -qq etcd-server || { as_root apt-get update -qq && apt-get download -qq etcd-server; }
+  dpkg-deb --extract etcd-server_*.deb debian
+  rm etcd-server_*.deb
+  ln -sf "$PWD/debian/usr/bin/etcd" "$venv/bin/etcd"
+)
+
 install_etcd() {
   local conda
   if conda=$(type -P micromamba mamba conda | head -n 1) && [ -n "$conda" ]; then
     "$conda" create -q -y -p "$root/.tools" --override-channels -c conda-forge etcd
     ln -sf "$root/.tools/bin/etcd" "$venv/bin/etcd"
   elif command -v apt-get >/dev/null; then
-    apt_install etcd-server
+    unpack_etcd
   elif command -v dnf >/dev/null; then
-    as_root dnf install -y etcd
-  else
-    echo "Install etcd 3.4.16 or later with your package manager, and run this again." >&2
-    return 1
+    as_root dnf install -y etcd  # this enables no service
   fi
+  has_etcd || { echo "Put etcd 3.4.16 or later on the PATH, and run this again." && return 1; }
 }
 
 {
@@ -36,7 +47,7 @@ install_etcd() {
   echo "Installing fedeffect into $venv"
   pip install -q --disable-pip-version-check -e "$root${EXTRAS:+[$EXTRAS]}"
   python -m compileall -q "$root/src"
-  command -v etcd >/dev/null || install_etcd
+  has_etcd || install_etcd
 } >&2
 
 [ $# = 0 ] || exec fedeffect "$@"

@@ -27,12 +27,14 @@ from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.settings import Settings, read_settings
 from fedeffect.coordinator.web import peers
+from fedeffect.coordinator.web.call import SILENCE_S
 from fedeffect.coordinator.web.door import Door
 from fedeffect.coordinator.web.handlers import Handlers
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.pages import Pages
 from fedeffect.coordinator.workers import Workers
 from fedeffect.wire.home import Home, HomeError, Replica
+from fedeffect.wire.line import IDLE_S
 from fedeffect.wire.logs import log_as_json
 from fedeffect.wire.room import run_with_room
 
@@ -42,7 +44,6 @@ MAX_WORKERS = 7
 DRAIN_S = 0.1
 """Held polls never end by themselves, and any call that is cut off is simply made again."""
 BACKLOG = 4096
-KEEP_ALIVE_S = 60.0
 
 
 def found(home: Path) -> None:
@@ -104,7 +105,7 @@ async def _start(
     stack.callback(statistics.close)
     stack.callback(documents.close)
     statistics.warm()
-    connector = aiohttp.TCPConnector(ssl=home.client_context(), limit=0, keepalive_timeout=KEEP_ALIVE_S)
+    connector = aiohttp.TCPConnector(ssl=home.client_context(), limit=0, keepalive_timeout=IDLE_S)
     session = await stack.enter_async_context(aiohttp.ClientSession(connector=connector))
     coordinator = Coordinator(
         store,
@@ -137,7 +138,13 @@ async def _listen(
     door.add(handlers.changes(), sync_first=True)
     door.add(handlers.reads() | peers.peer_handlers(coordinator.gossip), sync_first=False)
     door.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
-    runner = web.AppRunner(door.finish(), access_log=None, shutdown_timeout=DRAIN_S, auto_decompress=False)
+    runner = web.AppRunner(
+        door.finish(),
+        access_log=None,
+        shutdown_timeout=DRAIN_S,
+        auto_decompress=False,
+        keepalive_timeout=SILENCE_S,
+    )
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
     server = runner.server

@@ -18,7 +18,7 @@ import msgspec
 
 from fedeffect.wire.api import BEAT_S, PING, Route
 from fedeffect.wire.home import Home
-from fedeffect.wire.line import SILENT_S, Failed, Line, Reader, Rejected
+from fedeffect.wire.line import IDLE_S, Failed, Line, Reader, Rejected
 
 __all__ = ["Body", "Dialler", "Query", "Rejected", "Unreachable"]
 
@@ -59,7 +59,7 @@ class Dialler:
         self._first_beat_s = BEAT_S[1] if self._is_site else BEAT_S[0]
 
     async def __aenter__(self) -> Self:
-        connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=SILENT_S)
+        connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=IDLE_S)
         self._session = aiohttp.ClientSession(connector=connector)
         self._lines = [Line(url, self._session, self._first_beat_s) for url in self._urls]
         return self

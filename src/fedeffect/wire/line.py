@@ -22,6 +22,8 @@ T = TypeVar("T")
 Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
 
 SILENT_S = 60.0
+IDLE_S = 55.0
+"""A caller drops an idle connection a little before the coordinator would."""
 SLOWEST_PING_S = 5.0
 CONNECT_S = (10.0, 80.0)
 """The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long

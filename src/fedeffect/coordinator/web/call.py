@@ -15,6 +15,7 @@ from fedeffect.wire.pki import Identity
 
 T = TypeVar("T")
 
+SILENCE_S = 60.0
 SLICE_BYTES = 256 << 10
 JSON = {"Content-Type": "application/json"}
 FILE = {"Content-Type": "application/octet-stream"}
@@ -38,15 +39,29 @@ class Call:
         text = self.request.query.get(name)
         return default if text is None else _convert(name, text, api.QUERY[name][0])
 
+    async def upload(self) -> AsyncIterator[bytes]:
+        """The body, as it arrives. A connection that falls silent is cut, so no answer waits on it either."""
+        content = self.request.content
+        while not content.at_eof():
+            try:
+                async with asyncio.timeout(None if content.is_eof() else SILENCE_S):
+                    chunk = await content.readany()
+            except (TimeoutError, ConnectionError, web.RequestPayloadError) as error:
+                if self.request.transport is not None:
+                    self.request.transport.abort()
+                raise ConnectionError("the upload was cut short") from error
+            yield chunk
+
     async def body(self, kind: type[T]) -> T:
+        content = bytearray()
+        async for chunk in self.upload():
+            content += chunk
+            if len(content) > api.MAX_JSON_BYTES:
+                raise Denied(413, f"The body is larger than the limit of {api.MAX_JSON_BYTES >> 20} MiB.")
         try:
-            return msgspec.json.decode(await self.request.read(), type=kind)
+            return msgspec.json.decode(content, type=kind)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise Denied(400, f"The body is not a valid {kind.__name__}: {error}.") from error
-        except web.HTTPRequestEntityTooLarge as error:
-            raise Denied(
-                413, f"The body is larger than the limit of {api.MAX_JSON_BYTES >> 20} MiB."
-            ) from error
 
 
 Handler = Callable[[Call], Awaitable[web.StreamResponse | msgspec.Struct | None]]

@@ -25,7 +25,7 @@ class Door:
     def __init__(self, parts: Parts, metrics: Metrics) -> None:
         self._mirror, self._presence, self._metrics = parts.mirror, parts.presence, metrics
         self._gossip = parts.gossip
-        self._app = web.Application(client_max_size=api.MAX_JSON_BYTES)
+        self._app = web.Application()
 
     def add(self, handlers: Mapping[api.Route, Handler], *, sync_first: bool) -> None:
         """A revocation counts from the moment that it is acknowledged, on any coordinator.

@@ -20,8 +20,6 @@ from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.ledger import Unavailable
 from fedeffect.wire import api
 
-UPLOAD_SILENCE_S = 60.0
-
 
 class Handlers:
     def __init__(
@@ -82,8 +80,7 @@ class Handlers:
     async def _summary(self, call: Call) -> api.Receipt:
         if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
             raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
-        upload = _upload(call.request)
-        return await self._sites.summarise(call.caller.name, call.round, upload, call.query("pin"))
+        return await self._sites.summarise(call.caller.name, call.round, call.upload(), call.query("pin"))
 
     async def _refuse(self, call: Call) -> api.Receipt:
         refusal = await call.body(api.Refusal)
@@ -145,18 +142,6 @@ class Handlers:
 
     async def _shown(self, found: Found) -> web.Response:
         return content(await self._results.shown(found), JSON)
-
-
-async def _upload(request: web.Request) -> AsyncIterator[bytes]:
-    while True:
-        try:
-            async with asyncio.timeout(UPLOAD_SILENCE_S):
-                chunk = await request.content.readany()
-        except (TimeoutError, ConnectionError, web.RequestPayloadError) as error:
-            raise Unavailable("the upload was cut short") from error
-        if not chunk:
-            return
-        yield chunk
 
 
 async def _download(file: BinaryIO) -> AsyncIterator[bytes]:
