@@ -30,3 +30,11 @@ OFF_BASIS = Change(2)
 # Method 3
 BOUNDED_OVERLAP = Change(3)
 """Where one arm lacks some kind of patient, intervals allow for any outcome in that arm, and say so."""
+OMISSIONS = Change(3)
+"""Every part of the result lists the sites that it leaves out, and compares or calibrates like with like."""
+SPANS_CALIBRATED = Change(3)
+"""When the negative controls fail, the headline's interval spans the calibrated one."""
+UNSEEN_PROFILES = Change(3)
+"""A profile unlike any patient in the study gets no effect."""
+FEWER_WARNINGS = Change(3)
+"""A check that fails only at sites with few of the patients stays in those sites' diagnostics."""

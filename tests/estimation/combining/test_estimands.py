@@ -51,7 +51,7 @@ def test_each_population_has_its_own_effect():
 
 
 def test_contrasts_and_simultaneous_intervals():
-    estimate = sound().estimate
+    estimate = run([patients(seed, 2000) for seed in range(4)]).estimate
     old, frail = estimate.subgroups["old"], estimate.subgroups["frail"]
     contrasts = {(each.subgroup, each.against): each.difference for each in estimate.contrasts}
     assert contrasts["frail", "old"].estimate == pytest.approx(frail.estimate - old.estimate)
@@ -78,7 +78,9 @@ def test_the_robustness_value_is_where_the_bound_reaches_zero():
 def test_negative_controls_calibrate_away_a_bias_that_they_share():
     estimate = run([confounded(0), confounded(1)], outcome_type="binary", negative_controls=CONTROLS).estimate
     calibrated = estimate.sensitivity.calibrated
-    assert estimate.effect.low > 0.07 and all(found.low > 0 for found in estimate.negative_controls.values())
+    assert estimate.face_value.low > 0.07 and all(
+        found.low > 0 for found in estimate.negative_controls.values()
+    )
     assert calibrated.low < 0 < calibrated.high < 0.05
 
 

@@ -191,8 +191,8 @@ def test_few_events_are_masked():
 
 
 def test_predictions_follow_the_modifier():
-    ages = MemoryTable.of({"age": np.array([50.0, 65.0, 80.0, np.nan])})
-    truths = true_effect(np.nan_to_num(ages.read("age", 0, 4), nan=65))
+    ages = MemoryTable.of({"age": np.array([50.0, 65.0, 80.0])})
+    truths = true_effect(ages.read("age", 0, 3))
     for site in (None, "site_09"):
         assert all(map(holds, sound().predict(ages, site), truths))
     for point in sound().estimate.modifiers["age"]:

@@ -3,19 +3,24 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
+from msgspec import UNSET
+
 from fedeffect.estimation.estimate.absence import whole_network
 from fedeffect.estimation.estimate.attrition import attrition
 from fedeffect.estimation.estimate.diagnostics import network_diagnostics
 from fedeffect.estimation.estimate.estimands import arms, estimands, everyone, survival
-from fedeffect.estimation.estimate.intervals import interval
+from fedeffect.estimation.estimate.intervals import interval, spanning
 from fedeffect.estimation.estimate.network import Network
+from fedeffect.estimation.estimate.omissions import omissions
 from fedeffect.estimation.estimate.profiles import Profiles, heterogeneity
-from fedeffect.estimation.estimate.sensitivity import negative_controls, sensitivity
+from fedeffect.estimation.estimate.sensitivity import calibrate, negative_controls, sensitivity
 from fedeffect.estimation.estimate.sites import site_entries, transfer_matrix
 from fedeffect.estimation.estimate.subgroups import contrasts, subgroups
 from fedeffect.estimation.estimate.tables import balance, overlap
 from fedeffect.estimation.estimate.types import Estimate, Interval
+from fedeffect.estimation.estimate.unseen import unseen
 from fedeffect.estimation.estimate.warnings import warnings
+from fedeffect.estimation.methods import OMISSIONS, SPANS_CALIBRATED, UNSEEN_PROFILES
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.reading import read_summary
@@ -45,8 +50,14 @@ def combine(
     headline, consensus = _headline(network)
     profiles, weights = Profiles.of(network, headline), network.borrowing.weights()
     sites = site_entries(network, weights, files, bystanders)
-    whole, assumption = whole_network(network, headline, profiles, bystanders)
     checks = network_diagnostics(network.request, dict(zip(network.names, network.sums, strict=True)))
+    calibrated = calibrate(network, headline)
+    failed = {check.name for check in checks if check.verdict == "fail"}
+    spans = SPANS_CALIBRATED.applies(network.request.method) and "negative_controls" in failed
+    if spans and calibrated is not None:
+        headline = spanning(headline, calibrated)
+    whole, assumption = whole_network(network, headline, profiles, bystanders)
+    left_out = omissions(network) if OMISSIONS.applies(network.request.method) else UNSET
     by_subgroup, others = subgroups(network), estimands(network, headline)
     return Estimate(
         method=network.request.method,
@@ -62,7 +73,7 @@ def combine(
         whole_network=whole,
         whole_network_assumes=assumption,
         arms=arms(network),
-        warnings=warnings(network, sites, checks, by_subgroup),
+        warnings=warnings(network, sites, checks, by_subgroup, left_out or (), calibrated if spans else None),
         diagnostics=tuple(checks),
         attrition=tuple(attrition(network.sums)),
         balance=tuple(balance(network.request, network.sums)),
@@ -73,10 +84,11 @@ def combine(
         negative_controls=negative_controls(network),
         estimands=others,
         heterogeneity=heterogeneity(network, profiles),
-        sensitivity=sensitivity(network, headline, others.risk_ratio),
+        sensitivity=sensitivity(network, headline, others.risk_ratio, calibrated),
         survival=survival(network),
         sites=sites,
         transfer=transfer_matrix(network.names, weights),
+        omissions=left_out,
     )
 
 
@@ -87,10 +99,14 @@ def predict(
     site: str | None = None,
     method: int | None = None,
 ) -> list[Interval | None]:
-    """The effect for each row of modifiers, over all contributing patients or at one site.
+    """The effect for each row of modifiers, over all contributing patients or at one site."""
+    return intervals_of(effects_or_causes(request, summaries, profiles, site, method))
 
-    It is None throughout if the study has modifiers but no site was large enough to say how they matter.
-    """
+
+def effects_or_causes(
+    request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None, method: int | None
+) -> list[Interval | str]:
+    """As `predict`, but a row that the study cannot speak for gets a sentence that says why."""
     if site is not None and site not in summaries:
         raise PredictionError(unknown("contributing site", site, summaries))
     try:
@@ -100,8 +116,16 @@ def predict(
     network, _ = _read(request, summaries, method)
     function = Profiles.of(network, _headline(network)[0])
     if function is None:
-        return [None] * len(psi)
-    return [*function.at(psi, None if site is None else network.names.index(site))]
+        return ["No site was large enough to say how the effect varies with the modifiers."] * len(psi)
+    effects = function.at(psi, None if site is None else network.names.index(site))
+    if not UNSEEN_PROFILES.applies(network.request.method):
+        return [*effects]
+    causes = unseen(network.request, profiles, psi, function.sums.gram)
+    return [cause or effect for cause, effect in zip(causes, effects, strict=True)]
+
+
+def intervals_of(answers: Sequence[Interval | str]) -> list[Interval | None]:
+    return [None if isinstance(answer, str) else answer for answer in answers]
 
 
 def _read(

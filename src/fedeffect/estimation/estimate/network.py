@@ -66,6 +66,10 @@ class Network:
     def agreeing(self) -> list[SiteSums]:
         return [site for site, out in zip(self.sums, self.discordant, strict=True) if not out]
 
+    def without(self, has: Callable[[SiteSums], bool]) -> tuple[str, ...]:
+        """The names of the sites that fail the test."""
+        return tuple(name for name, site in zip(self.names, self.sums, strict=True) if not has(site))
+
     def possible(self, found: Interval) -> Interval:
         return within(found, -1.0, 1.0) if self.is_risk else found
 

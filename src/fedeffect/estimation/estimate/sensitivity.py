@@ -14,7 +14,9 @@ import numpy as np
 from fedeffect.estimation.estimate.estimands import CONTROL, everyone, log_risk_ratio
 from fedeffect.estimation.estimate.intervals import around
 from fedeffect.estimation.estimate.network import Network, Pick
+from fedeffect.estimation.estimate.omissions import holds_much
 from fedeffect.estimation.estimate.types import Bound, Interval, Range, Sensitivity
+from fedeffect.estimation.methods import OMISSIONS
 from fedeffect.estimation.score.moments import Effect, Moments
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
@@ -28,12 +30,13 @@ def negative_controls(network: Network) -> dict[str, Interval | None]:
     return {name: network.state(_control(name)) for name in network.request.question.negative_controls}
 
 
-def sensitivity(network: Network, headline: Interval, risk_ratio: Interval | None) -> Sensitivity:
+def sensitivity(
+    network: Network, headline: Interval, risk_ratio: Interval | None, calibrated: Interval | None
+) -> Sensitivity:
     if network.request.question.proxies:  # these figures start from adjustment for the covariates alone
         return Sensitivity(None, None, (), None, None, None)
     parts = [site.sensitivity for site in network.agreeing if site.sensitivity is not None]
     moments = reduce(add, parts) if parts else None
-    calibrated = _calibrated(network, headline)
     if moments is None or moments.weight < 1 or moments.means[1:].min() < _NEGLIGIBLE:
         return Sensitivity(None, None, (), *_e_values(risk_ratio), calibrated)
     if not network.is_risk:  # VanderWeele and Ding's conversion of a standardised difference
@@ -85,12 +88,17 @@ def _control(name: str) -> Pick:
     return lambda site: site.controls[name]
 
 
-def _calibrated(network: Network, headline: Interval) -> Interval | None:
+def calibrate(network: Network, headline: Interval) -> Interval | None:
     """The headline, if its bias is one more draw from the law of the negative controls' effects.
 
     Outcomes of different frequencies are compared as log risk ratios; other outcomes in score SDs.
     """
-    readings = [network.readings(_control(name)) for name in network.request.question.negative_controls]
+    if network.request.question.proxies:
+        return None
+    picks = [_control(name) for name in network.request.question.negative_controls]
+    if OMISSIONS.applies(network.request.method):
+        picks = [pick for pick in picks if _speaks_for_all(network, pick)]
+    readings = [network.readings(pick) for pick in picks]
     controls, main = [found[0] for found in readings if found], network.readings(everyone)[0]
     if len(controls) < FEWEST_CONTROLS:
         return None
@@ -106,6 +114,11 @@ def _calibrated(network: Network, headline: Interval) -> Interval | None:
     bias, doubt = (_score_sd(main) * value for value in _systematic_error(*standardised.T))
     sampling = (headline.high - headline.low) / 2
     return network.possible(around(headline.estimate - bias, math.sqrt(sampling * sampling + doubt * doubt)))
+
+
+def _speaks_for_all(network: Network, control: Pick) -> bool:
+    """A control shows the bias of the sites that record it, which need not be that of the others."""
+    return not holds_much(network, network.without(lambda site: control(site) is not None))
 
 
 def _score_sd(effect: Effect) -> float:

@@ -3,10 +3,14 @@
 import math
 from itertools import combinations
 
+from msgspec import UNSET, UnsetType
+
 from fedeffect.estimation.estimate.intervals import around, critical, spanning
 from fedeffect.estimation.estimate.network import Network, Pick
+from fedeffect.estimation.estimate.omissions import Has
 from fedeffect.estimation.estimate.profiles import Profiles
 from fedeffect.estimation.estimate.types import Contrast, Interval, Range, Subgroup
+from fedeffect.estimation.methods import OMISSIONS
 from fedeffect.estimation.score.moments import Effect, Moments
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.exact.maths import exp, log
@@ -38,14 +42,27 @@ def subgroups(network: Network) -> dict[str, Subgroup]:
 def contrasts(network: Network, profiles: Profiles | None) -> tuple[Contrast, ...]:
     """Each subgroup against everyone else, and against each other subgroup."""
     names = sorted(network.request.question.subgroups)
-    inside = {name: network.readings(_inside(name)) for name in names}
-    found = [
-        (name, None, _difference(inside[name], network.readings(_outside(name)), 0.0)) for name in names
-    ] + [
-        (first, second, _difference(inside[first], inside[second], _correlation(profiles, first, second)))
-        for first, second in combinations(names, 2)
-    ]
-    return tuple(Contrast(name, against, shown) for name, against, shown in found if shown is not None)
+    pairs = [*((name, None) for name in names), *combinations(names, 2)]
+    return tuple(filter(None, (_contrast(network, profiles, *pair) for pair in pairs)))
+
+
+def _contrast(network: Network, profiles: Profiles | None, name: str, against: str | None) -> Contrast | None:
+    """Over the sites that have both sides, or it would also compare one set of hospitals with another."""
+    sides = _inside(name), _outside(name) if against is None else _inside(against)
+    omitted: tuple[str, ...] | UnsetType = UNSET
+    if OMISSIONS.applies(network.request.method):
+
+        def has_both(site: SiteSums) -> bool:
+            return site.subgroups[name] is not None and site.subgroups[against or name] is not None
+
+        sides, omitted = (_where(has_both, sides[0]), _where(has_both, sides[1])), network.without(has_both)
+    correlation = 0.0 if against is None else _correlation(profiles, name, against)
+    shown = _difference(network.readings(sides[0]), network.readings(sides[1]), correlation)
+    return None if shown is None else Contrast(name, against, shown, omitted)
+
+
+def _where(has: Has, pick: Pick) -> Pick:
+    return lambda site: pick(site) if has(site) else None
 
 
 def _inside(name: str) -> Pick:

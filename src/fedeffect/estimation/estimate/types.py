@@ -1,12 +1,14 @@
 """An estimate, as readers see it. docs/results.md describes every field.
 
 Effects are treated minus control, on the outcome's own scale, with 95% intervals. `None` stands where
-nothing can be estimated or released; no number is ever NaN or infinite.
+nothing can be estimated or released; no number is ever NaN or infinite. A field is unset, and so absent from
+the JSON, in an estimate whose method is older than the field.
 """
 
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from fedeffect.exact.message import canonical_json, sha256
 
@@ -42,6 +44,14 @@ class Contrast(msgspec.Struct, frozen=True):
     subgroup: str
     against: str | None
     difference: Interval
+    omitted: tuple[str, ...] | UnsetType = UNSET
+
+
+class Omission(msgspec.Struct, frozen=True):
+    """Contributing sites that one `part` of the result leaves out. The part is named by its path."""
+
+    part: str
+    sites: tuple[str, ...]
 
 
 class Arm(msgspec.Struct, frozen=True):
@@ -217,6 +227,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     survival: Survival | None
     sites: tuple[Site, ...]
     transfer: Transfer
+    omissions: tuple[Omission, ...] | UnsetType = UNSET
 
     def encode(self) -> bytes:
         """The canonical bytes, which are JSON."""

@@ -5,23 +5,34 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from fedeffect.estimation.estimate.network import Network
-from fedeffect.estimation.estimate.types import Diagnostic, Site, Subgroup
+from fedeffect.estimation.estimate.omissions import holds_much
+from fedeffect.estimation.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
+from fedeffect.estimation.methods import FEWER_WARNINGS
 from fedeffect.estimation.transfer.evidence import median
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 12
+_ASKED_FOR = ("modifiers.", "negative_controls.", "survival.")
 _MISSING = {"absent": "absent", "declined": "declined", "not_estimable": "not estimable"}
 
 
 def warnings(
-    network: Network, sites: Sequence[Site], checks: Sequence[Diagnostic], subgroups: Mapping[str, Subgroup]
+    network: Network,
+    sites: Sequence[Site],
+    checks: Sequence[Diagnostic],
+    subgroups: Mapping[str, Subgroup],
+    omissions: Sequence[Omission],
+    spanned: Interval | None,
 ) -> tuple[str, ...]:
+    """`spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
     return (
         *_missing(network, sites),
         *_disagreement(network, sites),
         *(check.sentence for check in checks if check.verdict == "fail"),
-        *_failed_at_sites(sites),
+        *_calibration(spanned),
+        *_failed_at_sites(network, sites, checks),
         *_withheld(network, subgroups),
+        *_partial(network, omissions),
     )
 
 
@@ -73,24 +84,48 @@ def _vary_widely(network: Network) -> bool:
     return network.borrowing.spread > max(abs(network.everyone.estimate), 2 * error)
 
 
-def _failed_at_sites(sites: Sequence[Site]) -> Iterator[str]:
+def _calibration(spanned: Interval | None) -> Iterator[str]:
+    if spanned is not None:
+        yield (
+            f"With a bias like the negative controls', the effect is {spanned.estimate:.3g} "
+            f"({spanned.low:.3g} to {spanned.high:.3g}). The headline's interval spans that too."
+        )
+
+
+def _failed_at_sites(network: Network, sites: Sequence[Site], checks: Sequence[Diagnostic]) -> Iterator[str]:
+    """Among many sites, some small one fails some check in nearly every study."""
+    sparing = FEWER_WARNINGS.applies(network.request.method)
+    overall = {check.name for check in checks if check.verdict == "fail"}
     failed: dict[str, list[str]] = {}
     for site in sites:
         for check in site.diagnostics:
             if check.verdict == "fail":
                 failed.setdefault(check.name, []).append(site.site)
     for name, where in sorted(failed.items()):
-        yield f"The {name.replace('_', ' ')} check failed at {_names(where)}."
+        if not sparing or name in overall or holds_much(network, where):
+            yield f"The {name.replace('_', ' ')} check failed at {_names(where)}."
 
 
 def _withheld(network: Network, subgroups: Mapping[str, Subgroup]) -> Iterator[str]:
     """Small sites often withhold a subgroup; that is worth a warning only if much is lost by it."""
-    rows = {name: site.rows for name, site in zip(network.names, network.sums, strict=True)}
     for name, subgroup in subgroups.items():
         if subgroup.estimate is None:
             yield f"Subgroup {name} has no estimate: no site has enough patients in it to release."
-        elif 5 * sum(rows[site] for site in subgroup.omitted) > network.everyone.rows:
+        elif holds_much(network, subgroup.omitted):
             yield f"Subgroup {name} leaves out {_names(subgroup.omitted)}, which could not release it."
+
+
+def _partial(network: Network, omissions: Sequence[Omission]) -> Iterator[str]:
+    """Only for the parts that the study asked for. Those that leave out the same sites share a sentence."""
+    parts: dict[tuple[str, ...], list[str]] = {}
+    for omission in omissions:
+        if omission.part.startswith(_ASKED_FOR) and holds_much(network, omission.sites):
+            parts.setdefault(omission.sites, []).append(omission.part)
+    for sites, names in parts.items():
+        yield (
+            f"These parts of the result leave out {_names(sites)}, which lack the column or could not "
+            f"release it: {some_of(names, _MOST_NAMED)}."
+        )
 
 
 def _names(names: Sequence[str]) -> str:

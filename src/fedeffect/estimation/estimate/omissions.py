@@ -1,0 +1,64 @@
+"""Which contributing sites each part of a result leaves out, so that none is dropped in silence."""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from fedeffect.estimation.estimate.network import Network
+from fedeffect.estimation.estimate.types import Omission
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.view import SiteSums
+
+Has = Callable[[SiteSums], bool]
+
+
+def omissions(network: Network) -> tuple[Omission, ...]:
+    found = (Omission(part, network.without(has)) for part, has in _parts(network.request))
+    return tuple(omission for omission in found if omission.sites)
+
+
+def holds_much(network: Network, sites: Sequence[str]) -> bool:
+    """Over a fifth of the patients. A part that leaves out so many does not speak for them all."""
+    named = set(sites)
+    rows = sum(site.rows for name, site in zip(network.names, network.sums, strict=True) if name in named)
+    return 5 * rows > network.everyone.rows
+
+
+def _parts(request: ScoreRequest) -> Iterator[tuple[str, Has]]:
+    """Each part by its path in the result, with the test of whether a site is in it."""
+    question = request.question
+    for name in sorted(question.subgroups):
+        yield f"subgroups.{name}", _in_subgroup(name)
+    for name in question.modifiers:
+        yield f"modifiers.{name}", _describes(request, name)
+    for name in question.negative_controls:
+        yield f"negative_controls.{name}", _has_control(name)
+    if not question.proxies:
+        yield "estimands.treated", lambda site: site.treated is not None
+        yield "estimands.overlap", lambda site: site.overlap is not None
+        yield "sensitivity", lambda site: site.sensitivity is not None
+    if request.times:
+        yield "survival.curve", lambda site: site.curve is not None
+        yield "survival.restricted_mean", lambda site: site.restricted_mean is not None
+        yield "survival.time_lost", lambda site: site.time_lost is not None
+    yield "balance", lambda site: site.checks.balance is not None and site.checks.support is not None
+    yield "overlap", lambda site: site.checks.histogram is not None
+
+
+def _in_subgroup(name: str) -> Has:
+    return lambda site: site.subgroups[name] is not None
+
+
+def _has_control(name: str) -> Has:
+    return lambda site: site.controls[name] is not None
+
+
+def _describes(request: ScoreRequest, modifier: str) -> Has:
+    """Whether the site says how the effect varies with the modifier."""
+    index = request.question.covariates.index(modifier)
+    terms = enumerate(request.basis.terms, 1)
+    columns = {column for column, term in terms if term.kind != "subgroup" and term.source == index}
+
+    def has(site: SiteSums) -> bool:
+        basis = site.basis
+        return basis is not None and basis.gram is not None and columns.isdisjoint(basis.levelled)
+
+    return has
