@@ -95,6 +95,7 @@ class Script:
         for route, handler in (
             (api.PING, self._done),
             (api.REGISTER, self._register),
+            (api.ENQUIRE, self._enquire),
             (api.POLL, self._poll),
             (api.REQUEST, self._request),
             (api.SUMMARY, self._answer),
@@ -156,6 +157,9 @@ class Script:
     async def _register(self, _):
         self.registered = True
         return _reply(api.Done())
+
+    async def _enquire(self, _):
+        return _reply(api.Received())
 
     async def _done(self, _):
         return _reply(api.Done())

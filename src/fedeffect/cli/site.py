@@ -58,15 +58,21 @@ def log(home: Path, study: str | None, sha256: str | None, everything: bool, as_
         return options.print_json(entries)
     listed = [entry for entry in entries if everything or entry.kind != "poll"]
     rows = (
-        [count(e.number), e.time, e.kind, e.study or "", e.analyst or "", count(e.bytes), e.note[:60]]
+        [count(e.number), e.time, e.kind, e.study or "", e.analyst or "", _size(e), e.note[:60]]
         for e in listed
     )
+    recovered = sum(entry.recovered for entry in entries)
     polls, size = len(entries) - len(listed), sum(entry.bytes for entry in entries)
     return show(
         table([">No.", "Time", "Kind", "Study", "Analyst", ">Bytes", "Note"], rows),
         f"\n{plural(len(entries), 'message')}, {plural(size, 'byte')} in all."
-        + f" Of these, {polls:,} only asked for work; --all lists them." * bool(polls),
+        + f" Of these, {polls:,} only asked for work; --all lists them." * bool(polls)
+        + f" The log had lost {recovered:,}, which the network's record restored." * bool(recovered),
     )
+
+
+def _size(entry: operator.Entry) -> str:
+    return "restored" if entry.recovered else count(entry.bytes)
 
 
 @site.command()

@@ -204,6 +204,8 @@ def standing(status: "Status") -> str:
 def workload(site: "SiteHealth") -> str:
     if site.state == "offline":
         return "not heard from" if site.silent_s is None else f"silent for {duration(site.silent_s)}"
+    if site.reason:
+        return site.reason
     if site.protocol is not None and site.protocol < PROTOCOL:
         return "needs upgrading"
     tasks = {"computing": site.computing, "queued": site.queued, "held for approval": site.held}

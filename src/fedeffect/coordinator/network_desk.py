@@ -2,6 +2,7 @@
 
 import logging
 from importlib.metadata import version
+from typing import Literal
 
 from fedeffect.coordinator import records
 from fedeffect.coordinator.parts import Parts
@@ -10,6 +11,13 @@ from fedeffect.exact.message import sha256
 from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
+
+TROUBLES: dict[api.Trouble | None, str] = {
+    "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
+    "disk_full": "Its disk is full.",
+    "disk": "It cannot use its disk. Its own log says why.",
+    "policy": "Its policy file has a mistake. `fedeffect site check` at the hospital says where.",
+}
 
 
 class NetworkDesk:
@@ -43,24 +51,27 @@ class NetworkDesk:
         log.warning("revoked", extra={"serials": revocation.serials, "by": by})
 
     def sites_online(self) -> int:
-        time = now()
-        return sum(self._parts.presence.is_online(site, time) for site in self._mirror.roster.members())
+        return sum(self._state(site) == "online" for site in self._mirror.roster.sites)
+
+    def _state(self, site: str) -> Literal["online", "stuck", "offline", "withdrawn"]:
+        if site in self._mirror.roster.withdrawn:
+            return "withdrawn"
+        if not self._parts.presence.is_online(site, now()):
+            return "offline"
+        return "stuck" if self._parts.presence.workload(site).trouble else "online"
 
     def _site_health(self, site: str) -> api.SiteHealth:
         presence, member = self._parts.presence, self._mirror.roster.sites[site]
         workload, silent_s = presence.workload(site), presence.silent_s(site, now())
         return api.SiteHealth(
             site=site,
-            state="withdrawn"
-            if member.withdrawn
-            else "online"
-            if presence.is_online(site, now())
-            else "offline",
+            state=(state := self._state(site)),
             rows=member.rows,
             extract_date=member.extract_date,
             silent_s=None if silent_s is None else round(silent_s, 1),
-            computing=len(workload.computing),
-            queued=workload.queued,
+            computing=len(workload.computing) + len(workload.sending),
+            queued=workload.queued + len(workload.stuck),
             held=len(workload.held),
             protocol=workload.protocol,
+            reason=TROUBLES[workload.trouble] if state == "stuck" else None,
         )

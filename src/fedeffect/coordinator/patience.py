@@ -71,8 +71,8 @@ class Pace:
         if presence.away[0] < self._opened <= presence.away[1]:
             self._grace_s = UNTIMED_GRACE_S
         doing = {site: presence.doing(site, self._task, now) for site in silent}
-        self._started.update((site, now) for site in silent if doing[site] != "computing")
-        online = [site for site in silent if doing[site] in ("computing", "queued")]
+        self._started.update((site, now) for site in silent if doing[site] not in ("computing", "sending"))
+        online = [site for site in silent if doing[site] in ("computing", "sending", "queued")]
         self._at_work = {site for site in online if not presence.is_slow(site, now)}
         judged = [site for site in online if not self._is_excused(site, presence, now)]
         if self._is_jammed(judged, now):

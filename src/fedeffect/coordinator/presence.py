@@ -5,6 +5,7 @@ Coordinators exchange ages, never times, so their clocks need not agree.
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import takewhile
@@ -13,7 +14,7 @@ from typing import Literal
 import msgspec
 
 from fedeffect.coordinator import waiting
-from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll
+from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll, Trouble
 
 POLLS_A_SECOND = 300
 SITES_A_BEAT_SECOND = 200
@@ -31,10 +32,15 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held: tuple[str, ...] = ()
     queued: int = 0
     protocol: int | None = None
+    sending: tuple[str, ...] = ()
+    stuck: tuple[str, ...] = ()
+    trouble: Trouble | None = None
 
 
 Sightings = dict[str, tuple[float, Workload]]
 """For each site, how many seconds ago it was last heard, and what it said."""
+
+Doing = Literal["offline", "stuck", "held", "queued", "computing", "sending"]
 
 _IDLE = Workload()
 
@@ -80,11 +86,12 @@ class Presence:
             await asyncio.sleep(step_s - waiting.now() % step_s)
 
     def polled(self, site: str, poll: Poll, now: float) -> None:
-        tasks: dict[str, list[str]] = {"computing": [], "held": [], "queued": []}
+        tasks: dict[str, list[str]] = defaultdict(list)
         for activity in poll.activity:
             tasks[activity.state].append(task_name(activity.study, activity.round))
-        computing, held = tuple(tasks["computing"]), tuple(tasks["held"])
-        self._hear(site, now, Workload(computing, held, len(tasks["queued"]), poll.protocol))
+        named = {state: tuple(tasks[state]) for state in ("computing", "held", "sending", "stuck")}
+        queued = len(tasks["queued"])
+        self._hear(site, now, Workload(**named, queued=queued, protocol=poll.protocol, trouble=poll.trouble))
 
     def _hear(self, site: str, at: float, workload: Workload) -> None:
         self._heard[site] = at, workload
@@ -159,7 +166,7 @@ class Presence:
     def last_answer(self, site: str) -> float:
         return self._answered.get(site, -math.inf)
 
-    def doing(self, site: str, task: str, now: float) -> Literal["offline", "held", "queued", "computing"]:
+    def doing(self, site: str, task: str, now: float) -> Doing:
         """A site with nothing else to do counts as computing, even before it says so."""
         at, workload = self._heard.get(site, (self._started, _IDLE))
         deaf_since, deaf_until = self._deaf
@@ -169,6 +176,10 @@ class Presence:
             return "offline"
         if task in workload.held:
             return "held"
+        if task in workload.sending:
+            return "sending"
+        if task in workload.stuck or (workload.trouble and not workload.computing):
+            return "stuck"
         return "queued" if workload.computing and task not in workload.computing else "computing"
 
     @property

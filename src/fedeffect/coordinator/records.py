@@ -31,12 +31,17 @@ class Record(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Membership(Record, frozen=True, kw_only=True):
-    """`columns` stays undecoded, since most sites declare the same ones."""
+    """`columns` stays undecoded, since most sites declare the same ones.
+
+    A withdrawal `by_operator` ends when the site next registers. The site's own needs a new `rejoin`.
+    """
 
     rows: int
     extract_date: str | None
     columns: msgspec.Raw
     withdrawn: bool = False
+    by_operator: bool = False
+    rejoin: str | None = None
 
 
 class Submitted(Record, frozen=True, kw_only=True):

@@ -59,6 +59,7 @@ class Roster:
         self.revoked: set[str] = set()
         self.on_revocation: Callable[[], None] = lambda: None
         self._numbers: dict[str, int] = {}
+        self._rejoins: set[tuple[str, str | None]] = set()
         self._columns: Columns | None = None
 
     def apply(self, key: str, value: bytes) -> None:
@@ -68,11 +69,18 @@ class Roster:
             self.on_revocation()
             return
         _, site, number = key.split("/")
+        member = msgspec.json.decode(value, type=Membership)
+        self._rejoins.add((site, member.rejoin))
         if int(number) > self._numbers.get(site, 0):
             self._numbers[site] = int(number)
-            self.sites[site] = member = msgspec.json.decode(value, type=Membership)
+            self.sites[site] = member
             (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
             self._columns = None
+
+    def keeps_out(self, site: str, rejoin: str | None) -> bool:
+        """Only a hospital's fresh choice ends its own withdrawal. An old disk repeats an old choice."""
+        has_left = site in self.withdrawn and not self.sites[site].by_operator
+        return has_left and (rejoin is None or (site, rejoin) in self._rejoins)
 
     def next_key(self, site: str) -> str:
         return f"{records.SITES}{site}/{self._numbers.get(site, 0) + 1:08d}"

@@ -3,13 +3,14 @@
 import asyncio
 import hashlib
 import logging
-from collections.abc import AsyncIterable, AsyncIterator
+from collections import Counter
+from collections.abc import AsyncIterable, AsyncIterator, Callable
 from contextlib import ExitStack
 
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.coordinator import records
+from fedeffect.coordinator import receipts, records
 from fedeffect.coordinator.board import Entry, RoundKey
 from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.denied import Denied
@@ -38,22 +39,35 @@ class SiteDesk:
         self._checks = asyncio.Semaphore(CHECKS_AT_ONCE)
         self.work_changed = Signals()
 
-    async def register(self, site: str, registration: api.Registration) -> None:
+    async def register(self, site: str, registration: api.Registration) -> api.Registered:
         columns = msgspec.Raw(msgspec.json.encode(registration.columns))
-        member = Membership(rows=registration.rows, extract_date=registration.extract_date, columns=columns)
+        member = Membership(
+            rows=registration.rows,
+            extract_date=registration.extract_date,
+            columns=columns,
+            rejoin=registration.rejoin,
+        )
         if len(records.encode(member)) > MAX_VALUE_BYTES:
             raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
         await self._mirror.sync()
         roster = self._mirror.roster
         if site not in roster.sites and len(roster.sites) - len(roster.withdrawn) >= api.MAX_SITES:
             raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
-        await self._record(site, member)
+        await self._record(
+            site, lambda: roster.sites[site] if roster.keeps_out(site, member.rejoin) else member
+        )
+        return api.Registered(withdrawn=site in roster.withdrawn)
 
-    async def withdraw(self, site: str) -> None:
+    async def withdraw(self, site: str, *, by_operator: bool = False) -> None:
         await self._mirror.sync()
-        if (member := self._mirror.roster.sites.get(site)) is None:
+        if site not in (roster := self._mirror.roster).sites:
             raise Denied(404, f"No site named {site!r} has registered.")
-        await self._record(site, replace(member, withdrawn=True))
+
+        def withdrawn() -> Membership:
+            is_operators = by_operator and not roster.keeps_out(site, None)
+            return replace(roster.sites[site], withdrawn=True, by_operator=is_operators)
+
+        await self._record(site, withdrawn)
         self.work_changed.wake(site)
 
     async def poll(self, site: str, poll: api.Poll) -> api.Work:
@@ -70,6 +84,10 @@ class SiteDesk:
             await self.work_changed.wait(until - now(), site)
             work = self._work(site, poll)
         return work
+
+    async def received(self, site: str, enquiry: api.Enquiry) -> api.Received:
+        with self._parts.presence.attending(site, now()):
+            return await receipts.received_from(self._mirror, site, enquiry.since)
 
     async def request(self, site: str, round: RoundKey) -> str:
         """The file that holds an open round's request."""
@@ -118,11 +136,12 @@ class SiteDesk:
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
         return await self._settle(site, round, Answer(summary, None, cohort_rows, pin))
 
-    async def _record(self, site: str, member: Membership) -> None:
-        roster, value = self._mirror.roster, records.encode(member)
-        while site not in roster.sites or records.encode(roster.sites[site]) != value:
+    async def _record(self, site: str, wanted: Callable[[], Membership]) -> None:
+        """What is `wanted` is decided again whenever another record wins the race."""
+        roster = self._mirror.roster
+        while (member := wanted()) != roster.sites.get(site):
             key = roster.next_key(site)
-            roster.apply(key, await self._parts.ledger.create(key, value))
+            roster.apply(key, await self._parts.ledger.create(key, records.encode(member)))
             log.info("withdrawn" if member.withdrawn else "registered", extra={"site": site})
 
     def _work(self, site: str, poll: api.Poll) -> api.Work:
@@ -130,19 +149,17 @@ class SiteDesk:
         registered = site in mirror.roster.sites and site not in mirror.roster.withdrawn
         wanted = [live for live in mirror.live.values() if site in live.silent] if registered else []
         wanted = [live for live in wanted if live.stage.format == poll.protocol]
-        wanted.sort(key=lambda live: (live.published, live.submitted.place))
-        tasks = tuple(live.task(site) for live in wanted[: api.MAX_TASKS])
-        finished = tuple(study for study in poll.pinned if self._is_finished(site, study))
+        tasks = tuple(live.task(site) for live in _listed(wanted, poll))
+        finished = tuple(study for study in poll.pinned if receipts.is_finished(mirror, site, study))
         cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered))).hexdigest()[:16]
-        protocol = self._parts.gossip.protocol()
         return api.Work(
-            cursor=cursor, tasks=tasks, finished=finished, registered=registered, protocol=protocol
+            cursor=cursor,
+            tasks=tasks,
+            finished=finished,
+            registered=registered,
+            protocol=api.PROTOCOL,
+            horizon=receipts.horizon(mirror, site),
         )
-
-    def _is_finished(self, site: str, study: str) -> bool:
-        if (live := self._mirror.live.get(study)) is not None:
-            return site not in live.seats or (live.published and live.seats[site].answer is not None)
-        return study not in self._mirror.lines or self._mirror.lines[study].closed
 
     async def _open_round(self, site: str, round: RoundKey) -> Live | None:
         """A round that this coordinator knows to be open needs no fresh view: answers are only soft."""
@@ -204,6 +221,23 @@ class SiteDesk:
             return None
         seat = (await self._mirror.seats(stage.roll)).get(site)
         return seat.answer if seat else None
+
+
+def _listed(wanted: list[Live], poll: api.Poll) -> list[Live]:
+    """Oldest first. If there are too many, analysts take turns, and those held for approval count apart."""
+    wanted.sort(key=lambda live: (live.published, live.submitted.place))
+    if len(wanted) <= api.MAX_TASKS:
+        return wanted
+    held = {activity.study for activity in poll.activity if activity.state == "held"}
+    taken: Counter[tuple[str, bool]] = Counter()
+    turns: dict[str, tuple[bool, int]] = {}
+    for live in wanted:
+        taken[queue := (live.submitted.owner, live.id in held)] += 1
+        turns[live.id] = live.published, taken[queue]
+    in_turn = sorted(turns, key=turns.__getitem__)
+    chosen = {*[study for study in in_turn if study in held][: api.MAX_HELD_TASKS]}
+    chosen.update([study for study in in_turn if study not in held][: api.MAX_TASKS])
+    return [live for live in wanted if live.id in chosen]
 
 
 async def _at_most(limit: int, content: AsyncIterable[bytes], site: str) -> AsyncIterator[bytes]:

@@ -4,8 +4,11 @@ import sqlite3
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
+
+from fedeffect.site.home import RecordLost
 
 FORMAT = 1
 
@@ -24,31 +27,49 @@ CREATE INDEX IF NOT EXISTS bodies_by_size ON bodies (bytes);
 PRAGMA user_version = {FORMAT};
 COMMIT;
 """
-_ADDED = """CREATE TABLE IF NOT EXISTS spending (
+_ADDED = """
+CREATE TABLE IF NOT EXISTS caught_up (one INTEGER PRIMARY KEY, study TEXT, log_bytes INTEGER, log_line TEXT);
+CREATE TABLE IF NOT EXISTS spending (
     key TEXT PRIMARY KEY, analyst TEXT NOT NULL, at REAL NOT NULL, question TEXT NOT NULL,
     spent REAL NOT NULL)"""
 """Missing from a file that release 0.1.0 or 0.2.0 made. Those hold other tables, which nothing reads."""
+
+_CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+
+class DatabaseDamaged(RecordLost, ValueError):
+    pass
+
+
+def set_aside(path: Path) -> None:
+    """Keep a damaged database for the hospital to salvage, and make room for a new one."""
+    stamp = datetime.now(UTC).strftime("%Y%m%dT%H%M%S%f")
+    for file in sorted(path.parent.glob(f"{path.name}*"), reverse=True):
+        file.rename(file.with_name(f"damaged-{stamp}-{file.name}"))
 
 
 class Database:
     """Safe to share between threads, and to open from a command while the node runs."""
 
     def __init__(self, path: Path) -> None:
-        self._lock = threading.RLock()
+        self._path, self._lock = path, threading.RLock()
         self._connection = sqlite3.connect(path, timeout=30, check_same_thread=False)
-        self._connection.executescript(
-            "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-            "PRAGMA foreign_keys = ON; PRAGMA journal_size_limit = 16000000;"
-        )
-        found = self.value("PRAGMA user_version")
-        if found == 0:
-            self._connection.executescript(_SCHEMA)
-        elif found != FORMAT:
-            raise sqlite3.DatabaseError(f"{path} has format {found}, but this release reads format {FORMAT}")
-        self._connection.execute(_ADDED)
+        with self.transaction() as connection:
+            connection.executescript(
+                "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                "PRAGMA foreign_keys = ON; PRAGMA journal_size_limit = 16000000;"
+            )
+            found = self.value("PRAGMA user_version")
+            if found == 0:
+                connection.executescript(_SCHEMA)
+            elif found != FORMAT:
+                raise sqlite3.DatabaseError(
+                    f"{path} has format {found}, but this release reads format {FORMAT}"
+                )
+            connection.executescript(_ADDED)
 
     def rows(self, query: str, *arguments: object) -> list[Any]:
-        with self._lock:
+        with self._in_use():
             return self._connection.execute(query, arguments).fetchall()
 
     def value(self, query: str, *arguments: object) -> Any:
@@ -62,9 +83,19 @@ class Database:
 
     @contextmanager
     def transaction(self) -> Iterator[sqlite3.Connection]:
-        with self._lock, self._connection:
+        with self._in_use(), self._connection:
             yield self._connection
 
     def close(self) -> None:
         with self._lock:
             self._connection.close()
+
+    @contextmanager
+    def _in_use(self) -> Iterator[None]:
+        try:
+            with self._lock:
+                yield
+        except sqlite3.DatabaseError as error:
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPT:
+                raise DatabaseDamaged(f"{self._path} is damaged. The node sets it aside.") from error
+            raise

@@ -9,7 +9,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollecto
 from fedeffect.site.tables.source import TableError
 
 _log = logging.getLogger(__name__)
-_WARNINGS = ("trouble", "retrying", "fault", "damaged")
+_WARNINGS = ("trouble", "retrying", "fault", "damaged", "record_lost")
 
 
 class Events:

@@ -6,7 +6,7 @@ node can send. An answer that fails a check comes out as a refusal, never as a b
 
 import re
 import threading
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -73,12 +73,12 @@ class Parcel:
     query: Mapping[str, str | None] = field(default_factory=dict)
 
 
-Outgoing = Answer | Refusal | api.Registration | api.Poll | Withdrawal
+Outgoing = Answer | Refusal | api.Registration | api.Poll | api.Enquiry | Withdrawal
 
 
 class Gate:
     def __init__(self, site: str, log: ReleaseLog, database: Database) -> None:
-        self._site, self._log = site, log
+        self._site, self.log = site, log
         self._outbox = Outbox(database)
         self._writing = threading.Lock()
 
@@ -89,8 +89,13 @@ class Gate:
         parcel = self._pack(outgoing, policy)
         self._outbox.keep(parcel.body, outgoing.key if isinstance(outgoing, Answer) else None)
         with self._writing:
-            self._log.append(parcel.kind, parcel.body, parcel.note, parcel.task)
+            self.log.append(parcel.kind, parcel.body, parcel.note, parcel.task)
         return parcel
+
+    def account_for(self, received: Iterable[api.ReceivedAnswer]) -> int:
+        """Log those of the site's earlier answers that the log has lost, and count them."""
+        with self._writing:
+            return self.log.recover(received)
 
     def _objection(self, answer: Answer, policy: Policy) -> Refusal | None:
         question = estimation.question_of(answer.request)
@@ -126,8 +131,13 @@ class Gate:
                 note = f"about {offer.rows} rows, {len(offer.columns)} columns"
                 return Parcel("registration", api.REGISTER, _padded_offer(offer), note)
             case api.Poll():
-                note = f"{len(outgoing.activity)} tasks in hand"
+                note = f"{len(outgoing.activity)} tasks in hand" + f"; stuck: {outgoing.trouble}" * bool(
+                    outgoing.trouble
+                )
                 return Parcel("poll", api.POLL, msgspec.json.encode(outgoing), note)
+            case api.Enquiry():
+                note = "asked what the network holds from this site"
+                return Parcel("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)
             case Withdrawal():
                 return Parcel("withdrawal", api.WITHDRAW, b"", "left the network")
 

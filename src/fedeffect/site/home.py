@@ -20,6 +20,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     metrics_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
 
 
+class RecordLost(Exception):
+    """A file of the record was damaged, removed or replaced under a running node."""
+
+
 class SiteHome(Home):
     @property
     def settings_file(self) -> Path:
@@ -35,8 +39,13 @@ class SiteHome(Home):
         return self.path / "withdrawn"
 
     @property
+    def rejoin_file(self) -> Path:
+        """A random name for the hospital's last choice to rejoin. The network honours each only once."""
+        return self.path / "rejoined"
+
+    @property
     def record_folder(self) -> Path:
-        """Outside `data`, so that emptying that folder cannot let a near copy of an old study through."""
+        """Outside `data`, so that that folder is safe to empty."""
         return self.path / "record"
 
     @property
@@ -75,6 +84,18 @@ class SiteHome(Home):
     def configure(self, source: Source, policy: Policy) -> None:
         write_toml(self.settings_file, Settings(source))
         write_policy(self.policy_file, policy)
+
+    def withdraw(self) -> None:
+        write_file(self.withdrawn_file, b"This site has withdrawn. `fedeffect site rejoin` undoes that.\n")
+
+    def rejoin(self) -> None:
+        write_file(self.rejoin_file, secrets.token_hex(16).encode())
+        self.withdrawn_file.unlink(missing_ok=True)
+
+    def last_rejoin(self) -> str | None:
+        return (
+            self.rejoin_file.read_bytes()[:32].decode(errors="replace") if self.rejoin_file.exists() else None
+        )
 
     def pin_secret(self) -> bytes:
         """For `release.site_secret`. Kept with the keys, so that it outlives `data`."""

@@ -10,17 +10,20 @@ from typing import Any
 
 import threadpoolctl
 import uvloop
+from msgspec.structs import replace
 
 from fedeffect.site import memory
-from fedeffect.site.database import Database
+from fedeffect.site.catch_up import CatchUp
+from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.events import Events, cause
 from fedeffect.site.gate import Gate, Parcel, Withdrawal
-from fedeffect.site.home import SiteHome
+from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.link import Link, open_gate
 from fedeffect.site.policy import Policy
 from fedeffect.site.responder import Responder
 from fedeffect.site.scheduler import Scheduler
-from fedeffect.site.worker import TROUBLE, Worker
+from fedeffect.site.troubles import PASSING_FAULTS, TROUBLE, trouble_of
+from fedeffect.site.worker import Worker
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Rejected
 from fedeffect.wire.logs import log_as_json
@@ -29,6 +32,8 @@ from fedeffect.wire.room import run_with_room
 TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
+BREAK_S = 20.0
+"""A poll is answered well within this, unless the site or the network was out."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
 
 
@@ -36,31 +41,56 @@ def serve(path: Path) -> None:
     home = SiteHome(path)
     log_as_json("site", home.credential().identity.name, "info")
     memory.keep_between_blocks()
-    run_with_room(home, lambda: _run_node(home))
+    events = Events()
+    if port := home.settings().metrics_port:
+        events.serve_metrics(port)
+    run_with_room(home, lambda: _run_node(home, events))
 
 
-def _run_node(home: SiteHome) -> None:
-    with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
-        uvloop.run(Node(home, gate, database).run_until_signalled())
+def _run_node(home: SiteHome, events: Events) -> None:
+    """A node that loses its record starts afresh, as it would after a crash, and so catches up."""
+    while True:
+        try:
+            with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
+                uvloop.run(Node(home, gate, database, events).run_until_signalled())
+            break
+        except* DatabaseDamaged:
+            events.log("damaged", file=str(home.database_file))
+            set_aside(home.database_file)
+        except* RecordLost:
+            events.log("damaged", file=str(home.log_file))
 
 
 class Node:
-    def __init__(self, home: SiteHome, gate: Gate, database: Database) -> None:
-        """Reads the policy and the table, so that a fault in either stops the node before it joins."""
+    def __init__(self, home: SiteHome, gate: Gate, database: Database, events: Events) -> None:
         site = home.credential().identity.name
-        self._home, self._gate, self._events = home, gate, Events()
-        self._responder, self._scheduler = Responder(home, site, database, self._events), Scheduler()
-        self._dialler = Dialler(home)
-        self._link = Link(site, self._dialler, self._events)
-        self._worker = Worker(home, gate, self._responder, self._scheduler, self._link, self._events)
-        self._offer = self._read_offer()
+        self._home, self._gate, self._events = home, gate, events
+        self._responder, self._scheduler = Responder(home, site, database, events), Scheduler()
+        self._dialler, self._catch_up = Dialler(home), CatchUp(gate, database)
+        self._link = Link(site, self._dialler, events)
+        self._worker = Worker(
+            home, gate, self._responder, self._scheduler, self._link, events, self._catch_up.done
+        )
+        self._troubles: dict[str, api.Trouble | None] = {}
+        self._policy, self._offer = home.policy(), self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
-        self._cursor, self._ahead = "", False
+        self._cursor, self._ahead, self._heard_at = "", False, time.time()
+        self._is_behind = asyncio.Event()
         self._last: tuple[object, Parcel] | None = None
+        self._distress: Parcel | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
-        if port := home.settings().metrics_port:
-            self._events.serve_metrics(port)
+
+    def _first_offer(self) -> api.Registration | None:
+        """A fault in the table stops a new site. One that has run before waits for a table that is away."""
+        try:
+            return self._responder.registration(self._home.policy())
+        except PASSING_FAULTS as error:
+            trouble = self._troubles["tidying"] = trouble_of(error)
+            if not self._gate.log.head.size or (trouble == "table" and self._responder.table_is_there()):
+                raise
+            self._events.log("trouble", doing="starting", cause=cause(error))
+            return None
 
     async def run_until_signalled(self) -> None:
         running = asyncio.create_task(self._run())
@@ -74,6 +104,7 @@ class Node:
     async def _run(self) -> None:
         async with self._dialler, asyncio.TaskGroup() as loops:
             loops.create_task(self._repeat("polling", self._poll))
+            loops.create_task(self._repeat("catching up", self._account))
             loops.create_task(self._repeat("tidying", self._tidy))
             loops.create_task(self._worker.run())
 
@@ -84,31 +115,64 @@ class Node:
                 await step()
                 if trouble:
                     self._events.log("recovered", doing=doing)
-                trouble = None
+                trouble = self._troubles[doing] = None
             except TROUBLE as error:
                 if trouble is not type(error):
                     self._events.log("trouble", doing=doing, cause=cause(error))
-                trouble = type(error)
+                trouble, self._troubles[doing] = type(error), trouble_of(error)
                 await asyncio.sleep(PAUSE_WHEN_REJECTED_S if isinstance(error, Rejected) else PAUSE_S)
 
     async def _poll(self) -> None:
         """The poll is also the site's heartbeat, so nothing here waits for the worker."""
-        if self._home.withdrawn_file.exists():
-            await self._stay_withdrawn()
-            return
-        if self._told != (offer := self._offer):
-            await self._tell(offer[0])
-            self._told = offer
-            self._events.log("registered")
-        listed = {job.task.study for job in self._scheduler.jobs.values()}
-        resting = tuple(study for study in self._open_studies if study not in listed)
-        activity, pinned = self._scheduler.activity(), resting[: api.MAX_PENDING_STUDIES]
-        asked_at = time.monotonic()
-        poll = api.Poll(cursor=self._cursor, activity=activity, pinned=pinned, protocol=api.PROTOCOL)
-        work: api.Work = await self._tell(poll)
+        try:
+            await self._register()
+            if self._home.withdrawn_file.exists():
+                await self._stay_withdrawn()
+                return
+            asked_at = time.monotonic()
+            work: api.Work = await self._tell(self._next_poll())
+        except PASSING_FAULTS:
+            if self._distress and not self._home.withdrawn_file.exists():
+                await self._link.send(self._distress)
+            raise
         self._take(work, asked_at)
         await self._look_for_decisions()
         self._worker.stirred.set()
+
+    async def _register(self) -> None:
+        if self._offer is None or self._home.withdrawn_file.exists():
+            return
+        rejoin = self._home.last_rejoin()
+        if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
+            return
+        registered: api.Registered = await self._tell(offer[0])
+        if registered.withdrawn:
+            if rejoin == self._home.last_rejoin():
+                self._home.withdraw()
+            return
+        self._told = offer
+        self._events.log("registered")
+        # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
+        distress = api.Poll(protocol=api.PROTOCOL, trouble="disk_full")
+        self._distress = self._distress or await asyncio.to_thread(self._gate.release, distress, self._policy)
+
+    def _next_poll(self) -> api.Poll:
+        listed = {job.task.study for job in self._scheduler.jobs.values()}
+        resting = tuple(study for study in self._open_studies if study not in listed)
+        troubles = (trouble for doing, trouble in self._troubles.items() if doing != "polling")
+        return api.Poll(
+            cursor=self._cursor,
+            activity=self._scheduler.activity(),
+            pinned=resting[: api.MAX_PENDING_STUDIES],
+            protocol=api.PROTOCOL,
+            trouble=next(filter(None, troubles), self._scheduler.trouble),
+        )
+
+    async def _account(self) -> None:
+        await self._is_behind.wait()
+        if missing := await self._catch_up.run(self._tell):
+            self._events.log("record_lost", recovered=missing)
+        self._is_behind.clear()
 
     def _take(self, work: api.Work, asked_at: float) -> None:
         self._cursor = work.cursor
@@ -119,13 +183,19 @@ class Node:
                 "trouble" if ahead else "recovered", doing="polling", cause=AHEAD if ahead else None
             )
             self._ahead = ahead
+        heard_before, self._heard_at = self._heard_at, time.time()  # the other clock stops with the machine
+        if self._heard_at > heard_before + BREAK_S:
+            self._catch_up.contact_broke()
+        if not (ahead or self._catch_up.done.is_set()):
+            self._is_behind.set()
+        self._catch_up.heard(work)
         self._scheduler.update(() if ahead else work.tasks, asked_at)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
         self._finished.update(work.finished)
         for study in work.finished:
             self._open_studies.pop(study, None)
         self._events.last_contact.set_to_current_time()
-        for state in ("queued", "computing", "held"):
+        for state in ("queued", "computing", "sending", "held"):
             self._events.tasks.labels(state).set(len(self._scheduler.in_state(state)))
 
     async def _look_for_decisions(self) -> None:
@@ -146,12 +216,12 @@ class Node:
             self._events.log("withdrawn")
         await asyncio.sleep(PAUSE_S)
 
-    async def _tell(self, message: api.Registration | api.Poll | Withdrawal) -> Any:
+    async def _tell(self, message: api.Registration | api.Poll | api.Enquiry | Withdrawal) -> Any:
         """A message that repeats the last, as an idle site's poll does, is logged only the first time."""
-        policy = self._offer[1]
-        if self._last is None or self._last[0] != (message, policy):
-            self._last = (message, policy), await asyncio.to_thread(self._gate.release, message, policy)
-        return await self._link.send(self._last[1])
+        said = message, self._policy
+        if (last := self._last) is None or last[0] != said:
+            last = self._last = said, await asyncio.to_thread(self._gate.release, *said)
+        return await self._link.send(last[1])
 
     async def _tidy(self) -> None:
         await asyncio.sleep(TIDY_EVERY_S)
@@ -161,14 +231,13 @@ class Node:
 
     def _refresh(self, finished: set[str]) -> None:
         """Notice a new table or policy, and delete what no study needs any more."""
-        self._responder.forget(finished)
-        self._responder.cores.rest()
-        if self._home.withdrawn_file.exists():
-            self._responder.drop_all_tables()
-        else:
-            self._offer = self._read_offer()
+        with self._responder.repairing():
+            self._responder.forget(finished)
+            self._responder.cores.rest()
+            self._catch_up.note_progress()
+            if self._home.withdrawn_file.exists():
+                self._responder.drop_all_tables()
+                return
+            policy = self._home.policy()
+            self._policy, self._offer = policy, self._responder.registration(policy)
             self._responder.drop_old_tables()
-
-    def _read_offer(self) -> tuple[api.Registration, Policy]:
-        policy = self._home.policy()
-        return self._responder.registration(policy), policy

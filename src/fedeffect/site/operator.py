@@ -16,7 +16,7 @@ from fedeffect.site.link import AlreadyRunning, Link, open_gate
 from fedeffect.site.outbox import Outbox
 from fedeffect.site.release_log import Entry, LogBroken, read_log
 from fedeffect.wire.dial import Dialler
-from fedeffect.wire.home import HomeError, write_file
+from fedeffect.wire.home import HomeError
 
 __all__ = [
     "Entry",
@@ -72,7 +72,7 @@ def withdraw(home: Path) -> None:
     Raises `Unreachable` if no node is running and no coordinator answers; the site is withdrawn all the same.
     """
     site = _site(home)
-    write_file(site.withdrawn_file, b"This site has withdrawn. `fedeffect site rejoin` undoes that.\n")
+    site.withdraw()
 
     async def tell_network() -> None:
         with open_gate(site) as (gate, _):
@@ -89,7 +89,7 @@ def withdraw(home: Path) -> None:
 
 
 def rejoin(home: Path) -> None:
-    _site(home).withdrawn_file.unlink(missing_ok=True)
+    _site(home).rejoin()
 
 
 def _decide(home: Path, study: str, decision: Decision) -> None:

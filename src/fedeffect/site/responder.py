@@ -5,9 +5,8 @@ Only the holder of the turn (see `lanes`) may call it.
 
 import json
 import shutil
-import sqlite3
-from collections.abc import Callable, Collection, Iterable
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 from msgspec.structs import asdict
 
@@ -21,20 +20,18 @@ from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.gate import Answer, Refusal, denied_use
 from fedeffect.site.helper import RELEASE, Cores, HelperLost
-from fedeffect.site.home import SiteHome
+from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.memory import MB, give_back
 from fedeffect.site.outbox import Outbox
 from fedeffect.site.pins import PinLost, Pins, token
 from fedeffect.site.policy import Policy
+from fedeffect.site.tables.readers import signature
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
-from fedeffect.site.tables.source import TableError
+from fedeffect.site.troubles import PASSING_FAULTS
 from fedeffect.site.workspaces import Abandoned, Workspaces, threads
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.parse import parse_study
 from fedeffect.wire import api
-
-PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
-"""A full disk, or a table caught while it is being copied: worth another try before declining."""
 
 Aside = Callable[[], AbstractContextManager[None]]
 
@@ -68,6 +65,12 @@ class Responder:
         date = table.extract_date.isoformat()
         return api.Registration(rows=table.rows, columns=self._offers[key], extract_date=date)
 
+    def table_is_there(self) -> bool:
+        try:
+            return bool(signature(self._home.source()))
+        except PASSING_FAULTS:
+            return False
+
     def respond(
         self,
         task: api.Task,
@@ -91,7 +94,7 @@ class Responder:
             pin = token(task.study, snapshot.version)
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
             return self._answer(task, pin, request, snapshot, policy, workspace, aside)
-        except (Held, Abandoned, HelperLost, MemoryError, *PASSING_FAULTS):
+        except (Held, Abandoned, HelperLost, RecordLost, MemoryError, *PASSING_FAULTS):
             raise
         except (NotEstimable, StudyError) as error:
             rows = error.cohort_rows if isinstance(error, NotEstimable) else None
@@ -105,11 +108,18 @@ class Responder:
             reason = "The site met an unexpected fault, which its own log locates."
         return Refusal(task, pin, "declined", reason, question)
 
-    def repair(self, damage: Damaged) -> None:
-        """Whatever was damaged is rebuilt when it is next needed."""
-        self._events.log("damaged", file=str(damage.path))
-        self._snapshots.doubt()
-        self._workspaces.discard(damage.path)
+    @contextmanager
+    def repairing(self) -> Iterator[None]:
+        """Around any use of the data folder. What is found damaged or gone is rebuilt at the next try."""
+        self._home.make_folders()
+        self._home.work_folder.mkdir(exist_ok=True)
+        try:
+            yield
+        except Damaged as damage:
+            self._events.log("damaged", file=str(damage.path))
+            self._snapshots.doubt()
+            self._workspaces.discard(damage.path)
+            raise
 
     def open_studies(self) -> list[str]:
         """Those that something is kept for, until the coordinators say that they have finished."""
@@ -137,7 +147,7 @@ class Responder:
 
     def drop_all_tables(self) -> None:
         self._workspaces.keep_versions(())
-        for path in self._home.snapshots_folder.iterdir():
+        for path in self._home.snapshots_folder.glob("*"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
 
     def _rejection(self, task: api.Task, question: Question, policy: Policy) -> str | None:

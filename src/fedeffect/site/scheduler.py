@@ -15,7 +15,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
-from fedeffect.wire.api import Activity, Task
+from fedeffect.wire.api import Activity, Task, Trouble
 
 LATE_WAIT_S = 300.0
 """A study that has already published gives way to pending ones, but not for longer than this."""
@@ -23,8 +23,10 @@ LEAD_S = 120.0
 """A study that has had no task here for this long may have been cancelled, and no longer leads."""
 FIRST_RETRY_S = 0.25
 LAST_RETRY_S = 30.0
+STUCK_RETRY_S = 1.0
+"""One stuck task is tried this often, or with a rest as long as its last try if that is longer."""
 
-State = Literal["queued", "computing", "held", "answered"]
+State = Literal["queued", "computing", "sending", "held", "answered"]
 
 
 @dataclass(eq=False)
@@ -34,7 +36,9 @@ class Job:
     state: State = "queued"
     began_at: float = 0.0
     tries: int = 0
-    faults: int = 0
+    trouble: Trouble | None = None
+    """Set from its second fault in a row until a try gets through."""
+    has_faulted: bool = False
     not_before: float = 0.0
     alone: bool = False
     """It ran short of memory beside another task."""
@@ -59,6 +63,7 @@ class Scheduler:
     _tags: dict[str, float] = field(default_factory=dict)
     _leads: dict[str, _Lead] = field(default_factory=dict)
     _turn: float = 0.0
+    _probe_at: float = 0.0
 
     def update(self, tasks: Iterable[Task], asked_at: float) -> None:
         """Take a full list of tasks, oldest study first, from a poll that was sent at `asked_at`."""
@@ -82,6 +87,9 @@ class Scheduler:
         """The next task, if it may start `beside` those in hand. A study's rounds share one folder."""
         busy = {job.task.study for job in beside}
         ready = [j for j in self.in_state("queued") if j.not_before <= now and j.task.study not in busy]
+        stuck = min((job for job in ready if job.trouble), key=lambda job: job.began_at, default=None)
+        may_probe = now >= self._probe_at and not any(job.trouble for job in beside)
+        ready = [job for job in ready if not job.trouble or (job is stuck and may_probe)]
         if any(job.task.late for job in beside):
             ready = [job for job in ready if not job.can_wait(now)]
         if not ready:
@@ -108,12 +116,27 @@ class Scheduler:
         job.not_before = now + min(FIRST_RETRY_S * 2.0 ** min(job.tries, 16), LAST_RETRY_S)
         job.tries += 1
 
+    def faulted(self, job: Job, trouble: Trouble, now: float) -> None:
+        """A single fault is often mended by the next try, as a damaged file is."""
+        job.state, job.trouble, job.has_faulted = "queued", trouble if job.has_faulted else None, True
+        self._probe_at = now + max(STUCK_RETRY_S, now - job.began_at)
+
+    def got_through(self, job: Job) -> None:
+        """If it was stuck, the others need not wait their turns to be tried."""
+        for each in self.jobs.values() if job.trouble else ():
+            each.trouble = None
+        job.trouble, job.has_faulted = None, False
+
+    @property
+    def trouble(self) -> Trouble | None:
+        return next((job.trouble for job in self.jobs.values() if job.trouble), None)
+
     def in_state(self, state: State) -> list[Job]:
         return [job for job in self.jobs.values() if job.state == state]
 
     def activity(self) -> tuple[Activity, ...]:
         return tuple(
-            Activity(study=job.task.study, round=job.task.round, state=job.state)
+            Activity(study=job.task.study, round=job.task.round, state="stuck" if job.trouble else job.state)
             for job in self.jobs.values()
             if job.state != "answered"
         )

@@ -7,10 +7,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
-from fedeffect.checked import Damaged
 from fedeffect.site import memory
 from fedeffect.site.events import Events, cause
 from fedeffect.site.gate import Answer, Gate, Parcel, Refusal
@@ -18,19 +16,15 @@ from fedeffect.site.helper import HelperLost
 from fedeffect.site.home import SiteHome
 from fedeffect.site.lanes import LANES, Lanes
 from fedeffect.site.link import Link
-from fedeffect.site.policy import Policy, PolicyError
-from fedeffect.site.responder import PASSING_FAULTS, Held, Responder
+from fedeffect.site.policy import Policy
+from fedeffect.site.responder import Held, Responder
 from fedeffect.site.scheduler import FIRST_RETRY_S, Job, Scheduler
+from fedeffect.site.troubles import TROUBLE, trouble_of
 from fedeffect.site.workspaces import Abandoned, memory_share, threads
-from fedeffect.wire.dial import Rejected, Unreachable
+from fedeffect.wire.dial import Rejected
 
 T = TypeVar("T")
 
-TROUBLE = (Unreachable, Rejected, PolicyError, msgspec.DecodeError, *PASSING_FAULTS)
-"""What a node waits out. Anything else is a bug, and stops it."""
-
-FAULTS_BEFORE_DECLINING = 8
-"""With the scheduler's doubling waits, about half a minute."""
 UPLOADS_AT_ONCE = 4
 ROOM_FOR_TWO, CROWDED, TIGHT = 0.45, 0.7, 0.9
 """Shares of the memory limit: a second task starts only below the first, and stops above the second. Above
@@ -46,6 +40,8 @@ class Worker:
     scheduler: Scheduler
     link: Link
     events: Events
+    caught_up: asyncio.Event
+    """No task starts while this is clear."""
     stirred: asyncio.Event = field(default_factory=asyncio.Event)
     """Set when the scheduler may have a new task."""
     _uploads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(UPLOADS_AT_ONCE))
@@ -74,7 +70,9 @@ class Worker:
 
     async def _next_job(self) -> Job:
         while not (
-            self._has_room() and (job := self.scheduler.take(time.monotonic(), self._in_hand.values()))
+            await self.caught_up.wait()
+            and self._has_room()
+            and (job := self.scheduler.take(time.monotonic(), self._in_hand.values()))
         ):
             self.stirred.clear()
             with suppress(TimeoutError):
@@ -97,6 +95,8 @@ class Worker:
             del self._in_hand[lane]
             self.stirred.set()
             if parcel:
+                self.scheduler.got_through(job)
+                job.state = "sending"
                 await self._deliver(job, parcel)
         finally:
             self._uploads.release()
@@ -111,11 +111,16 @@ class Worker:
             self.scheduler.put_back(job, "queued", time.monotonic())
             self.events.log("abandoned", **names)
         except Held:
+            self.scheduler.got_through(job)
             job.state = "held"
             self.events.log("held", **names, analyst=job.task.owner)
         except TROUBLE as error:
-            self.scheduler.put_back(job, "queued", time.monotonic())
-            self.events.log("retrying", **names, cause=cause(error))
+            if not job.trouble:
+                self.events.log("retrying", **names, cause=cause(error))
+            if trouble := trouble_of(error):
+                self.scheduler.faulted(job, trouble, time.monotonic())
+            else:
+                self.scheduler.put_back(job, "queued", time.monotonic())
         finally:
             seconds = time.monotonic() - job.began_at
             self.scheduler.charge(job, seconds)
@@ -145,7 +150,7 @@ class Worker:
             raise Abandoned
         latest = self.home.policy()
         if (latest.release, latest.approval) != (policy.release, policy.approval):
-            raise PolicyError("the policy changed during the task")
+            raise Abandoned
         return self.gate.release(answer, latest)
 
     def _respond(
@@ -156,16 +161,9 @@ class Worker:
         try:
             if job.alone:
                 self.responder.cores.rest(0)
-            self.responder.make_room(policy, [each.task.study for each in list(self._in_hand.values())])
-            return self.responder.respond(task, request, policy, wanted, self._lanes.aside)
-        except Damaged as damage:
-            self.responder.repair(damage)
-            raise
-        except PASSING_FAULTS:
-            job.faults += 1
-            if job.faults < FAULTS_BEFORE_DECLINING:
-                raise
-            return Refusal(task, task.pin, "declined", "The site cannot read its table or use its disk.")
+            with self.responder.repairing():
+                self.responder.make_room(policy, [each.task.study for each in list(self._in_hand.values())])
+                return self.responder.respond(task, request, policy, wanted, self._lanes.aside)
         except HelperLost:
             self.events.log("fault", study=task.study, round=task.round, error="HelperLost")
         except MemoryError:

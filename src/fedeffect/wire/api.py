@@ -11,6 +11,7 @@ from msgspec import Meta
 
 Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
+Trouble = Literal["table", "disk_full", "disk", "policy"]
 
 PROTOCOL = 3
 """Raised by any release whose requests or summaries the one before could refuse or misread.
@@ -26,6 +27,7 @@ MAX_COLUMNS = 10_000
 MAX_PENDING_STUDIES = 1000
 MAX_PENDING_STUDIES_EACH = 400
 MAX_TASKS = 256
+MAX_HELD_TASKS = 1000
 PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
 MAX_HOLD_S = 3.0
@@ -72,19 +74,32 @@ class Column(Wire, frozen=True):
 
 
 class Registration(Wire, frozen=True):
-    """What a site declares on joining, and again whenever its table or policy changes."""
+    """What a site declares on joining, and again whenever its table or policy changes.
+
+    A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before.
+    """
 
     rows: Count
     columns: Annotated[tuple[Column, ...], Meta(max_length=MAX_COLUMNS)]
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
+    rejoin: Annotated[str, Meta(max_length=64)] | None = None
+
+
+class Registered(Wire, frozen=True):
+    """If `withdrawn`, the registration was discarded: the site withdrew, and has not chosen to rejoin."""
+
+    withdrawn: bool = False
 
 
 class Activity(Wire, frozen=True):
-    """What a site is doing about a task. Nobody waits long for one that is `held` for approval."""
+    """What a site is doing about a task. Nobody waits long for one that is `held` for approval.
+
+    It is `sending` once its answer is computed, and `stuck` while a fault at the site keeps it from that.
+    """
 
     study: Name
     round: Count
-    state: Literal["queued", "computing", "held"]
+    state: Literal["queued", "computing", "sending", "held", "stuck"]
 
 
 class Poll(Wire, frozen=True):
@@ -92,13 +107,15 @@ class Poll(Wire, frozen=True):
 
     The answer comes at once if `cursor` is out of date, and otherwise within `MAX_HOLD_S`.
     `pinned` names the studies for which the site keeps a snapshot or working files.
-    The site is given no task of a later `protocol` than the one that it states.
+    The site is given only tasks of the `protocol` that it states.
+    `trouble` is what keeps it from some or all of its work, until the hospital mends it.
     """
 
     cursor: Annotated[str, Meta(max_length=64)] = ""
-    activity: Annotated[tuple[Activity, ...], Meta(max_length=MAX_TASKS)] = ()
+    activity: Annotated[tuple[Activity, ...], Meta(max_length=MAX_TASKS + MAX_HELD_TASKS)] = ()
     pinned: Annotated[tuple[Name, ...], Meta(max_length=MAX_PENDING_STUDIES)] = ()
     protocol: Count = 1
+    trouble: Trouble | None = None
 
 
 class Task(Wire, frozen=True):
@@ -107,6 +124,7 @@ class Task(Wire, frozen=True):
     A `late` task belongs to a study that has published: it only adds a version, so it can wait.
     `pin` echoes the pin of the site's earlier answers to this study, if it gave any, so that even a site
     that has lost its disk can refuse to mix two versions of its table.
+    `need` is `blocking` if the study waits for this site alone, and `spare` if no answer can hasten it.
     """
 
     study: str
@@ -119,6 +137,7 @@ class Task(Wire, frozen=True):
     late: bool = False
     pin: str | None = None
     dry_run: bool = False
+    need: Literal["blocking", "usual", "spare"] = "usual"
 
 
 class Work(Wire, frozen=True):
@@ -127,7 +146,8 @@ class Work(Wire, frozen=True):
     Stop a task that is no longer listed. One that is listed again after its answer was accepted needs
     the same answer again. `finished` are the pinned studies that will never ask this site for more.
     `registered` is false if the network has no registration for the site, which should then send one.
-    `protocol` is the earliest among the running coordinators. A site with a later one must leave its tasks.
+    `protocol` is the coordinators'. A site with a later one must leave its tasks.
+    No study that was submitted before the study `horizon` will ask this site for more.
     """
 
     cursor: str
@@ -135,6 +155,30 @@ class Work(Wire, frozen=True):
     finished: tuple[str, ...] = ()
     registered: bool = True
     protocol: int = 1
+    horizon: str | None = None
+
+
+class Enquiry(Wire, frozen=True):
+    """Asks for the site's own answers to the study `since` and all later ones; without it, to every study."""
+
+    since: Name | None = None
+
+
+class ReceivedAnswer(Wire, frozen=True):
+    """`summary` is a SHA-256, or null for a refusal. `note` is the round's step, or the refusal's reason."""
+
+    study: str
+    round: int
+    analyst: str
+    summary: str | None
+    note: str
+
+
+class Received(Wire, frozen=True):
+    """The answers that rounds have counted. Pass `next` back as `since` for more; it is null at the end."""
+
+    answers: tuple[ReceivedAnswer, ...] = ()
+    next: str | None = None
 
 
 class Refusal(Wire, frozen=True):
@@ -186,6 +230,8 @@ class Status(Wire, frozen=True):
 
     `versions` counts the versions so far, and `closed` says that there will be no more. A finished
     dry run is `published`, with `counts` in place of an estimate. `submitted` is in Unix seconds.
+    `missed_planning` names the sites that did not answer a round that shaped the models; all others that
+    were asked did.
     """
 
     study: str
@@ -200,6 +246,7 @@ class Status(Wire, frozen=True):
     versions: int = 0
     closed: bool = False
     counts: tuple[SiteCount, ...] | None = None
+    missed_planning: tuple[str, ...] = ()
 
 
 class Listing(Wire, frozen=True):
@@ -224,10 +271,13 @@ class Catalogue(Wire, frozen=True):
 
 
 class SiteHealth(Wire, frozen=True):
-    """`silent_s` and `protocol` are null for a site that no running coordinator has heard from."""
+    """`silent_s` and `protocol` are null for a site that no running coordinator has heard from.
+
+    A `stuck` site is heard, but cannot do some or all of its work, for the `reason` given.
+    """
 
     site: str
-    state: Literal["online", "offline", "withdrawn"]
+    state: Literal["online", "stuck", "offline", "withdrawn"]
     rows: int
     extract_date: str | None
     silent_s: float | None
@@ -235,6 +285,7 @@ class SiteHealth(Wire, frozen=True):
     queued: int = 0
     held: int = 0
     protocol: int | None = None
+    reason: str | None = None
 
 
 class Sites(Wire, frozen=True):
@@ -303,7 +354,9 @@ _ROUND = _STUDY + "/rounds/{round}/{request}"
 
 # fmt: off
 REGISTER = Route("register", "PUT", "/v1/site", _SITE, "Join the network, or declare a new table.",
-                 Registration)
+                 Registration, Registered)
+ENQUIRE = Route("enquire", "POST", "/v1/site/answers", _SITE,
+                "What the network holds from this site, to compare with its release log.", Enquiry, Received)
 POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
 REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
@@ -313,7 +366,8 @@ SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
 REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with a refusal.",
                Refusal, Receipt, ("pin",))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
-                 "Take a site out of the network: itself, or any for an operator. Registering rejoins.")
+                 "Take a site out of the network: itself, until it chooses to rejoin; or any for an "
+                 "operator, until it next registers.")
 
 SUBMIT = Route("submit", "POST", "/v1/studies", ("analyst",),
                "Queue a study. The same key with another study gets 409.", Submission, Status)

@@ -56,6 +56,7 @@ class Handlers:
     def changes(self) -> dict[api.Route, Handler]:
         return {
             api.REGISTER: self._register,
+            api.ENQUIRE: self._enquire,
             api.REQUEST: self._request,
             api.SUMMARY: self._summary,
             api.REFUSE: self._refuse,
@@ -67,8 +68,11 @@ class Handlers:
             api.REVOKE: self._revoke,
         }
 
-    async def _register(self, call: Call) -> None:
-        await self._sites.register(call.caller.name, await call.body(api.Registration))
+    async def _register(self, call: Call) -> api.Registered:
+        return await self._sites.register(call.caller.name, await call.body(api.Registration))
+
+    async def _enquire(self, call: Call) -> api.Received:
+        return await self._sites.received(call.caller.name, await call.body(api.Enquiry))
 
     async def _poll(self, call: Call) -> api.Work:
         return await self._sites.poll(call.caller.name, await call.body(api.Poll))
@@ -90,7 +94,7 @@ class Handlers:
         site = call.request.match_info["site"]
         if call.caller.role == "site" and call.caller.name != site:
             raise Denied(403, f"{call.caller.name} can withdraw only itself.")
-        await self._sites.withdraw(site)
+        await self._sites.withdraw(site, by_operator=call.caller.role == "operator")
 
     async def _submit(self, call: Call) -> web.Response:
         return await self._shown(
