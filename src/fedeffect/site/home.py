@@ -1,6 +1,7 @@
 """Where a site keeps its settings and its state."""
 
 import secrets
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +12,8 @@ from fedeffect.site.policy import Policy, read_policy, write_policy
 from fedeffect.site.tables.source import Source
 from fedeffect.study.strict import read_settings
 from fedeffect.wire.home import Home, HomeError, write_file, write_toml
+
+_SAVING_S = 1.0
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -80,6 +83,10 @@ class SiteHome(Home):
 
     def policy(self) -> Policy:
         return read_policy(self.policy_file)
+
+    def policy_is_fresh(self) -> bool:
+        """A file that is being saved reads as empty for a moment, and an empty policy denies everything."""
+        return abs(time.time() - self.policy_file.stat().st_mtime) < _SAVING_S
 
     def configure(self, source: Source, policy: Policy) -> None:
         write_toml(self.settings_file, Settings(source))

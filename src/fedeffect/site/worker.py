@@ -149,7 +149,7 @@ class Worker:
         if not wanted():
             raise Abandoned
         latest = self.home.policy()
-        if (latest.release, latest.approval) != (policy.release, policy.approval):
+        if latest != policy or (isinstance(answer, Refusal) and self.home.policy_is_fresh()):
             raise Abandoned
         return self.gate.release(answer, latest)
 
