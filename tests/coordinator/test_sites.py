@@ -1,0 +1,75 @@
+"""What coordinators tell a site of its own past, and which tasks they list when there are too many."""
+
+import asyncio
+
+from fedeffect.coordinator import receipts
+from fedeffect.wire import api
+from tests.coordinator.toy import COLUMNS, Analyst
+
+SITES = {"a": {"rows": 300}, "b": {"rows": 200}}
+
+
+async def received(site, since=None):
+    page = await site.call(lambda c: c.sites.received(site.name, api.Enquiry(since=since)))
+    answers = [(answer.study, answer.note) for answer in page.answers]
+    return answers + (await received(site, page.next) if page.next else [])
+
+
+def test_a_site_is_told_each_of_its_answers_open_rounds_included(simulated, monkeypatch):
+    monkeypatch.setattr(receipts, "PAGE", 1)
+
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        site = net.sites["b"]
+        await net.analyst.until(await net.analyst.submit("first"))
+        net.sites["a"].stop()
+        waiting = await net.analyst.submit("second")
+        await asyncio.sleep(5)
+        assert waiting in dict(site.answered)
+        assert await received(site) == await received(site, "unknown") == site.answered
+        assert (await site.work()).horizon == waiting
+        assert await received(site, waiting) == [each for each in site.answered if each[0] == waiting]
+
+
+def test_an_operators_withdrawal_ends_on_registering_but_cannot_weaken_the_sites_own(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        site = net.sites["a"]
+
+        async def is_out(rejoin=None):
+            registration = api.Registration(rows=300, columns=COLUMNS, rejoin=rejoin)
+            return (await site.call(lambda c: c.sites.register("a", registration))).withdrawn
+
+        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
+        assert not await is_out("old")
+        await site.call(lambda c: c.sites.withdraw("a"))
+        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
+        assert [await is_out(rejoin) for rejoin in (None, "old", "new", "new")] == [True, True, False, False]
+
+
+def test_neither_a_long_queue_nor_held_tasks_crowd_out_another_analyst(simulated, monkeypatch):
+    monkeypatch.setattr(api, "MAX_TASKS", 2)
+
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        (site := net.sites["a"]).stop()
+        anns = [await net.analyst.submit(f"k{seed}", seed=seed) for seed in range(4)]
+        bobs = await Analyst(net.world, "bob").submit("k")
+        await asyncio.sleep(5)
+        assert [task.study for task in (await site.work()).tasks] == [anns[0], bobs]
+        held = tuple(api.Activity(study=study, round=1, state="held") for study in anns[:3])
+        assert [task.study for task in (await site.work(api.Poll(activity=held))).tasks] == [*anns, bobs]
+
+
+def test_status_says_why_a_site_is_stuck(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        net.sites["a"].stop()
+        await net.sites["a"].work(api.Poll(trouble="disk_full"))
+        await asyncio.sleep(1)
+        sites = (await net.analyst.call(lambda c: c.network.sites())).sites
+        assert [(s.state, s.reason) for s in sites] == [("stuck", "Its disk is full."), ("online", None)]

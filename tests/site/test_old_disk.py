@@ -1,0 +1,72 @@
+"""A site that comes back with an old copy of its home, among real coordinators."""
+
+import shutil
+
+import pytest
+
+from fedeffect.site import operator
+from tests.end_to_end.hospitals import write_sites, write_study
+from tests.end_to_end.network import Network, eventually, fedeffect
+
+
+@pytest.fixture
+def network(tmp_path):
+    with Network(write_sites(tmp_path / "sites"), tmp_path / "home") as running:
+        yield running
+
+
+def copy_of_home(network, image):
+    network.kill("county")
+    shutil.copytree(network.home_of("county"), image)
+    network.restart("county")
+    return image
+
+
+def go_back_to(network, image, part="."):
+    network.kill("county")
+    shutil.rmtree(network.home_of("county") / part)
+    shutil.copytree(image / part, network.home_of("county") / part)
+    network.restart("county")
+
+
+def test_the_log_regains_every_summary_once_and_before_the_next(network, tmp_path):
+    def publish(seed):
+        network.json("submit", write_study(tmp_path / "s.toml", seed=seed), "--wait")
+
+    def summaries():
+        log = operator.release_log(network.home_of("county"))
+        return [(e.study, e.round, e.analyst, e.sha256, e.recovered) for e in log if e.kind == "summary"]
+
+    publish(1)
+    image, kept = copy_of_home(network, tmp_path / "image"), summaries()
+    publish(2)
+    whole = summaries()
+    assert not any(recovered for *_, recovered in whole)
+    go_back_to(network, image, "record")
+    publish(3)
+    regained = [(*names, True) for *names, _ in dict.fromkeys(whole[len(kept) :])]
+    assert summaries()[: len(kept) + len(regained)] == kept + regained
+
+    whole = summaries()
+    network.kill("county")
+    (network.home_of("county") / "record" / "release-log.jsonl").unlink()
+    network.restart("county")
+    publish(4)
+    assert {entry[:4] for entry in whole} == {entry[:4] for entry in summaries() if entry[4]}
+    assert "restored" in fedeffect("site", "log", "--home", network.home_of("county")).stdout
+
+
+def test_no_old_disk_ends_a_withdrawal_even_one_that_had_rejoined(network, tmp_path):
+    def state():
+        return next(site["state"] for site in network.json("status")["sites"] if site["site"] == "county")
+
+    home = network.home_of("county")
+    for turn in range(2):
+        image = copy_of_home(network, tmp_path / f"image-{turn}")
+        operator.withdraw(home)
+        eventually(lambda: state() == "withdrawn")
+        go_back_to(network, image)
+        eventually((home / "withdrawn").exists)
+        assert state() == "withdrawn"
+        operator.rejoin(home)
+        eventually(lambda: state() == "online")
