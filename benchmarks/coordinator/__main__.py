@@ -6,20 +6,21 @@ python -m benchmarks.coordinator --sites 6 --studies 6 --fault STOP
 """
 
 import asyncio
-import os
+import multiprocessing
 import random
 import secrets
 import signal
 import statistics
 import tempfile
 import time
-from contextlib import AsyncExitStack
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 import click
 import uvloop
 
-from benchmarks.coordinator import history
+from benchmarks.coordinator import callers, history
 from benchmarks.coordinator.nodes import FOREVER_S, Habits, Nodes, lay_out, started
 from fedeffect import ledger
 from fedeffect.coordinator.home_record import ledger_folder
@@ -29,9 +30,9 @@ from fedeffect.wire.dial import Dialler
 from fedeffect.wire.home import Home
 from tests.coordinator import toy
 
-READ_EVERY_S = 2.0
+PROBES = 9
 IDLE_S = 5.0
-RESULT_BYTES = 100_000
+RESULT_BYTES = 130_000
 STUDY = toy.STUDY | {"coverage": {"min_site_share": 0.9, "wait_s": 0}}
 
 
@@ -43,17 +44,6 @@ async def run_study(dialler: Dialler) -> float:
         status = await dialler.call(api.SHOW, None, {"wait_s": api.MAX_WAIT_S}, study=status.study)
     assert status.state == "published", status
     return time.monotonic() - began
-
-
-async def read(dialler: Dialler, past: list[str], took_s: list[float]) -> None:
-    while True:
-        await asyncio.sleep(random.expovariate(1 / READ_EVERY_S))
-        began = time.monotonic()
-        if random.random() < 0.1:
-            await dialler.fetch(api.LIST)
-        else:
-            await dialler.fetch(api.SHOW, study=past[-int(len(past) ** random.random())])
-        took_s.append(time.monotonic() - began)
 
 
 async def join(nodes: Nodes, dialler: Dialler, began: float, sites: int) -> None:
@@ -71,42 +61,72 @@ async def join(nodes: Nodes, dialler: Dialler, began: float, sites: int) -> None
     print(f"idle: {(nodes.cpu_s() - before) / IDLE_S:.2f} cores among all coordinators")
 
 
-async def load(nodes: Nodes, dialler: Dialler, studies: int, readers: int, past: list[str]) -> None:
-    reads_s: list[float] = []
-    async with AsyncExitStack() as stack:
-        for _ in range(readers):
-            reader = await stack.enter_async_context(Dialler(nodes.analyst))
-            await reader.call(api.PING)
-            stack.callback(asyncio.create_task(read(reader, past, reads_s)).cancel)
-        for _ in range(3):
-            before, began = nodes.cpu_s(), time.monotonic()
-            await asyncio.gather(*(run_study(dialler) for _ in range(studies)))
-            each_s = (nodes.cpu_s() - before) / studies
-            print(f"{studies} at once: {time.monotonic() - began:.2f} s; {each_s:.2f} CPU-s a study")
-    if reads_s:
-        cuts = statistics.quantiles(reads_s, n=100)
-        print(f"{len(reads_s)} reads: p50 {cuts[49] * 1e3:.1f} ms, p99 {cuts[98] * 1e3:.1f} ms")
-    print(f"peak memory of a coordinator: {nodes.peak_mib()} MiB")
+async def load(nodes: Nodes, dialler: Dialler, studies: int, batches: int) -> None:
+    for _ in range(batches):
+        before, began = nodes.cpu_s(), time.monotonic()
+        await asyncio.gather(*(run_study(dialler) for _ in range(studies)))
+        took_s, each_s = time.monotonic() - began, (nodes.cpu_s() - before) / studies
+        print(f"{studies} at once: {took_s:.2f} s; {each_s:.2f} CPU-s a study; {nodes.memory_mib()} MiB")
+    print(f"peak memory of a coordinator: {nodes.memory_mib('VmHWM')} MiB")
 
 
-async def strike(nodes: Nodes, dialler: Dialler, studies: int, fault: str) -> None:
-    """With six studies in flight, the victim almost surely drives one, and serves a third of the sites."""
+@asynccontextmanager
+async def reading(nodes: Nodes, readers: int, past: list[str]) -> AsyncIterator[None]:
+    """In a process of their own, so that they wait for nothing but the coordinators."""
+    pipe, theirs = multiprocessing.Pipe()
+    arguments = nodes.analyst, readers, past, theirs
+    process = multiprocessing.get_context("spawn").Process(target=callers.read_until_told, args=arguments)
+    process.start()
+    nodes.pin(process, len(nodes.homes))
+    await asyncio.to_thread(pipe.recv)
+    try:
+        yield
+    finally:
+        pipe.send(None)
+    if took_s := pipe.recv():
+        cuts = [1e3 * cut for cut in statistics.quantiles(took_s, n=100)]
+        print(f"{len(took_s)} reads: p50 {cuts[49]:.1f} ms, p90 {cuts[89]:.1f} ms, p99 {cuts[98]:.1f} ms")
+
+
+async def strike(nodes: Nodes, dialler: Dialler, studies: int, fault: str, past: list[str]) -> None:
+    """With six studies in flight, the victim almost surely drives one, and serves a third of the callers.
+
+    A pause strikes each coordinator in turn, so one of them is etcd's leader.
+    """
 
     async def batch() -> float:
         return max(await asyncio.gather(*(run_study(dialler) for _ in range(studies))))
 
     usual_s = statistics.median([await batch() for _ in range(3)])
-    victim = random.choice(nodes.coordinators).pid
-    asyncio.get_running_loop().call_later(
-        random.uniform(0, usual_s / 2), os.kill, victim, signal.Signals[f"SIG{fault}"]
-    )
-    print(f"SIG{fault} delayed the slowest of {studies} studies by {await batch() - usual_s:.2f} s")
+    calls = callers.probes(past)
+    homes = {role: nodes.member(role) for role in calls}
+    for victim in nodes.coordinators if fault == "STOP" else [random.choice(nodes.coordinators)]:
+        took_s: dict[str, list[float]] = {role: [] for role in calls}
+        probes = [
+            asyncio.create_task(callers.probe(homes[role], call, took_s[role]))
+            for role, call in list(calls.items()) * PROBES
+        ]
+        await asyncio.sleep(IDLE_S / 2)
+        for times in took_s.values():
+            times.clear()
+        strikes = nodes.signal, victim, signal.Signals[f"SIG{fault}"]
+        asyncio.get_running_loop().call_later(random.uniform(0, usual_s / 2), *strikes)
+        delay_s = await batch() - usual_s
+        await asyncio.sleep(IDLE_S / 2)
+        for task in probes:
+            task.cancel()
+        longest = ", ".join(f"{role} {max(times):.2f}" for role, times in took_s.items())
+        print(f"SIG{fault} delayed the slowest study by {delay_s:.2f} s; longest calls, s: {longest}")
+        if fault == "STOP":
+            nodes.signal(victim, signal.SIGCONT)
+            await asyncio.sleep(IDLE_S)
 
 
 @click.command(help=__doc__)
 @click.option("--sites", default=40)
 @click.option("--replicas", default=3)
-@click.option("--studies", default=1, help="Submitted at once, three times over. Each has four rounds.")
+@click.option("--studies", default=1, help="Submitted at once. Each has four rounds.")
+@click.option("--batches", default=3, help="How many times those studies are submitted.")
 @click.option("--past", default=200, help="Finished studies in the ledger.")
 @click.option("--readers", default=0, help="Each reads a past result or the list every two seconds.")
 @click.option("--summary-bytes", default=20_000)
@@ -114,10 +134,13 @@ async def strike(nodes: Nodes, dialler: Dialler, studies: int, fault: str) -> No
 @click.option("--failing", default=0.0, help="The share of sites that die on seeing their first task.")
 @click.option("--history", "kept", type=Path, help="Keep the finished studies here for the next run.")
 @click.option("--fault", type=click.Choice(["KILL", "STOP"]))
+@click.option("--down", is_flag=True, help="Kill one coordinator before the load begins.")
+@click.option("--cores", default="", help="Such as 4,5,6,7: one for each coordinator, then the readers'.")
 def main(
     sites: int,
     replicas: int,
     studies: int,
+    batches: int,
     past: int,
     readers: int,
     summary_bytes: int,
@@ -125,19 +148,24 @@ def main(
     failing: float,
     kept: Path | None,
     fault: str | None,
+    down: bool,
+    cores: str,
 ) -> None:
     async def measure(began: float) -> None:
         async with Dialler(nodes.analyst, FOREVER_S) as dialler:
             await join(nodes, dialler, began, sites)
-            await (
-                strike(nodes, dialler, studies, fault)
-                if fault
-                else load(nodes, dialler, studies, readers, ids)
-            )
+            if down:
+                nodes.signal(nodes.coordinators.pop(), signal.SIGKILL)
+                await asyncio.sleep(IDLE_S)
+            if fault:
+                return await strike(nodes, dialler, studies, fault, ids)
+            async with reading(nodes, readers, ids):
+                return await load(nodes, dialler, studies, batches)
 
     toy.SUMMARY_BYTES = summary_bytes
     with tempfile.TemporaryDirectory() as name, Ports() as ports:
         nodes = lay_out(folder := Path(name), ports, replicas)
+        nodes.cores = [int(core) for core in cores.split(",") if core]
         kept = kept or folder / "history"
         ids = uvloop.run(history.fill(kept, past, RESULT_BYTES))
         for home in nodes.homes:

@@ -73,15 +73,31 @@ class Nodes:
     analyst: Home
     homes: list[Path]
     coordinators: list[multiprocessing.Process] = field(default_factory=list)
+    cores: list[int] = field(default_factory=list)
+
+    def member(self, role: api.Role) -> Home:
+        folder = self.analyst.path.parent
+        return Authority(folder / "authority").enrol(folder / role, Identity(role, "probe"))
+
+    def pin(self, process: multiprocessing.Process, place: int) -> None:
+        if place < len(self.cores):
+            os.sched_setaffinity(process.pid, {self.cores[place]})
+
+    def signal(self, process: multiprocessing.Process, number: int) -> None:
+        """To its etcd too, as when the whole machine is struck."""
+        children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+        for pid in (process.pid, *map(int, children)):
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
 
     def cpu_s(self) -> float:
         """What the coordinators' own processes have used, without their etcd."""
         stats = (Path(f"/proc/{process.pid}/stat").read_text().split() for process in self.coordinators)
         return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
-    def peak_mib(self) -> int:
+    def memory_mib(self, kind: str = "VmRSS") -> int:
         statuses = (Path(f"/proc/{process.pid}/status").read_text() for process in self.coordinators)
-        return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) >> 10
+        return max(int(status.partition(f"{kind}:")[2].split()[0]) for status in statuses) >> 10
 
 
 def lay_out(folder: Path, ports: Ports, replicas: int) -> Nodes:
@@ -107,6 +123,8 @@ def started(nodes: Nodes, sites: int, habits: Habits) -> Iterator[float]:
 
         began = time.monotonic()
         nodes.coordinators = [start(_coordinator, home) for home in nodes.homes]
+        for place, process in enumerate(nodes.coordinators):
+            nodes.pin(process, place)
         for first in range(0, sites, SITES_A_PROCESS):
             start(_sites, homes[first : first + SITES_A_PROCESS], habits)
         yield began
