@@ -14,19 +14,6 @@ from tests.simulation.loop import now
 OLDER = api.PROTOCOL - 1
 
 
-@pytest.fixture
-def older(monkeypatch):
-    """The coordinators in this set say that they are of the release before."""
-    names, news = set(), SimulatedPeers.news
-
-    async def told(peers, peer, ask):
-        heard = await news(peers, peer, ask)
-        return replace(heard, protocol=OLDER) if peer in names else heard
-
-    monkeypatch.setattr(SimulatedPeers, "news", told)
-    return names
-
-
 def test_a_strict_study_waits_for_an_older_site_and_gives_it_nothing(simulated):
     @simulated
     async def _(net):
@@ -80,41 +67,6 @@ def test_studies_waiting_for_an_older_site_hold_no_place(simulated):
             await net.analyst.submit(key)
         study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 0})
         assert (await net.analyst.until(study, within_s=4)).state == "published"
-
-
-def test_newer_coordinators_leave_studies_to_an_older_one_while_it_runs(simulated, older):
-    @simulated
-    async def _(net):
-        await net.start(FIVE)
-        first, *others = net.world.machines
-        older.add(first)
-        await asyncio.sleep(2)
-        runs = [net.world.machines[name].run for name in others]
-        for run in runs:
-            run.compute.took_s = 1e6
-            assert (await run.coordinator.sites.poll("s1", api.Poll())).protocol == OLDER
-            assert not run.coordinator.gossip.may_drive()
-        for key in "abcd":
-            assert (await net.analyst.until(await net.analyst.submit(key), within_s=12)).state == "published"
-        for run in runs:
-            assert not run.coordinator.gossip.busy
-            run.compute.took_s = 0.05
-        net.world.machines[first].crash()
-        assert (await net.analyst.until(await net.analyst.submit("k"))).state == "published"
-        older.clear()
-
-
-def test_a_newer_minority_does_not_drive_when_it_loses_the_others(simulated, older):
-    @simulated
-    async def _(net):
-        first, *others = net.world.machines
-        older.update(others)
-        await net.start(FIVE)
-        for name in others:
-            net.world.machines[name].crash()
-        await asyncio.sleep(5)
-        gossip = net.world.machines[first].run.coordinator.gossip
-        assert gossip.alive() == [first] and not gossip.may_drive()
 
 
 def test_a_coordinator_left_behind_stops_at_a_later_stage():

@@ -109,7 +109,7 @@ class Driver:
         for study in admission.admit(line, running, parts.settings.running_studies):
             live = parts.mirror.live[study]
             due.append((live, partial(parts.stages.begin, live)))
-        self._take_turns(due if parts.gossip.may_drive() else [], time)
+        self._take_turns(due, time)
         parts.board.prune(parts.mirror.is_over, time)
 
     def _expects_more(self, live: Live, time: float) -> bool:

@@ -17,7 +17,6 @@ from fedeffect.coordinator.board import Board, Entry, RoundKey
 from fedeffect.coordinator.presence import Presence, Sightings
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, MissingFile, Unavailable
-from fedeffect.wire.api import PROTOCOL
 
 BEAT_S = 0.25
 GONE_S = 1.0
@@ -44,10 +43,9 @@ class News(msgspec.Struct, frozen=True):
     busy: tuple[str, ...]
     entries: list[Entry]
     sightings: Sightings
-    write_s: float = 0.0
-    kept_waiting: list[str] = []
-    protocol: int = 1
-    sighted: int = 0
+    write_s: float
+    kept_waiting: list[str]
+    sighted: int
 
 
 class Peers(Protocol):
@@ -86,25 +84,12 @@ class Gossip:
         self.changed = Signals()
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
         self._write_s: dict[str, float] = {}
-        self._protocols = {self.name: PROTOCOL}
         self._outboxes: dict[str, deque[_Ballot]] = {peer: deque() for peer in self.others}
         self._posted = Signals()
 
     def alive(self) -> list[str]:
         """This coordinator, and the others that have just said that they are ready."""
         return [self.name, *(peer for peer, (at, _) in self._heard.items() if now() - at < GONE_S)]
-
-    def protocol(self) -> int:
-        """The earliest among the running coordinators."""
-        return min(self._protocols[name] for name in self.alive())
-
-    def may_drive(self) -> bool:
-        """During an upgrade, studies are left to the older coordinators, whose rounds all of them can read.
-
-        One that is merely out of earshot stops when it meets a later round, so those must be a minority.
-        """
-        upgraded = sum(protocol >= PROTOCOL for protocol in self._protocols.values())
-        return self.protocol() >= PROTOCOL and 2 * upgraded > len(self.others) + 1
 
     def slow_disks(self) -> set[str]:
         """Those who should leave sites and studies to the others. They are never all of them."""
@@ -136,7 +121,6 @@ class Gossip:
             presence.sightings(sighted, now()) if ask.sightings else {},
             write_s,
             presence.kept_here(now()) if ask.sightings else [],
-            PROTOCOL,
             presence.position if ask.sightings else sighted,
         )
 
@@ -152,7 +136,6 @@ class Gossip:
                 await asyncio.sleep(BEAT_S)
                 continue
             run, position, sighted, self._write_s[peer] = news.run, news.position, news.sighted, news.write_s
-            self._protocols[peer] = news.protocol
             if news.ready:
                 self._heard[peer] = now(), news.busy
                 self._presence.found_kept(news.kept_waiting, now())

@@ -55,7 +55,8 @@ class Stages:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
                 plan = self._compute.next(round, rounds.summaries(seats))
-                await self._open(live, *await asyncio.gather(self._put_roll(seats), plan))
+                missed = {*live.stage.missed_planning, *(set(rounds.asked(round, seats)) - answers.keys())}
+                await self._open(live, *await asyncio.gather(self._put_roll(seats), plan), missed)
 
     @asynccontextmanager
     async def _failing(self, live: Live) -> AsyncIterator[None]:
@@ -103,10 +104,10 @@ class Stages:
             log.info("stage", extra={"study": study, "number": after + 1, **facts})
         return won
 
-    async def _open(self, live: Live, roll: str, plan: Plan) -> None:
+    async def _open(self, live: Live, roll: str, plan: Plan, missed: Collection[str] = ()) -> None:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
         round = Round(live.number + 1, plan.step, request, memo, plan.asked, plan.final)
-        stage = Stage(format=PROTOCOL, state="pending", roll=roll, age_s=_age_s(live), round=round)
+        stage = Stage(format=PROTOCOL, state="pending", roll=roll, age_s=_age_s(live), round=round, missed_planning=tuple(sorted(missed)))
         await self.write(live.id, live.number, stage)
 
     async def _publish(self, live: Live, round: Round, seats: Seats, outdated: Collection[str]) -> None:
