@@ -3,12 +3,10 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from fedeffect.coordinator import records, rounds
 from fedeffect.wire import api
 from tests.coordinator.test_coverage import FIVE, LENIENT
-from tests.coordinator.toy import SimulatedPeers
 from tests.simulation.loop import now
 
 OLDER = api.PROTOCOL - 1

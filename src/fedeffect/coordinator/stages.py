@@ -107,7 +107,14 @@ class Stages:
     async def _open(self, live: Live, roll: str, plan: Plan, missed: Collection[str] = ()) -> None:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
         round = Round(live.number + 1, plan.step, request, memo, plan.asked, plan.final)
-        stage = Stage(format=PROTOCOL, state="pending", roll=roll, age_s=_age_s(live), round=round, missed_planning=tuple(sorted(missed)))
+        stage = Stage(
+            format=PROTOCOL,
+            state="pending",
+            roll=roll,
+            age_s=_age_s(live),
+            round=round,
+            missed_planning=tuple(sorted(missed)),
+        )
         await self.write(live.id, live.number, stage)
 
     async def _publish(self, live: Live, round: Round, seats: Seats, outdated: Collection[str]) -> None:

@@ -140,6 +140,7 @@ class StudyDesk:
             progress=progress,
             versions=stage.version,
             closed=stage.closed,
+            missed_planning=stage.missed_planning,
         )
 
     def _progress(self, found: Found) -> tuple[tuple[str, ...], api.Progress]:
