@@ -3,10 +3,11 @@
 from functools import lru_cache
 
 from fedeffect.estimation import layout, nuisance
-from fedeffect.estimation.cohort import profile
+from fedeffect.estimation.cohort import direction, profile
 from fedeffect.estimation.cohort.absent import WithBlanks
 from fedeffect.estimation.cohort.common import Common
 from fedeffect.estimation.cohort.encoded import encoded_cohort
+from fedeffect.estimation.cohort.vetting import vet
 from fedeffect.estimation.protocol import Draft, Limits, NotEstimable, Workspace
 from fedeffect.estimation.proximal import bridge_round
 from fedeffect.estimation.request import ScoreRequest, header_of
@@ -23,9 +24,11 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     table = WithBlanks(table, header.question, Common.of(table, workspace))
     try:
         if header.encoding is None:
+            vet(header.question, header.conventions, table, limits)
             return profile.answer(header.question, table, limits, workspace)
-        with encoded_cohort(header.question, header.encoding, table, limits, workspace) as cohort:
+        with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
+                direction.check(header.question, request, cohort)
                 return scoring.answer(ScoreRequest.read(request), cohort, limits, workspace)
             if header.step == "bridge":
                 return bridge_round.answer(request, cohort, limits)

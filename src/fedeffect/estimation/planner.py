@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.consensus import agree
+from fedeffect.estimation.cohort.conventions import agree_conventions
 from fedeffect.estimation.cohort.encoded import problem
 from fedeffect.estimation.cohort.profile import read_profile
+from fedeffect.estimation.cohort.standing import Descriptions
 from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.protocol import Step
 from fedeffect.estimation.proximal import bridge_round
@@ -21,8 +23,11 @@ from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
 
 
-def first_step(question: Question) -> Step:
-    return Step("profile", Header("profile", question).request())
+def first_step(question: Question, registered: Mapping[str, Descriptions] | None = None) -> Step:
+    """`registered` is from each site's standing profile. Raises StudyError if the sites' codings conflict."""
+    return Step(
+        "profile", Header("profile", question, agree_conventions(question, registered or {})).request()
+    )
 
 
 def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:

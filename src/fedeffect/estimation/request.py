@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from fedeffect.estimation.cohort.conventions import Convention
 from fedeffect.estimation.cohort.encoding import Encoding
 from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.score.basis import Basis
@@ -21,6 +22,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
 
     step: Literal["profile", "map", "fit", "bridge", "score"]
     question: Question
+    conventions: tuple[Convention, ...] = ()
     encoding: Encoding | None = None
     basis: BasisPlan | None = None
     features: int = 0
@@ -46,13 +48,14 @@ def question_of(request: Message) -> Question:
 def essence(request: Message) -> str | None:
     """A hash of all that the answer depends on, for a round that ignores subgroups and modifiers.
 
-    Studies that differ only in those two share their Profile, Map and Fit answers.
+    Studies that differ only in those two share their Profile, Map and Fit answers. Conventions can only
+    turn an answer into a refusal, and Score checks them again.
     """
     header = header_of(request)
     if header.step not in ("profile", "map", "fit"):
         return None
     question = msgspec.structs.replace(header.question, subgroups={}, modifiers=())
-    meta = {**request.meta, "question": msgspec.to_builtins(question), "basis": None}
+    meta = {**request.meta, "question": msgspec.to_builtins(question), "basis": None, "conventions": None}
     return sha256(Message(meta, request.arrays).encode())
 
 

@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import Any
 
 from fedeffect import estimation
+from fedeffect.estimation.cohort.conventions import conventional_columns
+from fedeffect.estimation.cohort.standing import descriptions
 from fedeffect.estimation.estimate import Estimate, Interval, combine, predict
 from fedeffect.estimation.protocol import Bystander, Limits, NotEstimable, Step, Workspace
 from fedeffect.exact.message import Message
@@ -49,7 +51,11 @@ def run_study(
 
     With an executor's `map` as the mapper, sites answer in parallel.
     """
-    step = estimation.first_step(question.question() if isinstance(question, Study) else question)
+    question, limits = question.question() if isinstance(question, Study) else question, limits or Limits()
+    columns = conventional_columns(question)
+    step = estimation.first_step(
+        question, {site: descriptions(table, columns, limits.min_cell) for site, table in tables.items()}
+    )
     bystanders = {
         site: Bystander(site=site, status="absent", reason="It did not answer.", rows=rows)
         for site, rows in (absent or {}).items()
@@ -62,7 +68,7 @@ def run_study(
                 for site in _asked(step, tables)
                 if site not in bystanders and (step.final or site not in sleeping)
             ]
-            ask = partial(_answer, step.request.encode(), limits or Limits())
+            ask = partial(_answer, step.request.encode(), limits)
             spaces = [
                 Workspace(
                     Path(folder, str(sorted(tables).index(site))), threads=threads, checkpoint=_carry_on

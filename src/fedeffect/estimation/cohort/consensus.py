@@ -7,21 +7,22 @@ from statistics import median_low
 
 import numpy as np
 
-from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome, Typical
-from fedeffect.estimation.cohort.profile import (
+from fedeffect.estimation.cohort.description import (
+    FEW_VALUES,
     MOST_LEVELS,
     NORMAL_SCORES,
     PROBABILITIES,
-    ColumnProfile,
+    Description,
     Kind,
-    Profile,
 )
+from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome, Typical
+from fedeffect.estimation.cohort.profile import Profile
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.exact.maths import Floats, total
 from fedeffect.study.model import Question
 
 _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
-_FEW_VALUES = 12
+_MOST_UNCROWDED = 48  # levels. With more, shrinking their terms leaves confounding (journal/coding.md)
 _NEGLIGIBLE = 0.001
 _MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
 _REACH = 3.9
@@ -44,20 +45,36 @@ def agree(question: Question, profiles: Sequence[Profile]) -> Encoding:
         at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
     ]
     plain = skewed[:_MOST_PLAIN] if sum(profile.rows for profile in profiles) < _ROWS_TO_LEARN_SHAPES else []
-    return Encoding(columns, outcome, proxies, tuple(plain))
+    crowded = [
+        at
+        for at, column in enumerate(columns)
+        if isinstance(column, Category) and _is_crowded(column, [each.covariates[at] for each in profiles])
+    ]
+    return Encoding(columns, outcome, proxies, tuple(plain), tuple(crowded))
 
 
-def _column(name: str, sites: Sequence[ColumnProfile]) -> Number | Category:
+def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
+    """A level that a small site cannot name is usually named by the largest, so that one is held closer."""
+    for place, site in enumerate(sites):
+        unnamed = site.filled - sum(site.levels.get(level, 0) for level in column.levels)
+        most = max(0.2 * site.patients, 100) if place else max(0.03 * site.patients, 33)
+        if site.kind == Kind.TEXT and unnamed > most:
+            return True
+    return len(column.levels) > _MOST_UNCROWDED
+
+
+def _column(name: str, sites: Sequence[Description]) -> Number | Category:
     votes = Counter(site.kind for site in sites)
     blanks = any(site.blanks for site in sites)
-    if votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]:
+    worded = any(site.kind == Kind.TEXT and site.levels for site in sites) and not votes[Kind.NUMBER]
+    if worded or (votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]):
         return _text(name, [site for site in sites if site.levels], blanks)
     if votes[Kind.FLAG] > votes[Kind.NUMBER]:
         return Category(name, ("0", "1"), bool(votes[Kind.NUMBER] or votes[Kind.TEXT]), blanks, expected=2)
     return _number(name, sites, blanks)
 
 
-def _text(name: str, sites: Sequence[ColumnProfile], blanks: bool) -> Category:
+def _text(name: str, sites: Sequence[Description], blanks: bool) -> Category:
     """Levels that several sites use come first, so one site's private codes cannot crowd them out."""
     users = Counter(level for site in sites for level in site.levels)
     patients = sum((Counter(site.levels) for site in sites), Counter[str]())
@@ -67,18 +84,18 @@ def _text(name: str, sites: Sequence[ColumnProfile], blanks: bool) -> Category:
     return Category(name, tuple(levels), True, blanks, expected=shared if complete else 0)
 
 
-def _number(name: str, sites: Sequence[ColumnProfile], blanks: bool) -> Number:
+def _number(name: str, sites: Sequence[Description], blanks: bool) -> Number:
     """A near-symmetric column is only standardised. A skewed one goes to normal scores."""
-    sites = [site for site in sites if site.kind in (Kind.FLAG, Kind.NUMBER)]
+    sites = [site for site in sites if site.numeric]
     if not sites:
         return Number(name, (0.0, 1.0), (0.0, CODE_UNIT), 0.0, 1.0, (0.0, 1.0), True, False, None)
-    typical = _typical(sites)
+    typical = typical_of(sites)
     sites = [site for site in sites if not typical.in_other_units(site.centre, site.spread)][:64] or sites[:1]
     quantiles = _mixture(sites)
     mean, deviation = _mean_and_deviation(quantiles)
     scale = max(deviation, typical.spread) or max(abs(mean), 1.0)
     values = np.unique([site.quantiles for site in sites])
-    few = len(values) <= _FEW_VALUES and all(site.patients >= 30 * len(values) for site in sites[:1])
+    few = len(values) <= FEW_VALUES and all(site.patients >= 30 * len(values) for site in sites[:1])
     below, above = mean - quantiles[0], quantiles[-1] - mean
     lopsided = 1.3 + 12 / math.sqrt(
         sum(site.patients for site in sites)
@@ -100,7 +117,7 @@ def _plain(values: Iterable[float]) -> tuple[float, ...]:
     return tuple(map(float, values))
 
 
-def _typical(sites: Sequence[ColumnProfile]) -> Typical:
+def typical_of(sites: Sequence[Description]) -> Typical:
     voters = sites[: len(sites) - 1 + len(sites) % 2]  # an odd number, so that the median is a site's
     centre = median_low(site.centre for site in voters)
     between = 1.5 * median_low(abs(site.centre - centre) for site in voters)
@@ -122,7 +139,7 @@ def _scores(knots: Floats, quantiles: Floats, standardise: bool) -> Floats:
     return steps - min(max(mean, steps[-1] - _REACH + 0.2), _REACH - 0.2)
 
 
-def _mixture(sites: Sequence[ColumnProfile]) -> Floats:
+def _mixture(sites: Sequence[Description]) -> Floats:
     """Quantiles of the sites' distributions mixed together, with weights that grow slowly with size."""
     values = np.unique([site.quantiles for site in sites])
     weights = np.sqrt([site.patients for site in sites])

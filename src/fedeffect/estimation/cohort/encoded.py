@@ -21,11 +21,13 @@ from fedeffect.estimation.cohort.packing import (
     MEASURES,
     NUMBERS,
     PLACES,
+    RATES,
     Packer,
     fields_of,
 )
 from fedeffect.estimation.cohort.sample import Sample
 from fedeffect.estimation.cohort.selection import Census, Ending, take_census
+from fedeffect.estimation.cohort.vetting import vet
 from fedeffect.estimation.extremes import cohort_fence
 from fedeffect.estimation.nuisance.inputs import (
     BLANK,
@@ -38,6 +40,7 @@ from fedeffect.estimation.nuisance.inputs import (
 )
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.proximal.measures import Measures
+from fedeffect.estimation.request import Header
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import hash64
@@ -46,7 +49,7 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
-_FORMAT = 3
+_FORMAT = 4
 
 
 def problem(question: Question, encoding: Encoding) -> Problem:
@@ -64,7 +67,7 @@ def problem(question: Question, encoding: Encoding) -> Problem:
     models += [Model(f"control {index}", "logistic") for index in range(len(question.negative_controls))]
     models += Measures(question, encoding).models
     covariates = tuple(column.covariate() for column in encoding.columns)
-    covariates += (Covariate(),) * len(encoding.plain)
+    covariates += (Covariate(),) * (len(encoding.plain) + len(encoding.crowded))
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
     return Problem(covariates, tuple(models), question.features, seed)
 
@@ -84,7 +87,7 @@ class Block:
     controls: Mask
     controls_known: Mask
     proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
-    plain: Codes  # the covariates in `Encoding.plain`, on their own scale
+    plain: Codes  # the covariates in `Encoding.plain`, on their own scale; then the `crowded` ones' rates
 
     def labelled(self, models: Sequence[Model]) -> Rows:
         survival = any(model.name == "censored" for model in models)
@@ -127,6 +130,8 @@ class EncodedCohort:
         note = msgspec.msgpack.decode(stored.note, type=_Note)
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
+        self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
+        self._crowded = len(encoding.crowded)
         self.models = problem(question, encoding).models
         self._question, self._stored, self._fields = question, stored, np.array(fields_of(encoding), int)
         self._columns = Columns(note.encoder, table, workspace)
@@ -158,7 +163,9 @@ class EncodedCohort:
         codes = np.empty((len(chosen), stop - start), np.int16)
         facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
         small, outcome = np.empty((2, stop - start), np.uint8), np.empty(stop - start)
+        plain = np.empty((len(self._lines) + self._crowded, stop - start), np.int16)
         for rows, piece in self._stored.pieces(start, stop):
+            plain[len(self._lines) :, rows] = piece.values(RATES)
             facts[:, rows], small[:, rows] = piece.bits(FACTS), piece.values(BYTES)
             outcome[rows] = (
                 facts[3, rows] if self._question.outcome_type == "binary" else piece.values(MEASURES)[0]
@@ -172,11 +179,12 @@ class EncodedCohort:
                     wanted = slice(None) if columns is None else self._places[chosen[here]].tolist()
                     codes[here, rows] = (piece.bits if field == FLAGS else piece.values)(field, wanted)
         subgroups, holds, known = np.split(facts[4:], [groups, groups + controls])
-        proxies, plain = np.empty((0, stop - start)), codes[:0]
+        proxies = np.empty((0, stop - start))
         if columns is None:
             codes, proxy_codes = np.split(codes, [len(self._question.covariates)])
             proxies = self._measures.labels(proxy_codes)
-            plain = np.array([look_up(line, codes[index]) for index, line in self._lines.items()], np.int16)
+            for row, (index, line) in zip(plain, self._lines.items(), strict=False):
+                look_up(line, codes[index], row)
         return Block(
             codes,
             facts[0],
@@ -189,22 +197,28 @@ class EncodedCohort:
             holds,
             known,
             proxies,
-            plain,
+            plain if columns is None else plain[:0],
         )
 
 
 @contextmanager
 def encoded_cohort(
-    question: Question, encoding: Encoding, table: Table, limits: Limits, workspace: Workspace
+    header: Header, table: Table, limits: Limits, workspace: Workspace
 ) -> Iterator[EncodedCohort]:
-    """Raises NotEstimable for a site with too few patients."""
-    name = sha256(canonical_json([_FORMAT, question, encoding, limits.min_cell, table.rows]))
+    """Raises NotEstimable for a site with too few patients, or with a column that cannot be used."""
+    question, encoding = header.question, header.encoding
+    assert encoding is not None
+    name = sha256(
+        canonical_json([_FORMAT, question, header.conventions, encoding, limits.min_cell, table.rows])
+    )
     path = workspace.folder / f"cohort-{name[:32]}"
     if not path.exists():
+        miscoded = vet(question, header.conventions, table, limits)
         census = take_census(question, table, workspace)
         census.check(limits)
         sample = Sample.of(question, table)
-        encoder = Encoder.of(encoding, sample, cohort_fence(question, sample, limits, workspace), limits)
+        fence = cohort_fence(question, sample, limits, workspace)
+        encoder = Encoder.of(question, encoding, sample, fence, miscoded, limits)
         packer = Packer.of(question, encoder, table, sum(census.rows), workspace)
         chunks = blocks.each_block(packer.chunk, spans(table, packer.chunk_rows), workspace)
         spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, encoder)))

@@ -5,13 +5,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number, Typical
+from fedeffect.estimation.cohort.leaks import Leaks
 from fedeffect.estimation.cohort.sample import Sample, in_order, rough_spread
 from fedeffect.estimation.extremes import Fence
 from fedeffect.estimation.protocol import Limits, NotEstimable
 from fedeffect.exact.maths import Floats
+from fedeffect.study.model import Question
+from fedeffect.study.roles import uses
 from fedeffect.study.table import Labels, Values, is_blank
 
 _ODD_SHARE = 0.05
+_MOST_MERGED = 0.2
 _UNSEEN = "no site that answered in time had any. Submit the study again"
 
 
@@ -24,18 +28,32 @@ class Encoder:
 
     encoding: Encoding
     moves: dict[int, tuple[float, float]]  # column to (gain, shift)
-    odd: tuple[int, ...]  # columns absent, or coded unlike the network's; one past the last is the outcome
+    odd: tuple[int, ...]  # columns coded unlike the network's
     fence: Fence  # of a continuous outcome
+    filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
+    miscoded: frozenset[str]  # covariates on which no subgroup can be formed here
 
     @classmethod
-    def of(cls, encoding: Encoding, sample: Sample, fence: Fence, limits: Limits) -> "Encoder":
-        moves, odd = {}, []
+    def of(
+        cls,
+        question: Question,
+        encoding: Encoding,
+        sample: Sample,
+        fence: Fence,
+        miscoded: frozenset[str],
+        limits: Limits,
+    ) -> "Encoder":
+        moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample)
         for index, column in enumerate(encoding.described):
             values = sample.read(column.name)
-            # Often a misnamed column, and so a confounder that goes unadjusted.
-            odd += [index] * bool(is_blank(values).all())
+            filled[column.name] = _filled(values, limits)
+            leaks.check(column.name, values)
+            strange = column.name in miscoded
             if isinstance(column, Category):
-                odd += [index] * _has_odd_levels(column, values, limits)
+                if index not in encoding.crowded:
+                    _check_named(column, values)
+                # Its own levels adjust a site as well as the network's would, but mean nothing to others.
+                strange |= column.name in question.modifiers and _has_odd_levels(column, values, limits)
             elif isinstance(values, Labels):
                 others = "numbers at other sites. Recode it" if column.typical else _UNSEEN
                 raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
@@ -43,10 +61,12 @@ class Encoder:
                 move := _move(column.typical, values, limits)
             ):
                 moves[index] = move
-                odd += [index] * (column.typical is not None)
-        if encoding.outcome.typical and _move(encoding.outcome.typical, sample.outcome, limits):
-            odd.append(len(encoding.described))
-        return cls(encoding, moves, tuple(odd), fence)
+                strange |= column.typical is not None
+            odd |= {index} if strange else set()
+        for role, name in uses(question):
+            if role in ("subgroup", "negative_control") and name not in filled:
+                filled[name] = _filled(sample.read(name), limits)
+        return cls(encoding, moves, tuple(sorted(odd)), fence, filled, miscoded)
 
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]
@@ -57,6 +77,22 @@ class Encoder:
             gain, shift = self.moves[index]
             values = values * gain + shift
         return column.encode(values)
+
+
+def _filled(values: Values, limits: Limits) -> float:
+    patients = np.count_nonzero(~is_blank(values))
+    return float(patients / len(values)) if patients >= limits.min_cell else 0.0
+
+
+def _check_named(column: Category, values: Values) -> None:
+    """Levels that the encoding does not name share one code, and so are not told apart."""
+    unnamed = values[column.positions(values) == len(column.levels)]
+    counts = np.unique(unnamed.codes if isinstance(unnamed, Labels) else unnamed, return_counts=True)[1]
+    if counts.sum() - counts.max(initial=0) > max(_MOST_MERGED * len(values), 100):
+        raise NotEstimable(
+            f"The covariate {column.name!r} cannot be adjusted for here: the sites that shaped the study "
+            "have other values in it. Recode it in the site's mapping, or submit the study again."
+        )
 
 
 def _move(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:

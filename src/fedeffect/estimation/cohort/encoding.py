@@ -136,6 +136,8 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
     proxies: tuple[Number | Category, ...] = ()
     plain: tuple[int, ...] = ()
     """Skewed covariates that the models also see on their own scale, on which their effect may be linear."""
+    crowded: tuple[int, ...] = ()
+    """Categories with too many levels to name. The models also see each level's rate of treatment."""
 
     @property
     def described(self) -> tuple[Number | Category, ...]:

@@ -11,6 +11,7 @@ from fedeffect.estimation.cohort.columns import Columns, prepare_numbers
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding
 from fedeffect.estimation.cohort.flags import Flags
+from fedeffect.estimation.cohort.rates import Rates
 from fedeffect.estimation.cohort.selection import first_rows, select, truth
 from fedeffect.estimation.cohort.spill import Fields
 from fedeffect.estimation.nuisance.inputs import LOTS
@@ -18,13 +19,16 @@ from fedeffect.estimation.nuisance.plan import FIT_ROWS
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.features import take
 from fedeffect.exact.random import hash64, mix
+from fedeffect.study.conditions import Truth
+from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-BYTES, FACTS, MEASURES, FLAGS, LEVELS, NUMBERS, PLACES = range(7)
+BYTES, FACTS, MEASURES, FLAGS, LEVELS, NUMBERS, PLACES, RATES = range(8)
 """A chunk's fields. BYTES has the lot and how follow-up ended; MEASURES, an outcome that is not binary.
 FACTS has bits: treated, first row, outcome known, event, each subgroup, each control, each control known.
 The rest hold the covariates, at a bit for a flag, a byte for a level and two bytes for a number.
+RATES has two bytes for each crowded category.
 
 Rows beyond those that models are fitted on are read only once, to be scored. Storing their numbers would take
 longer than encoding them then, so those chunks have no NUMBERS, but each row's place in the table."""
@@ -46,6 +50,7 @@ class Packer:
     table: Table
     flags: Flags
     columns: Columns
+    rates: dict[str, Rates]
     stored_rows: int  # of the table; chunks that start beyond them get PLACES
 
     @classmethod
@@ -59,7 +64,9 @@ class Packer:
             prepare_numbers(encoder.encoding, table, workspace)
             stored_rows = int(1.02 * FIT_ROWS * table.rows / rows) if table.rows < 2**32 else table.rows
         columns = Columns(encoder, table, workspace)
-        return cls(question, encoder, table, Flags(flags, table, workspace), columns, stored_rows)
+        crowded = [described[index].name for index in encoder.encoding.crowded]
+        rates = {name: Rates.of(name, question, table, workspace) for name in crowded}
+        return cls(question, encoder, table, Flags(flags, table, workspace), columns, rates, stored_rows)
 
     @cached_property
     def _fields(self) -> list[int]:
@@ -75,7 +82,7 @@ class Packer:
         selection = select(question, table, start, stop)
         kept = np.flatnonzero(selection.kept)
         keys, rows = table.keys(start, stop).take(kept), len(kept)
-        groups = [truth(text, table, start, stop) for _, text in sorted(question.subgroups.items())]
+        groups = [self._subgroup(text, start, stop) for _, text in sorted(question.subgroups.items())]
         controls = [truth(text, table, start, stop) for text in question.negative_controls]
         facts = [selection.treated, selection.kept, ~np.isnan(selection.outcome), selection.outcome == 1]
         facts += [each.holds for each in groups + controls] + [each.known for each in controls]
@@ -99,7 +106,16 @@ class Packer:
             self._codes(LEVELS, start, kept).astype(np.uint8),
             self._codes(NUMBERS, start, stored),
             (start + deferred[None]).astype(np.uint32),
+            np.array(
+                [rates.encode(table.read(name, start, stop)[kept]) for name, rates in self.rates.items()],
+                np.int16,
+            ).reshape(len(self.rates), rows),
         ]
+
+    def _subgroup(self, text: str, start: int, stop: int) -> Truth:
+        if self.encoder.miscoded.isdisjoint(parse_condition(text).columns()):
+            return truth(text, self.table, start, stop)
+        return Truth(*np.zeros((2, stop - start), bool))
 
     def _codes(self, field: int, start: int, kept: NDArray[np.intp]) -> Codes:
         members = [index for index, each in enumerate(self._fields) if each == field]

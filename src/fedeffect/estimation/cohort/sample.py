@@ -36,6 +36,17 @@ class Sample:
                 break
         return cls(table, tuple(picks), np.concatenate(outcomes))
 
+    @classmethod
+    def of_table(cls, table: Table) -> "Sample":
+        """Of all its patients, whatever the cohort. It has no outcome."""
+        picks, wanted = [], PATIENTS
+        for start, stop in spans(table):
+            picks.append((start, stop, np.flatnonzero(first_rows(table.keys(start, stop)))[:wanted]))
+            wanted -= len(picks[-1][2])
+            if wanted == 0:
+                break
+        return cls(table, tuple(picks or [(0, 0, np.zeros(0, np.intp))]), np.zeros(0))
+
     def read(self, column: str) -> Values:
         numbers, codes, levels = [], [], None
         for start, stop, rows in self.picks:

@@ -1,0 +1,67 @@
+"""Adjusts for a covariate with more levels than can each have a term, such as a diagnosis code.
+
+Each patient gets the share of treated patients among those at the site with the same level, herself included.
+Given that share, which of them were treated is unrelated to anything that the level stands for. So one number
+removes the confounding by any count of levels, and no level's name leaves the site. This is Mundlak's device.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.cohort.encoding import Codes
+from fedeffect.estimation.cohort.selection import select
+from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT
+from fedeffect.estimation.protocol import NotEstimable, Workspace
+from fedeffect.exact.maths import Floats, logit
+from fedeffect.study.model import Question
+from fedeffect.study.table import Labels, Table, Values, spans
+
+_MOST_ALONE = 0.25
+"""The share of patients who may have a level to themselves. They can be compared with nobody."""
+_CODE_LOGITS = 1.5  # to a unit of code, so that codes reach a share of 1 in 400
+
+
+@dataclass(frozen=True)
+class Rates:
+    numbers: Floats | None  # the distinct values, at a site where every level is a number
+    codes: Codes  # by level
+
+    @classmethod
+    def of(cls, column: str, question: Question, table: Table, workspace: Workspace) -> "Rates":
+        first = table.read(column, 0, 1)
+        numbers = None if isinstance(first, Labels) else _distinct(table, column)
+        size = 1 + len(first.levels if isinstance(first, Labels) else numbers if numbers is not None else ())
+        counts = np.zeros(2 * size, np.int64)
+        for span in spans(table, max(1 << 17, size)):
+            workspace.checkpoint()
+            selection = select(question, table, *span)
+            cells = 2 * _places(table.read(column, *span), numbers) + selection.treated
+            counts += np.bincount(cells[selection.kept], minlength=len(counts))
+        treated, rows = counts[1::2], counts[::2] + counts[1::2]
+        if np.count_nonzero(rows == 1) > _MOST_ALONE * rows.sum():
+            raise NotEstimable(
+                f"The covariate {column!r} cannot be adjusted for here: too many patients have a value "
+                "that nobody else has. Group its values in the site's mapping, or leave it out."
+            )
+        odds = logit(np.clip(treated / np.maximum(rows, 1), 1e-6, 1 - 1e-6))
+        codes = np.clip(np.rint(odds * (CODE_UNIT / _CODE_LOGITS)), -CODE_LIMIT, CODE_LIMIT)
+        return cls(numbers, codes.astype(np.int16))
+
+    def encode(self, values: Values) -> Codes:
+        return self.codes[_places(values, self.numbers)]
+
+
+def _distinct(table: Table, column: str) -> Floats:
+    return np.unique(
+        np.concatenate([np.unique(np.asarray(table.read(column, *span))) for span in spans(table)])
+    )
+
+
+def _places(values: Values, numbers: Floats | None) -> NDArray[np.intp]:
+    """A blank is a level like any other."""
+    if isinstance(values, Labels):
+        return values.codes.astype(np.intp) + 1
+    assert numbers is not None
+    return np.searchsorted(numbers, values)
