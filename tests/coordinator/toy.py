@@ -40,7 +40,7 @@ class ToyCompute:
         await asyncio.sleep(self.took_s)
         return {site: json.loads(await self._ledger.read_file(d)) for site, d in summaries.items()}
 
-    async def first(self, question):
+    async def first(self, question, registered=None):
         return Plan("profile", canonical_json([question]), b"memo", None, False)
 
     async def next(self, round, summaries):

@@ -106,5 +106,6 @@ def _answer(
         return Bystander(site=site, status="not_estimable", reason=str(refusal), rows=table.rows)
     if reason := broken_limit(draft, Release(limits.min_cell, limits.rows_per_entry)):
         return Bystander(site=site, status="declined", reason=reason, rows=table.rows)
-    estimation.check_summary(request, site, draft.summary)
-    return draft.summary.encode()
+    summary = estimation.protect(request, site, draft.summary, limits).summary
+    estimation.check_summary(request, site, summary)
+    return summary.encode()

@@ -28,6 +28,8 @@ from fedeffect.wire import api
 REASON_LENGTH = 600
 _LONGEST_COUNT = 1 << 40
 _LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 256, 65_536
+_PROFILE_BYTES_A_COLUMN = 1500  # a number takes about 1,200, and a flag 170
+_REGISTRATION_BYTES = 480 << 10  # a coordinator stores it as one record, of at most 512 KiB
 _NUMBER = re.compile(r"\d+")
 
 
@@ -176,7 +178,8 @@ def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
         if (roles := policy.columns.roles(column.name))
     )
     rows = max(_coarse(registration.rows, policy.release), min(registration.rows, 1))
-    return replace(registration, rows=rows, columns=columns)
+    profile = {name: each for name, each in registration.profile.items() if policy.columns.roles(name)}
+    return replace(registration, rows=rows, columns=columns, profile=profile)
 
 
 def _coarse(count: int, release: Release) -> int:
@@ -185,12 +188,22 @@ def _coarse(count: int, release: Release) -> int:
 
 
 def _padded_offer(offer: api.Registration) -> bytes:
-    """More rows make more levels common enough to name, so levels get a fixed room, or go unnamed."""
+    """More rows make more levels common enough to name, so levels get a fixed room, or go unnamed.
+
+    The standing profile has a fixed room too, which its shortest entries fill first.
+    """
+    profile, offer = offer.profile, replace(offer, profile={})
     bare = replace(offer, columns=tuple(replace(c, levels=(), complete=False) for c in offer.columns))
     room = min(_LEVEL_BYTES_A_COLUMN * len(offer.columns), _LEVEL_BYTES)
     fits = len(msgspec.json.encode(offer)) <= len(msgspec.json.encode(bare)) + room
     longest_columns = tuple(replace(column, kind="number") for column in bare.columns)
-    return _padded(offer if fits else bare, replace(bare, rows=_LONGEST_COUNT, columns=longest_columns), room)
+    longest = replace(bare, rows=_LONGEST_COUNT, columns=longest_columns)
+    left = max(_REGISTRATION_BYTES - room - len(msgspec.json.encode(longest)), 0)
+    profile_room = min(_PROFILE_BYTES_A_COLUMN * (len(offer.columns) + 8), left)
+    sizes = sorted((len(msgspec.json.encode({name: each})), name) for name, each in profile.items())
+    ends = np.cumsum([size for size, _ in sizes])
+    kept = {name: profile[name] for _, name in sizes[: np.count_nonzero(ends <= profile_room)]}
+    return _padded(replace(offer if fits else bare, profile=kept), longest, room + profile_room)
 
 
 def _padded(message: api.Wire, longest: api.Wire, room: int = 0) -> bytes:

@@ -8,10 +8,11 @@ import shutil
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from fedeffect import estimation
 from fedeffect.checked import Damaged
+from fedeffect.estimation.cohort.standing import standing_profile
 from fedeffect.estimation.protocol import NotEstimable, Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.site.approvals import Approvals
@@ -47,7 +48,7 @@ class Responder:
         self._site, self._events = site, events
         self._home = home
         self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
-        self._offers: dict[tuple[str, int], tuple[api.Column, ...]] = {}
+        self._offers: dict[tuple[str, int, tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._pins = Pins(database, self._snapshots)
         self.approvals = Approvals(database)
@@ -57,13 +58,17 @@ class Responder:
     def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
         table, min_cell = self._snapshots.recent(), policy.release.min_cell
-        key = (table.version, min_cell)
+        allowed = tuple(
+            name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
+        )
+        key = (table.version, min_cell, allowed)
         if key not in self._offers:
             offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
-            self._offers = {key: tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())}
+            columns = tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())
+            profile = standing_profile(table, allowed, min_cell)
+            self._offers = {key: api.Registration(rows=table.rows, columns=columns, profile=profile)}
             give_back()  # a new table has been read
-        date = table.extract_date.isoformat()
-        return api.Registration(rows=table.rows, columns=self._offers[key], extract_date=date)
+        return replace(self._offers[key], extract_date=table.extract_date.isoformat())
 
     def table_is_there(self) -> bool:
         try:

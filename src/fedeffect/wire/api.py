@@ -77,10 +77,12 @@ class Registration(Wire, frozen=True):
     """What a site declares on joining, and again whenever its table or policy changes.
 
     A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before.
+    `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
     """
 
     rows: Count
     columns: Annotated[tuple[Column, ...], Meta(max_length=MAX_COLUMNS)]
+    profile: dict[Name, Any] = {}
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
 

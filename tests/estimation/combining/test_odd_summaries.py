@@ -5,7 +5,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from fedeffect.estimation import check_summary
+from fedeffect.estimation import check_summary, planner
 from fedeffect.estimation.estimate import combine
 from fedeffect.estimation.protocol import BadSummary
 from fedeffect.exact.message import Message
@@ -42,9 +42,10 @@ def test_an_accepted_summary_never_stops_the_estimate(make, count):
 
 
 @pytest.mark.parametrize("factor", [1e-3, 1e3])
-def test_a_site_in_other_units_does_not_move_the_others(factor):
+def test_a_site_in_other_units_does_not_move_the_others(factor, monkeypatch):
     sites = hospitals()
     sites[0]["y"] *= factor
+    monkeypatch.setattr(planner, "agree_conventions", lambda *_: ())  # or the site would refuse
     found, before = run(sites).estimate, sound().estimate
     assert found.sites[0].status == "discordant"
     assert found.effect.estimate == pytest.approx(before.effect.estimate, abs=0.05)

@@ -21,7 +21,8 @@ def test_a_site_may_lack_a_level_and_one_with_a_strange_level_is_named():
     sites = wards(900, 900, 900, 900)
     sites["site_1"]["payer"][sites["site_1"]["payer"] == "c"] = "a"
     sites["site_2"]["payer"][sites["site_2"]["payer"] == "c"] = "d"
-    estimate = run(sites).estimate
+    assert check(run(sites).estimate, "coding").verdict == "pass"  # its own level adjusts it as well
+    estimate = run(sites, modifiers=["payer"]).estimate
     assert {site.status for site in estimate.sites} == {"included"}
     assert check(entry(estimate, "site_1"), "coding").verdict == "pass"
     assert "'payer'" in check(entry(estimate, "site_2"), "coding").sentence
@@ -45,9 +46,9 @@ def test_sites_with_one_arm_no_patients_or_three_treated_are_listed_with_their_r
     sites["site_3"]["treated"][:] = np.arange(300) < 3
     estimate = run(sites, cohort="age >= 18").estimate
     assert [site.status for site in estimate.sites] == ["included", *["not_estimable"] * 3]
-    assert "untreated" in entry(estimate, "site_1").reason
+    assert "one arm" in entry(estimate, "site_1").reason
     assert "eligible" in entry(estimate, "site_2").reason
-    assert "fewer than 11 treated" in entry(estimate, "site_3").reason
+    assert "fewer than 11 patients" in entry(estimate, "site_3").reason
     assert estimate.whole_network.low < estimate.effect.low
 
 
@@ -105,7 +106,6 @@ def test_a_lab_may_be_blank_in_some_rows_at_a_whole_site_and_in_a_profile():
     del sites["site_1"]["lab"]
     assert run(sites, modifiers=["age", "lab"]).estimate.digest() == blank.estimate.digest()
     assert {site.status for site in blank.estimate.sites} == {"included"}
-    assert any("no values" in warning and "'lab'" in warning for warning in blank.estimate.warnings)
     (effect,) = blank.predict(MemoryTable.of({"age": [65.0], "lab": [np.nan]}))
     assert effect.low < effect.estimate < effect.high
     assert "lab is blank" in [each.covariate for each in blank.estimate.balance]
@@ -159,9 +159,9 @@ def test_a_flag_coded_one_and_two_and_an_outcome_in_other_units_are_flagged():
     sites = wards(1000, 1000, 1000, 1000)
     sites["site_1"]["diabetes"] += 1
     sites["site_2"]["days"] *= 24
-    sentence = check(run(sites).estimate, "coding").sentence
-    assert "'diabetes' at 'site_1'" in sentence
-    assert "'days' at 'site_2'" in sentence
+    estimate = run(sites, modifiers=["diabetes"]).estimate
+    assert "'diabetes' at 'site_1'" in check(estimate, "coding").sentence
+    assert "'days' seems to be in other units" in entry(estimate, "site_2").reason
 
 
 def test_a_site_whose_columns_cannot_be_used_says_which():

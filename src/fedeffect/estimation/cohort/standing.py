@@ -23,7 +23,7 @@ from fedeffect.estimation.cohort.description import (
 from fedeffect.estimation.cohort.sample import Sample, in_order
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.maths import Floats
-from fedeffect.study.table import Labels, Table, is_blank, spans, to_precision
+from fedeffect.study.table import Labels, Table, Values, is_blank, spans, to_precision
 
 MOST_NAMED = 48
 
@@ -63,15 +63,24 @@ Descriptions = Mapping[str, Description]
 
 def descriptions(table: Table, columns: Iterable[str], min_cell: int) -> dict[str, Description]:
     """That part of the standing profile which the planner reads, without a pass over all rows."""
-    sample, limits = Sample.of_table(table), Limits(min_cell=min_cell)
-    return {
-        name: describe(sample.read(name), limits, MOST_NAMED)[0] for name in columns if name in table.kinds
-    }
+    sample = Sample.of_table(table)
+    return {name: _describe(sample.read(name), min_cell) for name in columns if name in table.kinds}
 
 
-def column_profile(table: Table, column: str, min_cell: int) -> ColumnProfile:
-    values = Sample.of_table(table).read(column)
-    description, _ = describe(values, Limits(min_cell=min_cell), MOST_NAMED)
+def _describe(values: Values, min_cell: int) -> Description:
+    """Text that is the same for everyone is no category, and may be any remark, so it is not named."""
+    constant = isinstance(values, Labels) and len(values.levels) == 1
+    return describe(values, Limits(min_cell=min_cell), 0 if constant else MOST_NAMED)[0]
+
+
+def standing_profile(table: Table, columns: Iterable[str], min_cell: int) -> dict[str, ColumnProfile]:
+    sample = Sample.of_table(table)
+    return {column: _column_profile(sample, column, min_cell) for column in sorted(columns)}
+
+
+def _column_profile(sample: Sample, column: str, min_cell: int) -> ColumnProfile:
+    table, values = sample.table, sample.read(column)
+    description = _describe(values, min_cell)
     if isinstance(values, Labels):
         return ColumnProfile(description, _tally_text(table, column, values.levels, description, min_cell))
     cuts = {float(level) for level in description.levels}
@@ -107,16 +116,16 @@ def _tally_numbers(table: Table, column: str, cuts: Floats, step: int) -> Tally:
         values = table.read(column, *span)
         assert not isinstance(values, Labels)
         blank += int(np.count_nonzero(is_blank(values)))
-        running += _running(values, cuts)
+        running += _running(values, cuts, single=table.kinds[column] == "number")
     steps = tuple((running.ravel() // step).tolist())
     return Tally(step, table.rows // step, blank // step, tuple(cuts.tolist()), steps)
 
 
-def _running(values: Floats, cuts: Floats) -> NDArray[np.int64]:
+def _running(values: Floats, cuts: Floats, single: bool) -> NDArray[np.int64]:
     if len(cuts) <= 4:
         counts = [(np.count_nonzero(values < cut), np.count_nonzero(values <= cut)) for cut in cuts]
         return np.array(counts, np.int64).reshape(-1, 2)
-    if np.abs(cuts).max() < 2**24:  # values near the cuts are then exact in single precision
+    if single and np.abs(cuts).max() < 2**24:  # values near the cuts are then exact, and sort faster
         with np.errstate(over="ignore"):
             values, cuts = values.astype(np.float32), cuts.astype(np.float32)
     ordered = np.sort(values)
