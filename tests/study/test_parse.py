@@ -47,6 +47,7 @@ def test_a_parsed_study_parses_to_itself():
         ({"proxies": {"treatment": ["age"], "outcome": ["w"]}}, "both a proxy and a covariate"),
         ({"cohort": "agee > 1"}, "column 'agee'. Did you mean 'age'"),
         ({"cohort": "payer = 'Medicar'"}, "Did you mean 'medicare'"),
+        ({"cohort": "payer = 'N/A'"}, "read as a blank"),
         ({"cohort": "payer = 1"}, "holds text"),
         ({"outcome": "payer", "outcome_type": "continuous", "covariates": []}, "needs numbers"),
     ],
@@ -54,6 +55,23 @@ def test_a_parsed_study_parses_to_itself():
 def test_a_bad_study_is_refused_with_its_cause(change, cause):
     with pytest.raises(StudyError, match=cause):
         check_columns(parse_study(STUDY | change), CATALOG)
+
+
+def test_letter_case_and_outer_spaces_never_change_the_question():
+    conditions = {
+        "treatment": "drug",
+        "outcome": '"died in icu" = TRUE',
+        "cohort": "age NOT BETWEEN 1 AND 1e1 OR payer IN ('self', 'it''s') AND order_in IS NOT NULL",
+    }
+
+    def study(spell):
+        spelt = {key: spell(text) for key, text in conditions.items()}
+        spelt |= {"subgroups": {"Old": spell("age > 80")}, "negative_controls": [spell("nail")]}
+        follow_up = {"time": spell("days"), "horizon": 9, "competing": spell("moved")}
+        return parse_study(STUDY | spelt | {"outcome_type": "survival", "follow_up": follow_up})
+
+    assert study(str) == study(str.upper) == study(str.title) == study(lambda text: f" {text.lower()}\n")
+    assert {key: getattr(study(str), key) for key in conditions} == conditions
 
 
 def test_a_misspelt_required_site_is_named():

@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from fedeffect.estimation.bundle import Bundle
 from fedeffect.estimation.estimate import Interval, PredictionError, predict
-from fedeffect.site.tables.mapping import Columns, MappedSource
+from fedeffect.site.tables.mapping import AS_IDENTIFIER, Columns, MappedSource
 from fedeffect.site.tables.source import Source
 from fedeffect.study.memory import MemoryTable
 
@@ -24,7 +24,8 @@ def read_profiles(path: Path) -> pa.Table:
 
 
 def _whole(part: Columns) -> pa.Table:
-    return pa.table({name: pa.chunked_array(list(pieces) or [pa.nulls(0)]) for name, pieces in part.items()})
+    columns = {name: list(pieces) for name, pieces in part.items() if not name.startswith(AS_IDENTIFIER)}
+    return pa.table({name: pa.chunked_array(pieces or [pa.nulls(0)]) for name, pieces in columns.items()})
 
 
 def effects(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | None]:
@@ -38,6 +39,8 @@ def effects(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interv
 
 
 def _cells(column: pa.ChunkedArray) -> np.ndarray:
+    if pa.types.is_temporal(column.type):
+        return column.to_numpy()
     is_number = (pa.types.is_integer, pa.types.is_floating, pa.types.is_boolean, pa.types.is_null)
     kind = pa.float64() if any(test(column.type) for test in is_number) else pa.string()
     return column.cast(kind, safe=False).to_numpy()

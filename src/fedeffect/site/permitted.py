@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.snapshots import Snapshot
+from fedeffect.study.check import check_at_site
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
@@ -25,6 +26,7 @@ class Permitted:
         for column in named:
             if column in snapshot.problems:
                 raise NotEstimable(snapshot.problems[column])
+        check_at_site(question, snapshot.kinds, snapshot.manifest.blanks)
         self._snapshot, self.rows = snapshot, snapshot.rows
         self.kinds = {column: snapshot.kinds[column] for column in named if column in snapshot.kinds}
 

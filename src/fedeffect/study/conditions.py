@@ -6,13 +6,14 @@ case or outer spaces.
 
 import operator
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.study.dates import TEMPORAL, Temporal, kind_of
 from fedeffect.study.model import StudyError
 from fedeffect.study.table import Kind, Labels, Values, is_blank, to_precision
 
@@ -26,6 +27,8 @@ COMPARISONS: Mapping[str, Callable[[Any, Any], Any]] = {
     ">": operator.gt,
     ">=": operator.ge,
 }
+_NUMERAL = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)")
+_LETTERED_CODE = re.compile(r"[a-z]\d")
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 
 
@@ -44,8 +47,12 @@ class Truth(NamedTuple):
 
 
 class Condition:
-    def tests(self) -> Iterator["Test"]:
+    def signed_tests(self, sign: bool = True) -> Iterator[tuple["Test", bool]]:
+        """Each test, and whether it counts for the condition, rather than against it."""
         raise NotImplementedError
+
+    def tests(self) -> Iterator["Test"]:
+        return (test for test, _ in self.signed_tests())
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         raise NotImplementedError
@@ -64,20 +71,28 @@ class Test(Condition):
     operator: str
     constants: tuple[Constant, ...] = ()
 
-    def tests(self) -> Iterator["Test"]:
-        yield self
+    def signed_tests(self, sign: bool = True) -> Iterator[tuple["Test", bool]]:
+        yield self, sign
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         values = columns[self.column]
-        known = ~is_blank(values)
+        known = ~np.asarray(is_blank(values))
         if self.operator == "blank":
             return Truth(~known, np.ones_like(known))
         if not known.any():
             return Truth(known, known)
-        self.check_kind("text" if isinstance(values, Labels) else "number")
+        if isinstance(values, Labels):
+            self.check_kind("text", values.levels)
+            if not self.is_of_text:  # codes such as 01 to 12 are also numbers
+                values = to_precision([*map(float, values.levels), np.nan]).astype(np.float64)[values.codes]
+        else:
+            self.check_kind(kind_of(values) if isinstance(values, Temporal) else "number")
         if isinstance(values, Labels):
             self._check_dates(values.levels)
+            self._check_order(values.levels)
             holds = self._compare(np.array(values.levels, dtype=object), self.constants)[values.codes]
+        elif isinstance(values, Temporal):
+            holds = self._compare(np.asarray(values), tuple(values.parse(str(c)) for c in self.constants))
         elif self.operator == "flag":
             holds = values == 1
             if (known & ~holds & (values != 0)).any():
@@ -88,11 +103,30 @@ class Test(Condition):
             holds = self._compare(values, tuple(to_precision([float(c) for c in self.constants]).tolist()))
         return Truth(holds & known, known)
 
-    def check_kind(self, kind: Kind) -> None:
-        if kind == "text" and self.operator == "flag":
-            raise self._mismatch(f"text, not 0 and 1. Write a condition, such as {self.column} = 'yes'")
-        if kind == "text" and not all(isinstance(constant, str) for constant in self.constants):
-            raise self._mismatch("text, but is compared with a number. Put the value in 'single quotes'")
+    @property
+    def is_of_text(self) -> bool:
+        return self.operator != "flag" and all(isinstance(constant, str) for constant in self.constants)
+
+    def check_kind(self, kind: Kind, levels: Iterable[str] = ()) -> None:
+        """`levels` are any of a text column's values."""
+        if self.operator == "blank":
+            return
+        if kind == "text" and not self.is_of_text:
+            if all(map(_NUMERAL.fullmatch, levels)):
+                kind = "number"
+            elif self.operator == "flag":
+                raise self._mismatch(f"text, not 0 and 1. Write a condition, such as {self.column} = 'yes'")
+            else:
+                raise self._mismatch(
+                    "text, but is compared with a number. Put a code in 'single quotes', or have the site "
+                    "save a measurement as numbers"
+                )
+        if temporal := TEMPORAL.get(kind):
+            try:
+                for constant in self.constants or ("",):
+                    temporal.parse(str(constant))
+            except ValueError:
+                raise self._mismatch(f"{kind}s. Compare it with {temporal.form}") from None
         if kind == "number":
             try:  # '250' is text at a site that also has 'V70', and a number at one that does not
                 tuple(map(float, self.constants))
@@ -105,6 +139,20 @@ class Test(Condition):
         dated = any(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels[:ordered]))
         if dated and not all(_ISO_DATE.match(str(text)) for text in (*self.constants, *levels)):
             raise self._mismatch("text that is compared as a date. Write both as YYYY-MM-DD")
+
+    def _check_order(self, levels: tuple[str, ...]) -> None:
+        """As text, '9' comes after '18'. Only among codes such as '4280' and 'V70' is that what is meant."""
+        if self.operator in ("=", "in") or not _NUMERAL.fullmatch(bound := str(self.constants[0])):
+            return
+        compare = COMPARISONS[self.operator]
+        if not any(map(_LETTERED_CODE.match, levels)) and not all(
+            _NUMERAL.fullmatch(level) and compare(level, bound) == compare(float(level), float(bound))
+            for level in levels
+        ):
+            raise self._mismatch(
+                "text, which does not sort as numbers do. Compare it with a number without quotes, list "
+                "the codes with IN, or have the site save it as numbers"
+            )
 
     def _mismatch(self, holds: str) -> ColumnMismatch:
         return ColumnMismatch(f"Column {self.column!r} holds {holds}.")
@@ -119,8 +167,8 @@ class Test(Condition):
 class Not(Condition):
     operand: Condition
 
-    def tests(self) -> Iterator[Test]:
-        return self.operand.tests()
+    def signed_tests(self, sign: bool = True) -> Iterator[tuple[Test, bool]]:
+        return self.operand.signed_tests(not sign)
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         return ~self.operand.evaluate(columns)
@@ -132,9 +180,9 @@ class All(Condition):
 
     operands: tuple[Condition, ...]
 
-    def tests(self) -> Iterator[Test]:
+    def signed_tests(self, sign: bool = True) -> Iterator[tuple[Test, bool]]:
         for operand in self.operands:
-            yield from operand.tests()
+            yield from operand.signed_tests(sign)
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         holds, known = self.operands[0].evaluate(columns)

@@ -111,6 +111,20 @@ def parse_condition(text: str) -> Condition:
     return condition
 
 
+def folded_condition(text: str) -> str:
+    """The same condition with its words in capitals, and its names and text as tables hold them."""
+    parse_condition(text)
+    pieces, end = [], 0
+    for token in _parser().parse_interactive(text).exhaust_lexer():
+        if token.type in ("TEXT", "QUOTED_NAME"):
+            written = token[0] + fold(token[1:-1]) + token[0]
+        else:
+            written = token.lower() if token.type in ("NAME", "NUMBER") else token.upper()
+        pieces += [text[end : token.start_pos], written]
+        end = token.end_pos or 0
+    return "".join(pieces).strip()
+
+
 def _explain(text: str, error: UnexpectedInput) -> str:
     ended = getattr(getattr(error, "token", None), "type", None) == "$END"
     at = error.pos_in_stream or 0

@@ -9,6 +9,7 @@ import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.random import Keys
+from fedeffect.study.dates import Temporal, as_numbers, kind_of
 from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import Flagged, Kind, Labels, Values, fold, to_precision
@@ -21,7 +22,10 @@ class MemoryTable:
 
     @classmethod
     def of(cls, columns: Mapping[str, ArrayLike | Labels]) -> "MemoryTable":
-        """Blanks are NaN among numbers, and None or an empty string in text."""
+        """Blanks are NaN among numbers, and None or an empty string in text.
+
+        Dates are datetime64, and times of day timedelta64.
+        """
         given = {fold(name): column for name, column in columns.items()}
         identifiers = given.pop(IDENTIFIER, None)
         values = {name: _values(column) for name, column in given.items()}
@@ -56,7 +60,7 @@ class MemoryTable:
 
 
 def _widened(values: NDArray[Any] | Labels) -> Values:
-    return values if isinstance(values, Labels) else values.astype(np.float64)
+    return values if isinstance(values, Labels) else np.array(values, np.float64)
 
 
 def _values(column: ArrayLike | Labels) -> NDArray[Any] | Labels:
@@ -65,6 +69,8 @@ def _values(column: ArrayLike | Labels) -> NDArray[Any] | Labels:
     array = np.asarray(column)
     if array.dtype.kind in "biu":
         return array
+    if array.dtype.kind in "Mm":
+        return as_numbers(array)
     if array.dtype.kind == "f":
         return to_precision(array)
     cells = array.tolist()
@@ -78,6 +84,8 @@ def _values(column: ArrayLike | Labels) -> NDArray[Any] | Labels:
 def _kind(column: NDArray[Any] | Labels) -> Kind:
     if isinstance(column, Labels):
         return "text"
+    if isinstance(column, Temporal):
+        return kind_of(column)
     return (
         "blank"
         if column.dtype.kind == "f" and np.isnan(column[:1]).all() and np.isnan(column).all()

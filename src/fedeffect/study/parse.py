@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, Study, StudyError
 from fedeffect.study.roles import uses
 from fedeffect.study.spelling import unknown
@@ -28,8 +29,7 @@ def read_study(path: Path | str) -> Study:
 
 
 def parse_study(document: object) -> Study:
-    """Column names come back folded, as tables hold them."""
-    study = _with_folded_names(convert(document, Study, StudyError))
+    study = folded(convert(document, Study, StudyError))
     _check_sizes(study)
     _check_follow_up(study)
     _check_roles(study)
@@ -39,21 +39,29 @@ def parse_study(document: object) -> Study:
     return study
 
 
-def _folded(names: tuple[str, ...]) -> tuple[str, ...]:
+def _names(names: tuple[str, ...]) -> tuple[str, ...]:
     return tuple(map(fold, names))
 
 
-def _with_folded_names(study: Study) -> Study:
+def folded(study: Study) -> Study:
+    """With names and conditions as tables hold them, so that their letter case cannot change a digest."""
     follow_up, proxies = study.follow_up, study.proxies
     if follow_up:
         start = follow_up.treatment_time
-        follow_up = replace(follow_up, time=fold(follow_up.time), treatment_time=start and fold(start))
+        competing = follow_up.competing and folded_condition(follow_up.competing)
+        follow_up = replace(
+            follow_up, time=fold(follow_up.time), treatment_time=start and fold(start), competing=competing
+        )
     return replace(
         study,
-        outcome=fold(study.outcome) if study.outcome_type == "continuous" else study.outcome,
-        covariates=_folded(study.covariates),
-        modifiers=_folded(study.modifiers),
-        proxies=proxies and Proxies(treatment=_folded(proxies.treatment), outcome=_folded(proxies.outcome)),
+        treatment=folded_condition(study.treatment),
+        outcome=(fold if study.outcome_type == "continuous" else folded_condition)(study.outcome),
+        cohort=study.cohort and folded_condition(study.cohort),
+        negative_controls=tuple(map(folded_condition, study.negative_controls)),
+        subgroups={name: folded_condition(text) for name, text in study.subgroups.items()},
+        covariates=_names(study.covariates),
+        modifiers=_names(study.modifiers),
+        proxies=proxies and Proxies(treatment=_names(proxies.treatment), outcome=_names(proxies.outcome)),
         follow_up=follow_up,
     )
 

@@ -9,11 +9,15 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.random import Keys
+from fedeffect.study.dates import TEMPORAL
 
 BLOCK_ROWS = 65_536
 
-Kind = Literal["number", "text", "blank"]
-"""Flags are numbers. A column with no values at all is `blank`, and reads as numbers."""
+Kind = Literal["number", "text", "blank", "date", "time"]
+"""Flags are numbers. All but text read as numbers: a column with no values at all, and those of `dates`."""
+
+USUAL_BLANKS = ("", "NA", "N/A", "#N/A", "NaN", "NULL", ".")
+"""The text that means a blank, unless a site lists its own."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -103,4 +107,9 @@ def spans(table: Table, block_rows: int = BLOCK_ROWS) -> Iterator[tuple[int, int
 
 
 def read_columns(table: Table, columns: Iterable[str], start: int, stop: int) -> dict[str, Values]:
-    return {column: table.read(column, start, stop) for column in columns}
+    """As a condition needs them, with dates and times marked as such."""
+    read = {column: table.read(column, start, stop) for column in columns}
+    for column, values in read.items():
+        if isinstance(values, np.ndarray) and (temporal := TEMPORAL.get(table.kinds.get(column, ""))):
+            read[column] = values.view(temporal)
+    return read

@@ -11,9 +11,9 @@ import pyarrow as pa
 import pyreadstat
 import pytest
 
+from fedeffect.site.tables import statistical
 from fedeffect.site.tables.source import TableError
-from fedeffect.study.grammar import parse_condition
-from fedeffect.study.table import read_columns
+from tests.site.tables.sas import write_sas7bdat
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 
@@ -64,14 +64,45 @@ def test_codes_match_numbers_that_pandas_wrote_with_decimals(tmp_path):
     assert table.read("sex", 0, 3).levels == ("female", "male")
 
 
-@pytest.mark.parametrize("zone", [None, "Europe/Paris"])
-def test_a_date_stored_as_its_midnight_is_that_date(tmp_path, zone):
-    moments = ["2024-12-30", "2024-12-31", "2025-01-01 08:30:00"]
-    stamps = pd.to_datetime(moments, format="ISO8601").tz_localize(zone)
-    table = snapshot_of(write_parquet(tmp_path / "a.parquet", {"admitted": stamps}))
-    assert table.read("admitted", 0, 3).levels == tuple(moments)
-    truth = parse_condition("admitted <= '2024-12-31'").evaluate(read_columns(table, ["admitted"], 0, 3))
-    assert truth.holds.sum() == 2
+@pytest.mark.parametrize("encoding", ["DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"])
+def test_delta_encoded_text_gives_the_same_rows(tmp_path, encoding):
+    columns = {"sex": ["f", "m", None], "ward": ["a", "b", "b"]}
+    path = write_parquet(
+        tmp_path / "a.parquet", columns, use_dictionary=["ward"], column_encoding={"sex": encoding}
+    )
+    assert snapshot_of(path).version == snapshot_of(write_parquet(tmp_path / "b.parquet", columns)).version
+
+
+def test_rows_that_sas_has_deleted_are_not_read(tmp_path, monkeypatch):
+    monkeypatch.setattr(statistical, "_MAX_BATCH_ROWS", 300)
+    ages = np.arange(1000.0)
+    deleted = (ages % 7 == 1) & (ages < 700)
+    table = snapshot_of(write_sas7bdat(tmp_path / "a.sas7bdat", ages, deleted))
+    np.testing.assert_array_equal(np.sort(table.read("age", 0, 1000)), ages[~deleted])
+
+
+@pytest.mark.parametrize("version", [5, 8])
+@pytest.mark.parametrize("rows", [1, 160, 1001])
+def test_a_transport_file_gives_the_same_rows_in_batches(tmp_path, monkeypatch, version, rows):
+    monkeypatch.setattr(statistical, "_MAX_BATCH_ROWS", 100)
+    frame = pd.DataFrame({"age": np.arange(rows) / 2, "sex": np.resize(["f", "male", ""], rows)})
+    pyreadstat.write_xport(frame, tmp_path / "a.xpt", file_format_version=version)
+    expected = snapshot_of(write_parquet(tmp_path / "a.parquet", frame))
+    assert snapshot_of(tmp_path / "a.xpt").version == expected.version
+
+
+def test_a_transport_file_of_two_data_sets_is_refused(tmp_path):
+    pyreadstat.write_xport(pd.DataFrame({"age": np.arange(100.0)}), path := tmp_path / "a.xpt")
+    with pytest.raises(TableError, match="more than one data set"):
+        snapshot_of(saved(path, path.read_bytes() + path.read_bytes()[240:]))
+
+
+def test_windows_text_in_a_transport_file_gets_a_message_and_then_works(tmp_path):
+    pyreadstat.write_xport(pd.DataFrame({"remark": ["Crohn's"]}), path := tmp_path / "a.xpt")
+    saved(path, path.read_bytes().replace(b"n's", b"n\x92s"))
+    with pytest.raises(TableError, match="`encoding`"):
+        snapshot_of(path)
+    assert snapshot_of(path, encoding="cp1252").read("remark", 0, 1).levels == ("crohn\u2019s",)
 
 
 def test_bytes_and_lengths_of_time_are_set_aside_not_read_as_categories(tmp_path):
@@ -99,6 +130,8 @@ def test_a_transport_file_cut_within_a_record_is_refused(tmp_path):
     assert snapshot_of(path).rows == 100
     with pytest.raises(TableError, match="cut short"):
         snapshot_of(saved(path, path.read_bytes()[:-100]))
+    with pytest.raises(TableError, match="cut short"):  # version 8 states its number of rows
+        snapshot_of(saved(path, path.read_bytes()[:-60]))
 
 
 def test_every_format_is_read_alike_without_pandas(tmp_path):

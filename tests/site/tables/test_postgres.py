@@ -94,6 +94,43 @@ def test_housekeeping_does_not_run_the_query_but_a_new_study_does(server, tmp_pa
     assert (snapshots.recent().rows, snapshots.current().rows, snapshots.recent().rows) == (99, 50, 50)
 
 
+def test_each_type_is_read_as_it_is_shown(server, tmp_path):
+    execute(server, "CREATE DOMAIN cost AS money", "CREATE TYPE sex AS ENUM ('F', 'M')")
+    query = """SELECT 12.5::money AS charge, 12.5::money::cost AS "Cost", 1.25::numeric AS lab,
+        'F'::sex AS sex,
+        date '1970-01-11' AS day, date 'infinity' AS never, timestamptz '1970-01-02 08:00+02' AS moment,
+        timetz '08:30+02' AS clock, true AS flag, 'a'::char(3) AS ward, ARRAY[1] AS list"""
+    table = Snapshots(tmp_path, Source(postgres=server, query=query)).current()
+    numbers = {"charge": 12.5, "cost": 12.5, "lab": 1.25, "day": 10, "moment": 1.25, "clock": 8.5, "flag": 1}
+    assert {name: table.read(name, 0, 1)[0] for name in numbers} == numbers
+    assert [table.read(name, 0, 1).levels for name in ("sex", "ward")] == [("f",), ("a",)]
+    assert (table.kinds["never"], list(table.problems)) == ("blank", ["list"])
+
+
+def test_long_numeric_identifiers_stay_apart(server, tmp_path):
+    query = "SELECT 1e20 + generate_series(1, 99) AS chart, 1 AS age"
+    table = Snapshots(
+        tmp_path, Source(postgres=server, query=query, columns={"patient_id": "Chart"})
+    ).current()
+    assert len(set(table.keys(0, 99))) == 99
+
+
+def test_a_change_is_seen_whatever_the_columns_are_called(server, tmp_path):
+    execute(server, "CREATE TABLE forms AS SELECT 1 AS q, 80 AS age")
+    snapshots = Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM forms"))
+    snapshots.current()
+    execute(server, "UPDATE forms SET age = 81")
+    assert snapshots.current().read("age", 0, 1) == [81]
+    execute(server, "ALTER TABLE forms RENAME age TO weight")
+    assert "weight" in snapshots.current().kinds
+
+
+@pytest.mark.parametrize("ending", [" -- all wards", "; -- it's all\n\n", " /* a */ ;\n-- b;", ""])
+def test_a_query_may_end_in_comments(server, tmp_path, ending):
+    source = Source(postgres=server, query="-- one row\nSELECT 'a; --' AS note WHERE $$--$$ <> ';'" + ending)
+    assert Snapshots(tmp_path, source).current().read("note", 0, 9).levels == ("a; --",)
+
+
 def test_a_query_cannot_write(server, tmp_path):
     execute(server, "CREATE SEQUENCE numbers")
     with pytest.raises(TableError, match="read-only"):

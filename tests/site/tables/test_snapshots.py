@@ -1,3 +1,4 @@
+import datetime
 import gzip
 import os
 import re
@@ -181,6 +182,19 @@ def test_a_damaged_snapshot_is_rebuilt(tmp_path, clean):
     ages = clean.read("age", 0, clean.rows)
     (clean.folder / clean.manifest.columns["age"].file).write_bytes(bytes(clean.rows))
     np.testing.assert_array_equal(snapshot_of(tmp_path / "clean.parquet").read("age", 0, clean.rows), ages)
+
+
+def test_a_stated_extract_date_does_not_outlive_its_rows(tmp_path):
+    stated, later = datetime.date(2020, 1, 1), datetime.date(2020, 2, 1)
+
+    def date_of(rows, date=stated, **settings):
+        path = write_parquet(tmp_path / "t.parquet", patients(rows))
+        os.utime(path, (1_600_000_000, 1_600_000_000))
+        return snapshot_of(path, extract_date=date, **settings).extract_date
+
+    assert [date_of(300), date_of(300), date_of(300, text=("age",))] == [stated] * 3
+    assert [date_of(400), date_of(400), date_of(500)] == [datetime.date.fromtimestamp(1_600_000_000)] * 3
+    assert date_of(500, later) == later
 
 
 def test_sites_are_named_after_their_tables(tmp_path):

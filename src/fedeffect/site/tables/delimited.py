@@ -116,9 +116,10 @@ def _first_lines(path: Path, source: Source) -> list[str]:
         raise _not_text(path, source) from None
 
 
-def _usual_width(lines: list[str], separator: str) -> int:
+def _usual_width(lines: list[str], separator: str) -> tuple[int, int]:
+    """And how many rows have it."""
     widths = Counter(len(row) for row in csv.reader(lines, delimiter=separator) if "".join(row).strip())
-    return max(widths, key=lambda width: (widths[width], width), default=0)
+    return max(widths.items(), key=lambda entry: entry[::-1], default=(0, 0))
 
 
 def _find_header(

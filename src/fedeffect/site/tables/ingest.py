@@ -2,24 +2,26 @@
 
 import csv
 import datetime
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Executor
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.site.tables import identifiers
 from fedeffect.site.tables.columns import Column
-from fedeffect.site.tables.mapping import Columns, MappedSource
+from fedeffect.site.tables.mapping import AS_IDENTIFIER, Columns, MappedSource
 from fedeffect.site.tables.ordering import KEYS, Sorter
 from fedeffect.site.tables.readers import files
 from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
-from fedeffect.study.keys import text_hashes
 from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.table import fold
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -31,6 +33,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """For each column that cannot be used, a sentence that holds no patient's value."""
     notes: tuple[str, ...]
     extract_date: datetime.date
+    stated_date: datetime.date | None = None
+    settings: str = ""
+    """A hash of the source's settings."""
+    blanks: tuple[str, ...] = ()
+    """The text that was read as a blank."""
 
 
 def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
@@ -41,17 +48,17 @@ def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
         raise TableError(f"Cannot read {source.path or 'the query'}: {error}") from None
     finally:
         pa.default_memory_pool().release_unused()
-    rows, writers, identified = spilled.rows, spilled.writers, spilled.identified
-    if spilled.unidentified_row:
-        raise TableError(
-            f"{IDENTIFIER} is blank in data row {spilled.unidentified_row:,}. Fill it in, or remove the row."
-        )
+    rows, writers = spilled.rows, spilled.writers
+    if identifier := identifiers.choose(spilled.candidates.values()):
+        identifier.path.rename(folder / KEYS.file)
+        writers.pop(identifier.name, None)
+        mapped.problems.pop(identifier.name, None)
     problems = {name: writer.problem for name, writer in writers.items() if writer.problem} | mapped.problems
     columns = _finish({name: each for name, each in writers.items() if name not in problems}, folder, pool)
     for unused in {file.name for file in folder.iterdir()} - {KEYS.file, *(c.file for c in columns.values())}:
         (folder / unused).unlink()
     sorter = Sorter(folder, columns, rows, pool)
-    if identified:
+    if identifier:
         sorter.sort_by_identifier()
     else:
         sorter.sort_by_content()
@@ -60,8 +67,10 @@ def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
         for name, w in writers.items()
         if w.has_infinity
     ]
-    if not identified:
+    if not identifier:
         notes.append(f"There is no {IDENTIFIER} column, so every row counts as a different patient.")
+    elif identifier.name != IDENTIFIER:
+        notes.append(f"Column {identifier.name!r} is taken for the {IDENTIFIER}, so no study can use it.")
     return Manifest(
         layout=3,
         rows=rows,
@@ -69,27 +78,22 @@ def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
         problems={name: f"Column {name!r} {problem}." for name, problem in sorted(problems.items())},
         notes=tuple(notes),
         extract_date=source.extract_date or _last_change(source),
+        stated_date=source.extract_date,
+        settings=sha256(canonical_json(source)),
+        blanks=tuple(sorted(map(fold, source.missing))),
     )
 
 
 @dataclass
 class _Spilled:
-    folder: Path
-    writers: dict[str, ColumnWriter] = field(default_factory=dict)
+    writers: dict[str, ColumnWriter]
+    candidates: dict[str, identifiers.Candidate]
     rows: int = 0
-    identified: bool = False
-    unidentified_row: int | None = None  # reported last, as a reader's complaint of the same row says more
 
     def write(self, name: str, pieces: Iterable[Any]) -> int:
         rows = 0
         for cells in pieces:
-            if name != IDENTIFIER:
-                self.writers[name].add(cells)
-            elif not cells.null_count:
-                with (self.folder / KEYS.file).open("ab") as keys:
-                    keys.write(text_hashes(cells.cast(pa.string())).data)
-            elif not self.unidentified_row:
-                self.unidentified_row = self.rows + rows + cells.is_null().index(True).as_py() + 1
+            (self.writers.get(name) or self.candidates[name]).add(cells)
             rows += len(cells)
         return rows
 
@@ -101,9 +105,12 @@ def _spill(folder: Path, pool: Executor, parts: Iterator[Columns]) -> _Spilled:
     (folder / KEYS.file).touch()
     part: Columns | None = next(parts)
     assert part
-    names = sorted(part.keys() - {IDENTIFIER})
-    spilled = _Spilled(folder, {name: ColumnWriter(folder / str(index)) for index, name in enumerate(names)})
-    spilled.identified = IDENTIFIER in part
+    spilled = _Spilled({}, {})
+    for index, name in enumerate(sorted(part)):
+        if name.startswith(AS_IDENTIFIER):
+            spilled.candidates[name] = identifiers.Candidate(name[1:], folder / f"ids-{index}")
+        else:
+            spilled.writers[name] = ColumnWriter(folder / str(len(spilled.writers)))
     while part:
         writing = pool.map(spilled.write, part.keys(), part.values())
         part = next(parts, None)
@@ -121,6 +128,16 @@ def _finish(writers: dict[str, ColumnWriter], folder: Path, pool: Executor) -> d
     for bundled in pool.map(bundle_flags, bundles.keys(), bundles.values()):
         columns |= bundled
     return columns
+
+
+def redated(new: Manifest, version: str, earlier: Mapping[str, Manifest], source: Source) -> Manifest:
+    """A stated `extract_date` is that of the rows that it was first given for. Later rows have their own."""
+    dated = {name: old for name, old in earlier.items() if old.stated_date == new.stated_date is not None}
+    if version in dated:
+        return structs.replace(new, extract_date=dated[version].extract_date)
+    if any(old.settings == new.settings or old.extract_date != old.stated_date for old in dated.values()):
+        return structs.replace(new, extract_date=_last_change(source))
+    return new
 
 
 def _last_change(source: Source) -> datetime.date:

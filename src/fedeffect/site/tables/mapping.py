@@ -1,4 +1,4 @@
-"""Gives a source's columns the network's names, codes and units, as plain numbers and folded text."""
+"""Gives a source's columns the network's names, codes and units, as numbers, dates, times and folded text."""
 
 import re
 from collections import Counter
@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from fedeffect.site.tables import identifiers, moments
 from fedeffect.site.tables.inference import Tally
 from fedeffect.site.tables.readers import Part, is_number, is_text, read_parts
 from fedeffect.site.tables.source import Source, TableError
@@ -19,6 +20,9 @@ from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold, to_precision
 
 _SAVED_INDEXES = ("", "__index_level_0__", "unnamed: 0")
+AS_IDENTIFIER = "\0"
+"""Leads the name of a column that is read as an identifier. Only `patient_id` is never read as values too."""
+
 _CODE = r"-?\d+(\.\d+)?"
 
 T = TypeVar("T")
@@ -33,41 +37,44 @@ class MappedSource:
         self._blanks = pa.array(blanks)
         self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(_CODE, blank)])
         self._blank_numbers = [float(blank) for blank in blanks if re.fullmatch(_CODE, blank)]
-        self._text = {IDENTIFIER, *map(fold, source.text)}
+        self._text = set(map(fold, source.text))
         self._codes = {fold(name): codes for name, codes in source.codes.items()}
         self._scale = {fold(name): factor for name, factor in source.scale.items()}
         self._tallies: dict[str, Tally] = {}
-        self._taken_for_numbers: set[str] = set()
+        self._converted: set[str] = set()
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
 
     def read(self, consume: Callable[[Iterator[Columns]], T], keep_blank_rows: bool = False) -> T:
         """What `consume` makes of the table's parts.
 
-        A text file's cells are taken for numbers wherever they look like them. If words show that to have
+        Text is taken for numbers or dates wherever it looks like them. If later cells show that to have
         been wrong, as among codes such as 12 and 12a, `consume` is called again, and must start afresh.
         """
         result = consume(self._parts(keep_blank_rows))
         self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
-        worded = {name for name, tally in self._tallies.items() if not tally.is_numbers}
-        if (worded & self._taken_for_numbers) - self.problems.keys():
+        worded = {name for name, tally in self._tallies.items() if tally.is_text}
+        if (worded & self._converted) - self.problems.keys():
             self._text |= worded
             return consume(self._parts(keep_blank_rows))
         return result
 
     def _parts(self, keep_blank_rows: bool) -> Iterator[Columns]:
         positions: Mapping[str, int] = {}
-        header = None
+        header, self._tallies = None, {}
         for part in read_parts(self._source):
             if part.names != header:
                 header, earlier, positions = part.names, positions, self._positions(part.names)
                 if earlier and (differing := earlier.keys() ^ positions.keys()):
                     raise TableError(f"Column {min(differing)!r} is in only some of the table's files.")
-                if is_text(self._source):
-                    untyped = positions.keys() - self._text - self._codes.keys()
-                    self._tallies = {name: Tally(self._source.decimal) for name in untyped}
+                untyped = positions.keys() - self._text - self._codes.keys()
+                self._tallies = self._tallies or {name: self._tally(name) for name in untyped}
             blank = np.zeros(0, np.intp) if keep_blank_rows else self._blank_rows(part, positions)
             yield {name: self._column(name, part.column(at), blank) for name, at in positions.items()}
+
+    def _tally(self, name: str) -> Tally:
+        source = self._source
+        return Tally(source.decimal, source.date_order, typed=not is_text(source), scaled=name in self._scale)
 
     def _blank_rows(self, part: Part, positions: Mapping[str, int]) -> NDArray[np.intp]:
         """Those with no value at all. The first column usually shows that there are none."""
@@ -75,7 +82,7 @@ class MappedSource:
         for name, position in positions.items():
             found = [np.zeros(0, np.intp)]
             for start, given in _with_starts(part.column(position)):
-                cells = self._clean(name, given, Tally(self._source.decimal))
+                cells = self._clean(name, given, self._tally(name))
                 cells = cells.dictionary_decode() if pa.types.is_dictionary(cells.type) else cells
                 if cells.null_count:
                     rows = start + np.flatnonzero(cells.is_null().to_numpy(zero_copy_only=False))
@@ -105,46 +112,54 @@ class MappedSource:
         positions |= {ours: own.index(theirs) for ours, theirs in renamed.items()}
         for name in {*self._text, *self._codes, *self._scale} - {IDENTIFIER, *positions}:
             raise TableError(unknown("column in the source's settings", name, positions))
-        if not positions.keys() - {IDENTIFIER}:
+        usual = (
+            []
+            if IDENTIFIER in renamed
+            else [name for name in positions if identifiers.rank(name) is not None]
+        )
+        as_identifiers = {
+            AS_IDENTIFIER + name: positions[name] for name in {*usual, IDENTIFIER} & positions.keys()
+        }
+        positions.pop(IDENTIFIER, None)
+        if not positions:
             raise TableError("The table has no columns to study.")
-        return positions
+        return as_identifiers | positions
 
     def _clean(self, name: str, cells: Any, tally: Tally | None) -> Any:
-        if name == IDENTIFIER:
+        if name.startswith(AS_IDENTIFIER):
             return self._identifiers(cells)
         if problem := _unusable(cells.type):
             self.problems[name] = problem
             return pa.nulls(len(cells))
+        if pa.types.is_dictionary(cells.type) and not _is_string(cells.type.value_type):
+            cells = cells.dictionary_decode()
         if name in self._codes:
             cells = self._recoded(name, self._folded(cells))
-        elif tally and name in self._tallies:
-            cells = self._inferred(name, cells, tally)
-        elif name in self._text:
+        elif name in self._text or not tally:
             return self._folded(cells)
-        elif pa.types.is_dictionary(cells.type) and is_number(cells.type.value_type):
-            cells = self._blanked(cells.dictionary_decode())
-        elif pa.types.is_dictionary(cells.type):
-            levels = self._folded(cells.dictionary)
-            cells = pa.DictionaryArray.from_arrays(cells.indices, levels, safe=False)
+        elif moments.is_moment(cells.type):
+            cells = moments.from_typed(cells)
         else:
-            cells = self._blanked(cells) if is_number(cells.type) else self._folded(cells)
+            cells = self._blanked(cells) if is_number(cells.type) else self._inferred(name, cells, tally)
         if name in self._scale:
             if not is_number(cells.type):
-                raise TableError(f"Column {name!r} holds text, so it cannot have a `scale`.")
+                raise TableError(f"Column {name!r} does not hold numbers, so it cannot have a `scale`.")
             cells = pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
         return cells
 
     def _inferred(self, name: str, cells: Any, tally: Tally) -> Any:
         """Most columns repeat a few values, so each different cell is looked at once."""
-        coded = cells.dictionary_encode()
+        coded = cells if pa.types.is_dictionary(cells.type) else cells.cast(pa.string()).dictionary_encode()
         levels = self._folded(coded.dictionary)
+        counts = np.bincount(coded.indices.drop_null().to_numpy(), minlength=len(levels))
+        levels = levels if counts.all() else pc.if_else(counts > 0, levels, None)
         if levels.null_count == len(levels):
             return pa.nulls(len(cells))
-        numbers = tally.add(levels, np.bincount(coded.indices.to_numpy()))
-        if numbers is None:
+        read = tally.add(levels, counts)
+        if read is None:
             return pa.DictionaryArray.from_arrays(coded.indices, levels, safe=False)
-        self._taken_for_numbers.add(name)
-        return self._blanked(numbers).take(coded.indices)
+        self._converted.add(name)
+        return (self._blanked(read) if is_number(read.type) else read).take(coded.indices)
 
     def _identifiers(self, cells: Any) -> Any:
         """Patient 999 is a patient, even where 999 means blank."""
@@ -152,12 +167,14 @@ class MappedSource:
             cells = cells.storage
         if pa.types.is_integer(cells.type):
             return cells
+        if pa.types.is_nested(cells.type):
+            return pa.nulls(len(cells))
         texts = _in_hexadecimal(cells) if _is_bytes(cells.type) else fold_texts(cells)
         texts = pc.if_else(pc.is_in(texts, self._blank_words), None, texts)
         return _without_zero_decimals(texts) if is_text(self._source) else texts
 
     def _folded(self, cells: Any) -> Any:
-        texts = _moments(cells) if pa.types.is_timestamp(cells.type) else fold_texts(cells)
+        texts = moments.as_text(cells) if pa.types.is_timestamp(cells.type) else fold_texts(cells)
         return pc.if_else(pc.is_in(texts, self._blanks), None, texts)
 
     def _blanked(self, numbers: Any) -> Any:
@@ -192,6 +209,10 @@ def _column_name(written: str) -> str:
     return IDENTIFIER if re.fullmatch(r"patient[ _.-]?id", fold(written)) else fold(written)
 
 
+def _is_string(kind: Any) -> bool:
+    return kind in (pa.string(), pa.large_string())
+
+
 def _is_bytes(kind: Any) -> bool:
     return bool(kind in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(kind))
 
@@ -206,12 +227,6 @@ def _unusable(kind: Any) -> str | None:
     if pa.types.is_nested(kind) or isinstance(kind, pa.BaseExtensionType):
         return "holds neither numbers nor text"
     return None
-
-
-def _moments(cells: Any) -> Any:
-    """Local times, as a CSV file has them. Many tools store a date as its midnight, which must equal it."""
-    written = pc.local_timestamp(cells).cast(pa.string())
-    return pc.replace_substring_regex(written, r"( 00:00:00(\.0+)?|\.0+)$", "")
 
 
 def _without_zero_decimals(texts: Any) -> Any:

@@ -1,29 +1,30 @@
 """Streams each kind of source as Arrow arrays, through that format's own library."""
 
-import importlib
 import itertools
 import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
-from types import ModuleType
 from typing import Any, Protocol
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedeffect.site.tables import delimited
-from fedeffect.site.tables.source import PARQUET_SUFFIXES, TEXT_SUFFIXES, Source, TableError
+from fedeffect.site.tables import delimited, identifiers, postgres, statistical
+from fedeffect.site.tables.source import (
+    PARQUET_SUFFIXES,
+    STATISTICAL_SUFFIXES,
+    TEXT_SUFFIXES,
+    Source,
+    TableError,
+)
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
 
-_BATCH_CELLS = 750_000
-_MAX_BATCH_ROWS = 65_536
 _PART_BYTES = 32 << 20
 _PIECE_ROWS = 1 << 19
 _PIECE_ROWS_OF_TEXT = 1 << 16  # a cell may be a long note
 _TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
-_TRANSPORT_RECORD_BYTES = 80
-_STATISTICAL_READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
 
 
 class Part(Protocol):
@@ -39,7 +40,7 @@ class Part(Protocol):
 def read_parts(source: Source) -> Iterator[Part]:
     """At least one part, so that an empty table still has its columns."""
     if source.postgres is not None:
-        return _gathered(_query(source.postgres, source.query or ""))
+        return _gathered(postgres.read_batches(source, partial(_may_identify, source)))
     path = _existing(source)
     if path.is_dir():
         return _parquet_folder(path)
@@ -47,8 +48,8 @@ def read_parts(source: Source) -> Iterator[Part]:
         return iter([_ParquetFile(path, {})])
     if is_text(source):
         return _gathered(delimited.read_cells(path, source))
-    if path.suffix.lower() in _STATISTICAL_READERS:
-        return _gathered(_statistical(path, source))
+    if path.suffix.lower() in STATISTICAL_SUFFIXES:
+        return _gathered(statistical.read_batches(path, source))
     raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")
 
 
@@ -71,9 +72,7 @@ def is_number(kind: Any) -> bool:
 def signature(source: Source) -> object:
     """A value that changes whenever the source's rows may have."""
     if source.postgres is not None:
-        rows = (source.query or "").strip().rstrip(";")
-        checksum = f"SELECT count(*), sum(hashtextextended(q::text, 0))::text AS hash FROM ({rows}\n) q"
-        return [batch.to_pylist() for batch in _query(source.postgres, checksum)]
+        return postgres.checksum(source)
     states = ((file.name, file.stat()) for file in files(source))
     return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
 
@@ -93,8 +92,9 @@ def _existing(source: Source) -> Path:
     return Path(source.path)
 
 
-def _empty(schema: Any) -> Any:
-    return pa.RecordBatch.from_arrays([pa.array([], field.type) for field in schema], schema=schema)
+def _may_identify(source: Source, column: str) -> bool:
+    stated = [fold(theirs) for ours, theirs in source.columns.items() if fold(ours) == IDENTIFIER]
+    return fold(column) in stated or identifiers.is_sure(fold(column))
 
 
 class _Batches:
@@ -129,7 +129,10 @@ class _ParquetFile:
         self._file, self._threads = pa.OSFile(str(path)), threading.local()
         self._metadata = pq.read_metadata(self._file)
         schema, texts = self._metadata.schema.to_arrow_schema(), (pa.string(), pa.large_string())
-        self._labels = [each.name for each in schema if each.type in texts and fold(each.name) != IDENTIFIER]
+        labels = {
+            each.name for each in schema if each.type in texts and not identifiers.is_sure(fold(each.name))
+        }
+        self._labels = sorted(labels - _delta_encoded(self._metadata, labels))
         self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
         self._numbers = {each.name for each in schema if is_number(each.type)}
         self.names: list[str] = [*schema.names, *self._constants]
@@ -158,6 +161,14 @@ class _ParquetFile:
         return self._threads.reader
 
 
+def _delta_encoded(metadata: Any, names: set[str]) -> set[str]:
+    """Arrow cannot read such text straight into a dictionary."""
+    places = [at for at in range(metadata.num_columns) if metadata.schema.column(at).path in names]
+    groups = map(metadata.row_group, range(metadata.num_row_groups))
+    chunks = (group.column(at) for group in groups for at in places)
+    return {chunk.path_in_schema for chunk in chunks if "DELTA" in "".join(chunk.encodings)}
+
+
 def _parquet_folder(folder: Path) -> Iterator[Part]:
     import pyarrow.dataset as ds
 
@@ -171,60 +182,3 @@ def _parquet_folder(folder: Path) -> Iterator[Part]:
         raise TableError(f"{folder} holds no Parquet file.")
     for fragment in fragments:
         yield _ParquetFile(Path(fragment.path), ds.get_partition_keys(fragment.partition_expression))
-
-
-def _statistical(path: Path, source: Source) -> Iterator[Any]:
-    pyreadstat = _optional("pyreadstat", "sas")
-    read = getattr(pyreadstat, _STATISTICAL_READERS[path.suffix.lower()])
-    # A transport file does not state its number of rows, so its reader takes any end for the true one.
-    if path.suffix.lower() == ".xpt" and path.stat().st_size % _TRANSPORT_RECORD_BYTES:
-        raise TableError(f"{path} is cut short, or is no SAS transport file. Copy it again.")
-    options = {"output_format": "dict", "encoding": None if source.encoding == "utf-8" else source.encoding}
-    try:
-        _, metadata = read(path, metadataonly=True, **options)
-        # Cells arrive as Python objects, which take ten times the memory of Arrow's.
-        rows, offset = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1)), 0
-        while True:
-            cells, _ = read(path, row_offset=offset, row_limit=rows, **options)
-            batch = pa.record_batch(
-                {name: pa.array(column, from_pandas=True) for name, column in cells.items()}
-            )
-            yield batch
-            offset += rows
-            if len(batch) < rows or offset == metadata.number_rows:
-                return
-    except (pyreadstat.ReadstatError, pyreadstat.PyreadstatError) as error:
-        raise TableError(f"Cannot read {path}: {error}.") from None
-
-
-def _query(address: str, query: str) -> Iterator[Any]:
-    driver = _optional("adbc_driver_postgresql.dbapi", "postgres")
-    try:
-        with driver.connect(address) as connection, connection.cursor() as cursor:
-            cursor.execute("SET TRANSACTION READ ONLY")
-            cursor.execute(query.strip().rstrip(";"))
-            reader = cursor.fetch_record_batch()
-            yield _with_numerics(_empty(reader.schema))
-            yield from map(_with_numerics, reader)
-    except (driver.Error, pa.ArrowException, OSError) as error:  # once rows flow, the errors are Arrow's
-        raise TableError(f"The PostgreSQL query failed: {error}") from None
-
-
-def _with_numerics(batch: Any) -> Any:
-    """The driver hands over NUMERIC columns as text."""
-    for index, field in enumerate(batch.schema):
-        if getattr(field.type, "type_name", None) == "numeric":
-            digits = batch.column(index).storage
-            batch = batch.set_column(
-                index, field.name, digits if fold(field.name) == IDENTIFIER else digits.cast(pa.float64())
-            )
-    return batch
-
-
-def _optional(module: str, extra: str) -> ModuleType:
-    try:
-        return importlib.import_module(module)
-    except ImportError:
-        raise TableError(
-            f"This source needs fedeffect's `{extra}` extra: pip install '.[{extra}]'."
-        ) from None

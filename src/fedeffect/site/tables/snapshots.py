@@ -5,8 +5,9 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +20,7 @@ from fedeffect.disk import sync_path
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import Column
-from fedeffect.site.tables.ingest import Manifest, ingest
+from fedeffect.site.tables.ingest import Manifest, ingest, redated
 from fedeffect.site.tables.ordering import KEYS
 from fedeffect.site.tables.readers import signature
 from fedeffect.site.tables.source import Source, TableError
@@ -33,6 +34,10 @@ _ATTEMPTS = 3
 QUERY_EVERY_S = 3600.0
 
 
+def _read_manifest(folder: Path) -> Manifest:
+    return msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=Manifest)
+
+
 class Snapshot:
     """A Table on disk. Its `version` is a hash of the rows, and must never leave the site."""
 
@@ -40,7 +45,7 @@ class Snapshot:
         """Without its `sums`, every file is read to verify it. Any later read is checked against them."""
         self.folder = folder
         self.version = folder.name
-        self.manifest = msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=Manifest)
+        self.manifest = _read_manifest(folder)
         if sums is None:
             found, sums = measure(folder, self.manifest, each)
             if found != self.version:
@@ -171,9 +176,15 @@ class Snapshots:
                     return before, self._keep(folder, manifest, pool)
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
+    def _manifests(self) -> Iterator[tuple[str, Manifest]]:
+        for version in self.versions():
+            with suppress(OSError, ValueError, msgspec.MsgspecError):
+                yield version, _read_manifest(self._folder / version)
+
     def _keep(self, folder: Path, manifest: Manifest, pool: Executor) -> Snapshot:
-        (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
         version, sums = measure(folder, manifest, pool.map)
+        manifest = redated(manifest, version, dict(self._manifests()), self._source)
+        (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
         list(pool.map(sync_path, [*folder.iterdir(), folder]))
         target = self._folder / version
         if self.open(version):

@@ -1,11 +1,15 @@
 """Where a hospital's table is, and how its names and codes map to the network's."""
 
 import datetime
+import importlib
 from pathlib import Path
+from types import ModuleType
+from typing import Literal
 
 from msgspec import Struct, field, structs
 
 from fedeffect.study.strict import convert, read_toml
+from fedeffect.study.table import USUAL_BLANKS
 
 TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
 PARQUET_SUFFIXES = (".parquet", ".pq")
@@ -28,8 +32,9 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     encoding: str = "utf-8"
     separator: str | None = None
     decimal: str = "."
+    date_order: Literal["dmy", "mdy"] | None = None
     skip_lines: int | None = None
-    missing: tuple[str, ...] = ("", "NA", "N/A", "#N/A", "NaN", "NULL", ".")
+    missing: tuple[str, ...] = USUAL_BLANKS
     text: tuple[str, ...] = ()
 
     columns: dict[str, str] = field(default_factory=dict)
@@ -48,6 +53,16 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
             raise ValueError("`separator` must be one ASCII character")
 
 
+def optional(module: str, extra: str) -> ModuleType:
+    """A library that only some sources need."""
+    try:
+        return importlib.import_module(module)
+    except ImportError:
+        raise TableError(
+            f"This source needs fedeffect's `{extra}` extra: pip install '.[{extra}]'."
+        ) from None
+
+
 def find_sources(folder: Path) -> dict[str, Source]:
     """One source for each table in a folder, by site name, with any settings from NAME.source.toml."""
     if not folder.is_dir():
@@ -61,7 +76,8 @@ def find_sources(folder: Path) -> dict[str, Source]:
     sources = {name: Source(path=str(path)) for name, path in paths.items()}
     for settings in folder.absolute().glob(f"*{SETTINGS_SUFFIX}"):
         name = settings.name.removesuffix(SETTINGS_SUFFIX)
-        source = convert(read_toml(settings, TableError), Source, TableError)
+        written = read_toml(settings, TableError)
+        source = convert(written["source"] if written.keys() == {"source"} else written, Source, TableError)
         table = settings.parent / source.path if source.path else paths.get(name)
         if table is None and source.postgres is None:
             raise TableError(f"{settings} has no table beside it, and names no `path` or `postgres`.")

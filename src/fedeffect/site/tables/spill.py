@@ -9,6 +9,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedeffect.site.tables.columns import Column, put_in_place, widen
+from fedeffect.study.dates import as_numbers, kind_of
 from fedeffect.study.table import Kind, to_precision
 
 MAX_LEVELS = 32_767
@@ -34,12 +35,17 @@ class ColumnWriter:
     def add(self, cells: Any) -> None:
         if self.problem or not len(cells):
             return
-        is_text = pa.types.is_string(cells.type) or pa.types.is_dictionary(cells.type)
-        stored = self._coded(cells) if is_text else self._numbers(cells)
-        if stored.dtype.kind in "bf" or stored.max() >= 0:
-            kind: Kind = "text" if is_text else "number"
+        kind: Kind
+        if pa.types.is_string(cells.type) or pa.types.is_dictionary(cells.type):
+            kind, stored = "text", self._coded(cells)
+        elif pa.types.is_temporal(cells.type):
+            exact = as_numbers(cells.to_numpy(zero_copy_only=False))
+            kind, stored = kind_of(exact), _single_if_exact(np.asarray(exact))
+        else:
+            kind, stored = "number", self._numbers(cells)
+        if cells.null_count < len(cells) and (stored.dtype.kind in "bf" or stored.max() >= 0):
             if self._kind not in ("blank", kind):
-                self.problem = "holds numbers in some files and text in others"
+                self.problem = f"holds a {self._kind} in some rows and a {kind} in others"
             self._kind = kind
         self._append(stored)
 
@@ -130,6 +136,11 @@ def bundle_flags(path: Path, flags: Mapping[str, ColumnWriter]) -> dict[str, Col
                 bundle += block.view(np.uint8)
             file.write(bundle.data)
     return {name: Column(path.name, "uint8", bit=bit) for bit, name in enumerate(flags)}
+
+
+def _single_if_exact(numbers: NDArray[np.float64]) -> NDArray[Any]:
+    single = numbers.astype(np.float32)
+    return single if np.array_equal(single, numbers, equal_nan=True) else numbers
 
 
 def _as_bytes(numbers: NDArray[Any]) -> NDArray[np.int8] | None:

@@ -1,0 +1,112 @@
+"""Finds the column that says which rows are one patient's."""
+
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from fedeffect.site.tables.source import TableError
+from fedeffect.study.keys import text_hashes
+from fedeffect.study.model import IDENTIFIER
+
+_PERSON = "patient|pat|pt|person|subject|subj|participant|member|beneficiary|bene|individual"
+_USUAL = (
+    "personid|usubjid|uniquepid|empi|mpi|enrolid|desysortkey",
+    "(patient|pat)?mrn(id)?|medicalrecord(number|num|no)|nhs(number|no)|hospitalnumber",
+    f"(unique)?({_PERSON})(id|uid|uuid|identifier|key|durablekey|number|num|nbr|no)|id({_PERSON})",
+    "patient|person|subject|participant|pid|eid|seqn|id|(record|case|study)id",
+)
+"""Names without their spaces and punctuation, the surest first. The last may mean something else."""
+
+_FEWEST_PATIENTS = 50
+"""A column with fewer values is more likely a flag, a ward or a trial's name than a list of people."""
+
+_REMEDY = (
+    f'Under [columns], set {IDENTIFIER} = "{{}}" if it identifies patients, or else give it another name.'
+)
+
+
+def rank(name: str) -> int | None:
+    """How surely a folded name means a patient's identifier, from 0, or None if it does not."""
+    bare = re.sub(r"[ _.#-]", "", name)
+    return next((at for at, names in enumerate(_USUAL) if re.fullmatch(names, bare)), None)
+
+
+def is_sure(name: str) -> bool:
+    return rank(name) not in (None, len(_USUAL) - 1)
+
+
+@dataclass
+class Candidate:
+    """A column that may be the identifier, as a file of its cells' hashes."""
+
+    name: str
+    path: Path
+    first_blank: int | None = None
+    """A row, counted from 1. It is reported last, as a reader's complaint of the same row says more."""
+    rows: int = 0
+
+    def __post_init__(self) -> None:
+        self.path.touch()
+
+    def add(self, cells: Any) -> None:
+        if cells.null_count and self.first_blank is None:
+            self.first_blank = self.rows + cells.is_null().index(True).as_py() + 1
+        with self.path.open("ab") as file:
+            file.write(text_hashes(cells.drop_null().cast(pa.string())).data)
+        self.rows += len(cells)
+
+    def count(self) -> tuple[int, int]:
+        """Its different values, and the rows that repeat one."""
+        hashes = np.fromfile(self.path, np.uint64)
+        hashes.sort()
+        repeats = int(np.count_nonzero(hashes[1:] == hashes[:-1]))
+        return len(hashes) - repeats, repeats
+
+
+def choose(candidates: Iterable[Candidate]) -> Candidate | None:
+    """None if every row is a different patient. Refuses a table whose repeated people cannot be told."""
+    named = {each.name: each for each in candidates}
+    stated = named.pop(IDENTIFIER, None)
+    others = sorted(named.values(), key=lambda each: (rank(each.name), each.name))
+    if stated:
+        _check_stated(stated, [each for each in others if is_sure(each.name)])
+        return stated
+    unrepeated, doubts = None, []
+    for each in others:
+        values, repeats = each.count()
+        if not is_sure(each.name) and (unrepeated or values < _FEWEST_PATIENTS or not repeats):
+            continue
+        if not repeats:
+            unrepeated = unrepeated or (None if each.first_blank else each)
+        elif values == 1:
+            doubts.append(f"Column {each.name!r} has one value only. {_REMEDY.format(each.name)}")
+        elif each.first_blank:
+            doubts.append(
+                f"Rows repeat patients by {each.name}, which is blank in data row {each.first_blank:,}. "
+                "Fill it in, or remove the row. If it does not identify patients, rename it under [columns]."
+            )
+        elif not unrepeated:
+            return each
+    if doubts and not unrepeated:
+        raise TableError(doubts[0])
+    return unrepeated
+
+
+def _check_stated(stated: Candidate, others: list[Candidate]) -> None:
+    """A `patient_id` is sometimes only the row's number."""
+    if stated.first_blank:
+        raise TableError(
+            f"{IDENTIFIER} is blank in data row {stated.first_blank:,}. Fill it in, or remove the row."
+        )
+    for each in others:
+        values, repeats = each.count()
+        if repeats and values >= _FEWEST_PATIENTS and not stated.count()[1]:
+            raise TableError(
+                f"Rows repeat patients by {each.name}, but each has its own {IDENTIFIER}. Under [columns], "
+                f'set {IDENTIFIER} = "{each.name}" or {IDENTIFIER} = "{IDENTIFIER}" to say which is right.'
+            )

@@ -1,0 +1,79 @@
+"""Reads dates and times of day, from typed cells or from text.
+
+A date comes out as a timestamp with no zone, and a time of day as the duration since midnight.
+"""
+
+import re
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+DATE, TIME = pa.timestamp("us"), pa.duration("us")
+
+_MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
+_MONTH = rf"(?:{'|'.join(_MONTHS)})[a-z]*\.?"
+_CLOCK = r"\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m)?"
+_ZONE = r" ?(?:z|utc|[-+]\d\d(?::?\d\d)?)"
+_DAYS = (
+    r"\d{4}[-/.]\d\d?[-/.]\d\d?",
+    r"\d\d?[-/.]\d\d?[-/.]\d{4}",
+    r"\d\d?/\d\d?/\d\d",
+    rf"\d\d?[- ]?{_MONTH}[- ]?\d\d(?:\d\d)?",
+    rf"{_MONTH} \d\d?,? \d{{4}}",
+)
+LOOKS_LIKE = rf"^(?:(?:{'|'.join(_DAYS)})(?:(?:,? |t|:){_CLOCK}(?:{_ZONE})?)?|{_CLOCK})$"
+"""Folded text that is meant as a date or a time, whether or not it can be read as one."""
+
+_SLASHED = r"^(\d\d?)[-/.](\d\d?)[-/.](\d{4})"
+_ORDERS = {"dmy": r"\3-\2-\1", "mdy": r"\3-\1-\2"}
+_YEAR_FIRST = (
+    (r"^(\d{4})[-/.](\d\d?)[-/.](\d\d?)", r"\1-\2-\3"),
+    (r"^(\d\d?)\.(\d\d?)\.(\d{4})", _ORDERS["dmy"]),
+    (rf"^({_MONTH}) (\d\d?),? (\d{{4}})", r"\2\1\3"),
+    *((rf"^(\d\d?)[- ]?{name}[a-z]*\.?[- ]?(\d{{4}})", rf"\2-{n}-\1") for n, name in enumerate(_MONTHS, 1)),
+    (r"^(\d{4}-\d\d?-\d\d?)(?:,? |t|:)", r"\1 "),
+    (r"([- ])(\d)\b", r"\10\2"),
+    (r"(\.\d{6})\d+", r"\1"),
+    (r" 12(:.*\d) ?([ap]m)$", r" 00\1\2"),
+)
+_OFFSET = re.compile(r"([-+])(\d\d):?(\d\d)")
+
+
+def is_moment(kind: Any) -> bool:
+    return bool(pa.types.is_timestamp(kind) or pa.types.is_date(kind) or pa.types.is_time(kind))
+
+
+def from_typed(cells: Any) -> Any:
+    """A timestamp is read on its own zone's clock, as a CSV file would have it."""
+    if pa.types.is_time(cells.type):
+        return cells.cast(pa.time64("us"), safe=False).view(TIME)
+    if zone := getattr(cells.type, "tz", None):
+        if offset := _OFFSET.fullmatch(zone):  # older releases of Arrow look for a zone of that name
+            seconds = int(offset[1] + "60") * (60 * int(offset[2]) + int(offset[3]))
+            cells = pc.add(cells.view(pa.timestamp(cells.type.unit)), pa.scalar(seconds, pa.duration("s")))
+        else:
+            cells = pc.local_timestamp(cells)
+    return cells.cast(DATE, safe=False)
+
+
+def from_text(texts: Any, order: str | None) -> Any:
+    """Raises ArrowInvalid unless all are dates, or all times. Each must match LOOKS_LIKE, or be null."""
+    if pc.all(pc.match_substring_regex(texts, f"^{_CLOCK}$")).as_py():
+        return from_text(pc.binary_join_element_wise("1970-01-01", texts, " "), order).view(TIME)
+    try:
+        texts[:8].cast(DATE)  # a failed cast is slow, so fail early
+        return texts.cast(DATE)
+    except pa.ArrowInvalid:
+        texts = pc.replace_substring_regex(texts, rf"({_CLOCK}){_ZONE}$", r"\1")
+    for pattern, replacement in (*([(_SLASHED, _ORDERS[order])] if order else []), *_YEAR_FIRST):
+        texts = pc.replace_substring_regex(texts, pattern, replacement)
+    moments = pc.utf8_rtrim(texts, " apm").cast(DATE)
+    afternoon = pc.and_(pc.ends_with(texts, "pm"), pc.less(pc.hour(moments), 12))
+    return pc.if_else(afternoon, pc.add(moments, pa.scalar(12 * 3600, pa.duration("s"))), moments)
+
+
+def as_text(cells: Any) -> Any:
+    """For a column listed under `text` or `codes`. Many tools store a date as its midnight."""
+    written = from_typed(cells).cast(pa.string())
+    return pc.replace_substring_regex(written, r"( 00:00:00(\.0+)?|\.0+)$", "")

@@ -1,0 +1,52 @@
+"""Every TOML example in the manual works in the file that it is meant for."""
+
+import re
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from fedeffect.site.home import SiteHome
+from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.site.tables.source import find_sources
+from fedeffect.study.parse import parse_study
+
+ROOT = Path(__file__).parents[1]
+STUDY = {"treatment": "t", "outcome": "y", "outcome_type": "binary", "covariates": []}
+
+
+def examples(page):
+    return re.findall(r"^ *```toml\n(.*?)^ *```", page.read_text(), re.DOTALL | re.MULTILINE)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        pytest.param(text, id=f"{page.stem}-{at}")
+        for page in (ROOT / "README.md", *sorted(ROOT.glob("docs/*.md")))
+        for at, text in enumerate(examples(page))
+    ],
+)
+def test_an_example_is_accepted(tmp_path, text):
+    home, document = SiteHome(tmp_path), tomllib.loads(text)
+    if "source" in document:
+        home.settings_file.write_text(text)
+        assert home.source().path or home.source().query
+    elif document.keys() & {"release", "columns", "approval", "resources"}:
+        home.policy_file.write_text(text)
+        assert home.policy().release.min_cell
+    else:
+        survival = {"outcome_type": "survival"} if "follow_up" in document else {}
+        assert parse_study(STUDY | survival | document).treatment
+
+
+def test_the_mapping_example_maps_a_table_at_a_site_and_beside_it(tmp_path):
+    text = examples(ROOT / "docs/data-sources.md")[0]
+    (tmp_path / "extract.csv").write_text("MRN,Krea_umol,sex\nA1,100,2\nA1,100,9\n")
+    for name in ("site.toml", "extract.source.toml"):
+        (tmp_path / name).write_text(text)
+    source = SiteHome(tmp_path).source()
+    assert find_sources(tmp_path) == {"extract": source}
+    table = Snapshots(tmp_path / "snapshots", source).current()
+    assert (len(set(table.keys(0, 2))), table.read("sex", 0, 2).levels) == (1, ("female",))
+    assert table.read("creatinine", 0, 1) == pytest.approx(1.131)
