@@ -17,7 +17,7 @@ from fedeffect.ledger import View
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.study.check import check_columns, check_sites
 from fedeffect.study.model import Study, StudyError
-from fedeffect.study.parse import parse_study
+from fedeffect.study.parse import folded, parse_study
 from fedeffect.wire import api
 from fedeffect.wire.pki import Identity
 
@@ -49,7 +49,7 @@ class StudyDesk:
         except StudyError as error:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
-        stored = msgspec.json.decode(found.submitted.study, type=Study)
+        stored = folded(msgspec.json.decode(found.submitted.study, type=Study))
         if (stored, found.submitted.dry_run) != (study, submission.dry_run):
             raise Denied(409, f"The key {submission.key!r} already names another study, {id}. Use a new key.")
         return found
