@@ -77,6 +77,8 @@ class Likelihood:
             error = labels[m] - predictor[m]
             held = error.clip(-_WORST_ERROR, _WORST_ERROR)
             loss[m], residual[m], weight[m] = held * (error - held / 2) * known[m], held * known[m], known[m]
+        if (shares := self.sample.shares[:, None]).min() < 1:
+            return Errors(loss * shares, residual * shares, weight * shares)
         return Errors(loss, residual, weight)
 
     def each(

@@ -107,7 +107,7 @@ def fit(
 
     A step is kept only if it lowers the exact penalised loss, so the result is never worse than `start`.
     """
-    first, known = likelihood.evaluate(start), likelihood.sample.known
+    first, known = likelihood.evaluate(start), likelihood.sample.known * likelihood.sample.shares
     descents = [
         _Descent(
             start[m, index], borrowed, priors[m].of(index), None if likelihood.logistic[m] else int(known[m])

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.blocks import each_block
 from fedeffect.estimation.nuisance.inputs import Cohort, Rows
 from fedeffect.exact.features import take
+from fedeffect.exact.maths import Floats, total
 
 Result = TypeVar("Result")
 
@@ -76,6 +77,23 @@ class Sample:
                 rows = self.cohort.read(*span)
                 counts += np.count_nonzero(rows.known[list(self.models)] & self._inside(rows), axis=1)
         return counts
+
+    @cached_property
+    def shares(self) -> Floats:
+        """For each model, what a row is worth as a share of an independent one: 1 over the design effect.
+
+        A patient's rows resemble one another. Counted in full, they would let a model learn each patient
+        by heart. It is judged on the first block, and is exactly 1 where nobody has two rows.
+        """
+        block = next(iter(self), None)
+        if block is None or block.first.all():
+            return np.ones(len(self.models))
+        labels, patient = np.where(block.known, block.labels, 0).astype(np.float64), np.cumsum(block.first)
+        means = total(labels) / np.maximum(np.count_nonzero(block.known, axis=1), 1)
+        deviations = (labels - means[:, None]) * block.known
+        by_patient = np.array([np.bincount(patient, row) for row in deviations])
+        apart, together = total(deviations * deviations), total(by_patient * by_patient)
+        return np.minimum((apart + 1e-9) / (together + 1e-9), 1.0)
 
     def _inside(self, rows: Rows) -> NDArray[np.bool_]:
         return (rows.lots % self.folds != self.held_out) | (self.folds == 1)
