@@ -24,8 +24,8 @@ def text_hashes(texts: Any) -> Keys:
 
 
 def fold_texts(texts: Any) -> Any:
-    """`fold`, for an Arrow array of any type that has a text form."""
-    texts = pc.utf8_trim_whitespace(pc.cast(texts, pa.string()))
+    """`fold`, for an Arrow array of any type that has a text form. Fixed-width exports pad with NULs."""
+    texts = pc.utf8_trim_whitespace(pc.ascii_rtrim(pc.cast(texts, pa.string()), "\0"))
     if pc.string_is_ascii(texts).false_count == 0:
         return pc.ascii_lower(texts)
     return pa.array([text and fold(text) for text in texts.to_pylist()], pa.string())

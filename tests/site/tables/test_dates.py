@@ -131,6 +131,12 @@ def test_a_measurement_saved_as_text_is_never_categories(tmp_path):
     assert from_parquet(tmp_path, [*cells, "V70.0"]).kinds["when"] == "text"
 
 
+@pytest.mark.parametrize("source", [from_csv, from_parquet])
+def test_a_measurement_with_its_unit_is_never_categories(tmp_path, source):
+    assert "units" in source(tmp_path, [f"{value / 10} mg/dL" for value in range(60)]).problems["when"]
+    assert source(tmp_path, ["5 mg", "10 mg", "10 mg\0\0"]).read("when", 0, 3).levels == ("10 mg", "5 mg")
+
+
 @pytest.mark.parametrize("cells", [["9", "18", "70"], ["20", "70", "> 89"], ["20", "70", "unknown"]])
 def test_numbers_are_never_ordered_as_text(tmp_path, cells):
     with pytest.raises(ColumnMismatch, match=r"'when'.*sort"):

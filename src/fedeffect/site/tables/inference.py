@@ -12,6 +12,7 @@ from fedeffect.site.tables import moments
 
 _NUMBER = r"^([-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|[-+]?inf(inity)?|true|false)$"
 _DRESSED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$€£ ]*$"
+_WITH_UNIT = r"^[-<> ]*\d+(\.\d+ ?|[ ])[\pL°][\pL\pN/^.%]*$"
 _PADDED, _LETTERED = r"^0\d", r"^[a-z]\d"
 _MOST_CODES = 20
 
@@ -39,6 +40,12 @@ def _any(cells: Any, pattern: str) -> bool:
     return bool(pc.match_substring_regex(cells, pattern).true_count)
 
 
+def _note_some(distinct: set[str], cells: Any) -> None:
+    """Enough to tell whether there are more than codes would be."""
+    if len(distinct) <= _MOST_CODES:
+        distinct.update(pc.unique(cells)[: _MOST_CODES + 1].to_pylist())
+
+
 @dataclass
 class Tally:
     """What one column's folded cells have looked like so far."""
@@ -56,6 +63,8 @@ class Tally:
     unread_dates: bool = False
     coded: bool = False
     distinct_numbers: set[str] = field(default_factory=set)
+    distinct_quantities: set[str] = field(default_factory=set)
+    quantities: int = 0
     types: set[Any] = field(default_factory=set)
 
     def add(self, cells: Any, counts: NDArray[np.intp]) -> Any:
@@ -85,6 +94,10 @@ class Tally:
             self.dressed += dressed
             self.words += _rows(others, counts) - dressed
             self.coded |= self.typed and _any(cells, _LETTERED)
+            if len(cells) > _MOST_CODES:  # a few, such as doses, serve as categories
+                with_unit = pc.match_substring_regex(cells, _WITH_UNIT)
+                self.quantities += _rows(with_unit, counts)
+                _note_some(self.distinct_quantities, cells.filter(with_unit))
             return None
         try:
             return None if self.unread_dates else moments.from_text(cells, self.date_order)
@@ -95,10 +108,9 @@ class Tally:
     def _note_numerals(self, numerals: Any) -> None:
         if not self.scaled and pc.starts_with(numerals, "0").true_count:
             self.coded |= _any(numerals, _PADDED)
-        if len(self.distinct_numbers) <= _MOST_CODES:
-            if self.typed:  # whole numbers serve as categories, and fractions are too many to
-                numerals = numerals.filter(pc.match_substring(numerals, self.decimal))
-            self.distinct_numbers.update(pc.unique(numerals)[: _MOST_CODES + 1].to_pylist())
+        if self.typed:  # whole numbers may be codes, but fractions are a measurement
+            numerals = numerals.filter(pc.match_substring(numerals, self.decimal))
+        _note_some(self.distinct_numbers, numerals)
 
     @property
     def is_text(self) -> bool:
@@ -110,6 +122,8 @@ class Tally:
         """Why the column is not clearly one thing. Read as text, it would hide a typo."""
         if self.dates > self.numbers + self.dressed + self.words:
             return self._doubt_of_dates()
+        if len(self.distinct_quantities) > _MOST_CODES and 2 * self.quantities > self.words:
+            return "has numbers written with their units. Write plain numbers, or list it under `text`"
         many_numbers = len(self.distinct_numbers) > _MOST_CODES and self.numbers > self.words
         if self.typed and not self.scaled:
             if many_numbers and not self.coded:
