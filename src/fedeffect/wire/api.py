@@ -67,7 +67,7 @@ class Column(Wire, frozen=True):
     """
 
     name: Name
-    kind: Literal["number", "text", "blank"]
+    kind: Literal["number", "text", "blank", "date", "time"]
     levels: tuple[str, ...] = ()
     complete: bool = False
     roles: tuple[Name, ...] | None = None
