@@ -1,16 +1,20 @@
-"""What each round of a Meridian study costs one hospital, in process and on a ready table.
+"""What each round of a study costs one hospital, in process and on a ready table.
 
-    python -m benchmarks.site_rounds FOLDER [--rows 8000000 --rows 12000] [--study 0 --study 6]
+    python benchmarks/site_rounds.py TABLES KEPT [--rows 8000000] [--case whole --case tenth] [--threads 2]
 
-The requests come from a network of six middling hospitals. FOLDER keeps them with the tables, so two commits
-can be timed on the same requests; equal digests then show that they answer with the same bits.
+It imports nothing from this folder, so any release's Python can run it. TABLES holds the Parquet files, which
+releases can share. KEPT holds one release's snapshots, and the requests of a network of six middling
+hospitals, which --fresh makes again. Two other studies come first, so the table is warm. A study's total
+leaves out the rounds that only a few sites are asked.
 """
 
 import resource
+import shutil
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -28,76 +32,143 @@ from fedeffect.study.parse import parse_study
 
 SITE = "hospital_01"
 NETWORK = (800_000, 700_000, 600_000, 520_000, 440_000, 20_000)
+IF_ASKED = ("search", "train", "curvature")
 
 
-def hospital(folder: Path, rows: int) -> Snapshot:
-    home = folder / f"rows-{rows}"
-    if not (home / f"{SITE}.truth.json").exists():
-        scale = rows / synth.make_world("meridian").site(SITE).rows
-        synth.write(synth.make_world("meridian", scale), home, sites=[SITE])
-    return Snapshots(home / "snapshots", Source(path=str(home.absolute() / f"{SITE}.parquet")), 2).current()
+@dataclass(frozen=True)
+class Case:
+    world: str = "meridian"
+    changes: dict[str, Any] = field(default_factory=dict)
+    network: tuple[int, ...] = NETWORK
+    after: str | None = None  # a case whose answers to every round but Score the site has stored
+
+    def document(self) -> dict[str, Any]:
+        world = synth.make_world(self.world)
+        document = (world.other_studies or [world.study])[0].document() | self.changes
+        if self.after:
+            document["subgroups"] |= {"obesity": "bmi >= 35"}
+        return document
 
 
-def requests(folder: Path, study: int) -> list[Message]:
-    kept = folder / f"study-{study}"
-    if not kept.exists():
-        question = parse_study(synth.make_world("meridian").other_studies[study].document())
-        tables, asked = {f"rows_{rows}": hospital(folder, rows) for rows in NETWORK}, []
-        with ProcessPoolExecutor(4) as pool:
-
-            def noting(ask: "partial[Any]", *arguments: Iterable[Any]) -> Iterator[Any]:
-                asked.append(ask.args[0])
-                return pool.map(ask, *arguments)
-
-            run_study(question, tables, mapper=noting)
-        kept.mkdir()
-        for number, request in enumerate(asked):
-            (kept / str(number)).write_bytes(request)
-    return [Message.decode(path.read_bytes()) for path in sorted(kept.iterdir())]
+CASES = {
+    "whole": Case(),
+    "subgroup": Case(after="whole"),
+    "tenth": Case(changes={"cohort": "age >= 84 AND hospice = 0"}),
+    "features": Case(changes={"features": 4000}),
+    "survival": Case("censored"),
+    "proxies": Case("latent"),
+    "wide": Case("wide", network=(100_000, 80_000, 60_000, 40_000, 20_000)),
+    "network": Case("layers"),
+}
 
 
-def timed(name: str, work: Callable[[], bytes]) -> float:
-    began, before = time.monotonic(), resource.getrusage(resource.RUSAGE_SELF)
-    digest = sha256(work())[:10]
-    wall, after = time.monotonic() - began, resource.getrusage(resource.RUSAGE_SELF)
-    user, system = after.ru_utime - before.ru_utime, after.ru_stime - before.ru_stime
-    print(f"  {name:<10}{user + system:7.2f} CPU-s ({system:.2f} system){wall:7.2f} s  {digest}", flush=True)
-    return user + system
+@dataclass(frozen=True)
+class Bench:
+    tables: Path
+    kept: Path
+
+    def hospital(self, world: str, rows: int) -> Snapshot:
+        home = self.tables.absolute() / f"{world}-{rows}"
+        if not (home / f"{SITE}.truth.json").exists():
+            scale = rows / synth.make_world(world).site(SITE).rows
+            synth.write(synth.make_world(world, scale), home, sites=[SITE])
+        return Snapshots(self.kept / home.name, Source(path=str(home / f"{SITE}.parquet")), 2).current()
+
+    def requests(self, name: str) -> list[Message]:
+        folder, case = self.kept / f"requests-{name}", CASES[name]
+        if not folder.exists():
+            tables, asked = {f"rows_{rows}": self.hospital(case.world, rows) for rows in case.network}, []
+            with ProcessPoolExecutor(3) as pool:
+
+                def noting(ask: "partial[Any]", *arguments: Iterable[Any]) -> Iterator[Any]:
+                    asked.append(ask.args[0])
+                    last = Message.decode(asked[-1]).meta["step"] == "score"
+                    return iter([None for _ in arguments[0]]) if last else pool.map(ask, *arguments)
+
+                run_study(parse_study(case.document()), tables, mapper=noting)
+            folder.mkdir()
+            for number, request in enumerate(asked):
+                (folder / f"{number:02}").write_bytes(request)
+        return [Message.decode(path.read_bytes()) for path in sorted(folder.iterdir())]
 
 
-def one_study(rounds: list[Message], table: Snapshot, workspace: Workspace, skip: tuple[str, ...]) -> float:
-    def summary(request: Message) -> bytes:
-        return estimation.answer(request, SITE, table, Limits(), workspace).summary.encode()
+def task_of(request: Message) -> str:
+    step: str = request.meta["step"]
+    return request.meta["nuisance"]["task"] if step in ("map", "fit") else step
 
-    steps = [
-        (each.meta.get("nuisance", {}).get("task", "profile"), partial(summary, each)) for each in rounds
-    ]
-    return sum(timed(name, work) for name, work in steps if name not in skip)
+
+def cpu_seconds() -> float:
+    return sum(sum(resource.getrusage(who)[:2]) for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+
+
+def answer(request: Message, table: Snapshot, workspace: Workspace) -> Message:
+    summary = estimation.answer(request, SITE, table, Limits(), workspace).summary
+    protect = getattr(estimation, "protect", None)  # release 0.2.0 adds no noise
+    return protect(request, SITE, summary, Limits()).summary if protect else summary
+
+
+def replay(rounds: Iterable[Message], table: Snapshot, common: Path, threads: int) -> str:
+    """Core-seconds by round, and then the study's total with its wall time and its last digest."""
+    used, waited, digest = dict[str, float](), 0.0, ""
+    with tempfile.TemporaryDirectory(dir=common.parent) as work:
+        workspace = Workspace(Path(work), threads, common=common)
+        for request in rounds:
+            task, began, before = task_of(request), time.monotonic(), cpu_seconds()
+            digest = sha256(answer(request, table, workspace).encode())[:8]
+            used[task] = used.get(task, 0.0) + cpu_seconds() - before
+            waited += (time.monotonic() - began) * (task not in IF_ASKED)
+    whole = sum(seconds for task, seconds in used.items() if task not in IF_ASKED)
+    steps = "  ".join(f"{task} {seconds:.3f}" for task, seconds in used.items())
+    return f"study {whole:6.3f} core-s {waited:6.3f} s  {digest}  {steps}"
+
+
+def warm(case: Case, table: Snapshot, common: Path) -> None:
+    """Two studies of the same columns, with other cohorts and no subgroups."""
+    for age in (19, 20):
+        document = case.document() | {"cohort": f"age >= {age}", "subgroups": {}, "features": 1}
+        step = estimation.first_step(parse_study(document).question())
+        with tempfile.TemporaryDirectory(dir=common.parent) as work:
+            workspace = Workspace(Path(work), common=common)
+            step = estimation.next_step(step, {SITE: answer(step.request, table, workspace)})
+            answer(step.request, table, workspace)
 
 
 @click.command(help=__doc__)
-@click.argument("folder", type=Path)
-@click.option("--rows", "sizes", type=int, multiple=True, default=[8_000_000, 440_000, 12_000])
-@click.option("--study", "studies", type=int, multiple=True, default=[0], help="Places in Meridian's list.")
-@click.option("--skip", multiple=True, default=["search"], help="Rounds to leave out, by their printed name.")
+@click.argument("tables", type=Path)
+@click.argument("kept", type=Path)
+@click.option("--rows", "sizes", type=int, multiple=True, default=[8_000_000, 200_000, 20_000])
+@click.option("--case", "cases", type=click.Choice(list(CASES)), multiple=True, default=list(CASES)[:3])
+@click.option("--asked", is_flag=True, help="Also time the rounds that only a few sites are asked.")
+@click.option("--fresh", is_flag=True, help="Make the requests again, after a change to the planner.")
+@click.option("--cold", is_flag=True, help="Run no other study first.")
 @click.option("--threads", default=1)
 def main(
-    folder: Path, sizes: tuple[int, ...], studies: tuple[int, ...], skip: tuple[str, ...], threads: int
+    tables: Path,
+    kept: Path,
+    sizes: tuple[int, ...],
+    cases: tuple[str, ...],
+    asked: bool,
+    fresh: bool,
+    cold: bool,
+    threads: int,
 ) -> None:
     threadpoolctl.threadpool_limits(1)
-    rounds, used = {study: requests(folder, study) for study in studies}, 0.0
+    bench = Bench(tables, kept)
+    for name in cases * fresh:
+        shutil.rmtree(kept / f"requests-{name}", ignore_errors=True)
+    requests = {name: bench.requests(name) for name in cases}
     for rows in sizes:
-        table = hospital(folder, rows)
-        with tempfile.TemporaryDirectory(dir=folder) as common:
-            for study in studies:
-                print(f"{rows:,} rows, study {study}")
-                with tempfile.TemporaryDirectory(dir=folder) as work:
-                    workspace = Workspace(Path(work), threads)
-                    vars(workspace)["common"] = Path(common)  # which older commits ignore
-                    used += one_study(rounds[study], table, workspace, skip)
-    print(
-        f"{used:.2f} CPU-s in all; peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MiB"
-    )
+        for world in dict.fromkeys(CASES[name].world for name in cases):
+            table, names = bench.hospital(world, rows), [name for name in cases if CASES[name].world == world]
+            with tempfile.TemporaryDirectory(dir=kept) as common:
+                if not cold:
+                    warm(CASES[names[0]], table, Path(common))
+                for name in names:
+                    rounds = [each for each in requests[name] if asked or task_of(each) not in IF_ASKED]
+                    if CASES[name].after:  # the encoding must be made again, as the study is another
+                        rounds = rounds[-1:]
+                    print(f"{rows:>9,} {name:<9}{replay(rounds, table, Path(common), threads)}", flush=True)
+    print(f"peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MiB")
 
 
 if __name__ == "__main__":
