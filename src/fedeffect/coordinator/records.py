@@ -31,7 +31,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Membership(Record, frozen=True, kw_only=True):
-    """`columns` stays undecoded, since most sites declare the same ones.
+    """`columns` stays undecoded, as most sites declare the same ones, and `profile` until a study needs it.
 
     A withdrawal `by_operator` ends when the site next registers. The site's own needs a new `rejoin`.
     """
@@ -39,6 +39,7 @@ class Membership(Record, frozen=True, kw_only=True):
     rows: int
     extract_date: str | None
     columns: msgspec.Raw
+    profile: dict[str, msgspec.Raw] = {}
     withdrawn: bool = False
     by_operator: bool = False
     rejoin: str | None = None
@@ -69,12 +70,14 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Seat(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """A site in a study. `rows` is its cohort's size once that is known, and its table's until then."""
+    """A site in a study. `rows` is its cohort's size once that is known, and a bound on it until then."""
 
     rows: int
     extract_date: str | None = None
     pin: str | None = None
     answer: Answer | None = None
+    table_rows: int = 0
+    """0 where `rows` is not known to be less."""
 
 
 Seats = dict[str, Seat]

@@ -7,7 +7,11 @@ import msgspec
 
 from fedeffect.coordinator import records
 from fedeffect.coordinator.records import Membership, Seat, Seats
+from fedeffect.estimation.cohort.bound import bounding_columns, most_rows
+from fedeffect.estimation.cohort.conventions import conventional_columns
+from fedeffect.estimation.cohort.standing import ColumnProfile, Descriptions, StandingProfile
 from fedeffect.study.check import Catalog, Offer
+from fedeffect.study.model import Question
 from fedeffect.study.table import fold
 from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
 
@@ -61,6 +65,7 @@ class Roster:
         self._numbers: dict[str, int] = {}
         self._rejoins: set[tuple[str, str | None]] = set()
         self._columns: Columns | None = None
+        self._profiles: dict[str, dict[str, ColumnProfile]] = {}
 
     def apply(self, key: str, value: bytes) -> None:
         """Take in a record. They may come in any order, and more than once."""
@@ -76,6 +81,7 @@ class Roster:
             self.sites[site] = member
             (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
             self._columns = None
+            self._profiles[site] = {}
 
     def keeps_out(self, site: str, rejoin: str | None) -> bool:
         """Only a hospital's fresh choice ends its own withdrawal. An old disk repeats an old choice."""
@@ -88,8 +94,28 @@ class Roster:
     def members(self) -> dict[str, Membership]:
         return {site: member for site, member in self.sites.items() if not member.withdrawn}
 
-    def seats(self) -> Seats:
-        return {site: Seat(member.rows, member.extract_date) for site, member in self.members().items()}
+    def seats(self, question: Question | None = None) -> Seats:
+        """Each has the most rows that the question's cohort can have there, or else its whole table's."""
+        seats, columns = {}, bounding_columns(question) if question else set()
+        for site, member in self.members().items():
+            rows = most_rows(question, self._profile(site, columns), member.rows) if question else member.rows
+            seats[site] = Seat(rows, member.extract_date, table_rows=member.rows)
+        return seats
+
+    def descriptions(self, question: Question) -> dict[str, Descriptions]:
+        """What the planner's first step reads of each member's standing profile."""
+        columns = conventional_columns(question)
+        return {
+            site: {name: each.description for name, each in self._profile(site, columns).items()}
+            for site in self.members()
+        }
+
+    def _profile(self, site: str, columns: set[str]) -> StandingProfile:
+        """A column is decoded when a study first needs it, as most never are."""
+        registered, decoded = self.sites[site].profile, self._profiles[site]
+        for name in (columns & registered.keys()) - decoded.keys():
+            decoded[name] = msgspec.json.decode(registered[name], type=ColumnProfile)
+        return {name: decoded[name] for name in columns if name in decoded}
 
     def extract_dates(self) -> dict[str, str | None]:
         return {site: member.extract_date for site, member in self.sites.items()}

@@ -18,6 +18,7 @@ from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.records import Answer, Membership
 from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.estimation.cohort.standing import ColumnProfile
 from fedeffect.estimation.protocol import BadSummary
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
@@ -41,10 +42,15 @@ class SiteDesk:
 
     async def register(self, site: str, registration: api.Registration) -> api.Registered:
         columns = msgspec.Raw(msgspec.json.encode(registration.columns))
+        try:
+            profile = msgspec.convert(registration.profile, dict[str, ColumnProfile])
+        except msgspec.ValidationError as error:
+            raise Denied(400, f"The standing profile of {site} is not well formed: {error}") from None
         member = Membership(
             rows=registration.rows,
             extract_date=registration.extract_date,
             columns=columns,
+            profile={name: msgspec.Raw(msgspec.json.encode(each)) for name, each in profile.items()},
             rejoin=registration.rejoin,
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:

@@ -38,7 +38,9 @@ class Stages:
     async def begin(self, live: Live) -> None:
         """Open the first round, of a queued study or of one that an earlier release left unfinished."""
         async with self._failing(live):
-            await self._open(live, live.submitted.roll, await self._compute.first(live.study.question()))
+            question = live.study.question()
+            plan = await self._compute.first(question, self._roster.descriptions(question))
+            await self._open(live, live.submitted.roll, plan)
 
     async def advance(self, live: Live, answers: Mapping[str, Answer], outdated: Collection[str]) -> None:
         """Close the open round with exactly these answers."""
