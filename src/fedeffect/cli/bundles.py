@@ -9,6 +9,7 @@ from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
 from fedeffect.cli.terminal import show, table
 from fedeffect.console.wording import decimals, interval, level, plural
 from fedeffect.estimation import bundle as bundles
+from fedeffect.estimation.estimate import intervals_of
 
 _bundle = click.argument("file", type=options.EXISTING_FILE)
 
@@ -43,14 +44,17 @@ def audit(file: Path, digest: str | None, as_json: bool) -> None:
 @options.as_json
 def predict(file: Path, profiles: Path, site: str | None, as_json: bool) -> None:
     """Give the effect for each row of PROFILES.csv, which has a column for each of the study's modifiers."""
-    from fedeffect.client.profiles import effects, read_profiles  # `audit` has no use for Arrow
+    from fedeffect.client.profiles import answers, causes, read_profiles  # `audit` has no use for Arrow
 
     try:
         bundle = bundles.read_bundle(file)
     except bundles.AuditError as error:
         raise Failure(error, BAD_INPUT) from error
     patients = read_profiles(profiles)
-    intervals = effects(bundle, patients, site)
+    found = answers(bundle, patients, site)
+    for cause in causes(found):
+        click.echo(cause, err=True)
+    intervals = intervals_of(found)
     if as_json:
         return options.print_json(intervals)
     places = decimals(*intervals)

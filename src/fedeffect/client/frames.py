@@ -1,5 +1,6 @@
 """A result's parts as pandas data frames. An interval becomes columns that end in `low` and `high`."""
 
+import warnings
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
@@ -8,8 +9,9 @@ import msgspec
 import pandas as pd
 import pyarrow as pa
 
-from fedeffect.client.profiles import effects
+from fedeffect.client.profiles import answers, causes
 from fedeffect.estimation.bundle import Bundle
+from fedeffect.estimation.estimate import intervals_of
 from fedeffect.estimation.estimate.types import Attrition, Balance, Diagnostic, Interval
 from fedeffect.wire.shown import NotPublished, Shown
 
@@ -83,7 +85,10 @@ def of_records(records: Iterable[msgspec.Struct]) -> pd.DataFrame:
 
 def with_effects(bundle: Bundle, profiles: pd.DataFrame, site: str | None) -> pd.DataFrame:
     table = pa.Table.from_pandas(profiles, preserve_index=False)
-    found = _intervals(effects(bundle, table, site))
+    answered = answers(bundle, table, site)
+    for cause in causes(answered):
+        warnings.warn(cause, stacklevel=3)
+    found = _intervals(intervals_of(answered))
     return profiles.assign(**{end: found[end].to_numpy() for end in _ENDS})
 
 

@@ -1,15 +1,17 @@
 """The effect for given patients, computed on this machine from a bundle."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 
 from fedeffect.estimation.bundle import Bundle
-from fedeffect.estimation.estimate import Interval, PredictionError, predict
+from fedeffect.estimation.estimate import Interval, PredictionError, effects_or_causes, intervals_of
 from fedeffect.site.tables.mapping import AS_IDENTIFIER, Columns, MappedSource
 from fedeffect.site.tables.source import Source
 from fedeffect.study.memory import MemoryTable
+from fedeffect.study.spelling import some_of
 
 _POSITION = "\0position"
 
@@ -29,12 +31,25 @@ def _whole(part: Columns) -> pa.Table:
 
 
 def effects(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | None]:
-    """One interval for each profile, in the profiles' order."""
+    """One interval for each profile, in the profiles' order, or None where the study has no answer."""
+    return intervals_of(answers(bundle, profiles, site))
+
+
+def causes(found: Sequence[Interval | str]) -> list[str]:
+    """A sentence for each reason why some profiles have no effect."""
+    rows: dict[str, list[str]] = {}
+    for number, answer in enumerate(found, 1):
+        if isinstance(answer, str):
+            rows.setdefault(answer, []).append(str(number))
+    return [f"No effect for profile {some_of(numbers, 8)}. {cause}" for cause, numbers in rows.items()]
+
+
+def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | str]:
     columns = {
         name: _cells(column) for name, column in zip(profiles.column_names, profiles.columns, strict=True)
     }
     table = MemoryTable.of(columns | {_POSITION: np.arange(profiles.num_rows)})
-    intervals = predict(bundle.request, bundle.summaries, table, site, bundle.estimate.method)
+    intervals = effects_or_causes(bundle.request, bundle.summaries, table, site, bundle.estimate.method)
     return [intervals[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
 
 
