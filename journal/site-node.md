@@ -1,5 +1,7 @@
 # The site node: one way out, one version, one task at a time (then two)
 
+*Pins need no secret, and a fault is never a refusal: see [damaged, old and stuck sites](damaged-sites.md).*
+
 ## One way out
 
 The dsBase guard that we read blanks one field and returns another. So here nothing is blanked, and the network code

@@ -106,7 +106,8 @@ class Responder:
             return Refusal(task, pin, "not_estimable", str(error), question, rows)
         except PinLost:
             reason = (
-                "The site no longer has the version of its table that this study began on. Submit it again."
+                "The site no longer has the version of its table that this study began on, or another copy "
+                "of the site began it on another table. Submit it again."
             )
         except Exception as error:
             self._events.log("fault", study=task.study, round=task.round, **fault(error))
