@@ -14,7 +14,7 @@ from fedeffect.wire import api
 async def test_a_silent_body_is_cut_off_without_lingering(monkeypatch, framing):
     async def handle(request):
         with pytest.raises(ConnectionError):
-            await call.Call(request, None).body(api.Submission)
+            await call.Call(request, None, "").body(api.Submission)
         return web.Response()
 
     monkeypatch.setattr(call, "SILENCE_S", 0.05)

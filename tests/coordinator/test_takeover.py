@@ -68,7 +68,7 @@ def test_a_slow_disk_drives_last_unless_every_disk_is_slow(simulated):
                 machine.disk_s = 0.6 if machine in slow else 0.001
             await net.analyst.until(await net.analyst.submit(str(len(slow))))
             await asyncio.sleep(1)
-            assert all(machine.run.coordinator.gossip.slow_disks() == named for machine in machines)
+            assert all(machine.run.coordinator.gossip.lagging() == named for machine in machines)
             drivers = {net.driver_of(str(study)).name for study in range(30)}
             assert drivers == set("abc") - named
 

@@ -81,10 +81,19 @@ def sign(role: api.Role, name: str, request: Path, authority: Path, out: Path, d
 
 @network.command()
 @_authority
+@click.option("--home", type=options.EXISTING_FOLDER, help="An operator's home, to ask the network too.")
 @options.as_json
-def members(authority: Path, as_json: bool) -> None:
+def members(authority: Path, home: Path | None, as_json: bool) -> None:
     """List every certificate issued, with its expiry and whether it has been revoked."""
     issued, revoked = Authority(authority).issued(), Authority(authority).revoked()
+    if home is not None:
+        with Client(home) as client:
+            refused = set(client.call(api.REVOKED).serials)
+        if unrecorded := refused - revoked:
+            Authority(authority).keep_revoked(unrecorded)
+        if lost := revoked - refused:
+            note(f"The network has lost the revocation of {', '.join(sorted(lost))}. Revoke them again.")
+        revoked |= refused
     if as_json:
         return options.print_json([asdict(c) | {"revoked": c.serial in revoked} for c in issued])
 

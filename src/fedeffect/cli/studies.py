@@ -10,7 +10,7 @@ import click
 from fedeffect.cli import options
 from fedeffect.cli.exits import FAILED
 from fedeffect.cli.results import finish, state_cell
-from fedeffect.cli.terminal import note, show, table
+from fedeffect.cli.terminal import note, show, table, text
 from fedeffect.client import Client
 from fedeffect.console import wording
 from fedeffect.console.wording import count
@@ -160,4 +160,5 @@ def status(home: Path, as_json: bool) -> None:
         table(["Site", "State", ">Rows", "Extracted", "Note"], rows),
         f"\n{health.sites_online:,} of {len(sites):,} sites are online, and {len(health.reachable)} of "
         f"{health.replicas} coordinators. Pending studies: {health.pending_studies:,}.",
+        *(text(f"Coordinator {name} is sick: {why}.", "bold red") for name, why in health.sick.items()),
     )

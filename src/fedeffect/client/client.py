@@ -154,7 +154,7 @@ class Client:
         return self.call(api.SITES).sites
 
     def health(self) -> api.Health:
-        return self.call(api.HEALTH)
+        return self.call(api.COORDINATORS)
 
     def definition(self, study: Named) -> Study:
         return msgspec.convert(self.call(api.DEFINITION, study=_id(study)), Study)

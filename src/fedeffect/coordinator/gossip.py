@@ -15,6 +15,7 @@ import msgspec
 
 from fedeffect.coordinator.board import Board, Entry, RoundKey
 from fedeffect.coordinator.presence import Presence, Sightings
+from fedeffect.coordinator.vitals import Report, Vitals
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, MissingFile, Unavailable
 
@@ -23,8 +24,6 @@ GONE_S = 1.0
 CLAIMS_AT_ONCE = 256
 GATHER_S = 0.01
 """News waits this long for company, so that a thousand answers do not make a thousand messages."""
-SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
-"""A disk is slow if a write takes this long, and this many times as long as on another coordinator."""
 
 
 class Ask(msgspec.Struct, frozen=True):
@@ -43,7 +42,7 @@ class News(msgspec.Struct, frozen=True):
     busy: tuple[str, ...]
     entries: list[Entry]
     sightings: Sightings
-    write_s: float
+    report: Report
     kept_waiting: list[str]
     sighted: int
 
@@ -73,7 +72,10 @@ class _Ballot:
 
 
 class Gossip:
-    def __init__(self, run: str, ledger: Ledger, peers: Peers, board: Board, presence: Presence) -> None:
+    def __init__(
+        self, run: str, ledger: Ledger, peers: Peers, board: Board, presence: Presence, vitals: Vitals
+    ) -> None:
+        self.vitals = vitals
         self._run, self._ledger, self._peers = run, ledger, peers
         self._board, self._presence = board, presence
         status = ledger.status()
@@ -83,7 +85,6 @@ class Gossip:
         self.busy: Collection[str] = ()
         self.changed = Signals()
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
-        self._write_s: dict[str, float] = {}
         self._outboxes: dict[str, deque[_Ballot]] = {peer: deque() for peer in self.others}
         self._posted = Signals()
 
@@ -91,16 +92,13 @@ class Gossip:
         """This coordinator, and the others that have just said that they are ready."""
         return [self.name, *(peer for peer, (at, _) in self._heard.items() if now() - at < GONE_S)]
 
-    def slow_disks(self) -> set[str]:
-        """Those who should leave sites and studies to the others. They are never all of them."""
-        times = {name: self._write_s.get(name, 0.0) for name in self.alive()}
-        limit_s = max(SLOW_WRITE_S, SLOWER_DISK * min(times.values()))
-        return {name for name, write_s in times.items() if write_s > limit_s}
+    def lagging(self) -> set[str]:
+        return self.vitals.lagging(self.alive())
 
     def rank(self, study: str) -> int:
         """This coordinator's turn to drive a study, by rendezvous hashing: a death moves only its share."""
         order = sorted(self.alive(), key=lambda name: hashlib.sha256(f"{study}/{name}".encode()).digest())
-        return sorted(order, key=self.slow_disks().__contains__).index(self.name)
+        return sorted(order, key=self.lagging().__contains__).index(self.name)
 
     def busy_elsewhere(self, study: str) -> bool:
         return any(study in busy for at, busy in self._heard.values() if now() - at < GONE_S)
@@ -111,7 +109,6 @@ class Gossip:
         await asyncio.sleep(GATHER_S)
         await (presence := self._presence).in_step()
         position, sighted = (ask.position, ask.sighted) if ask.run == self._run else (0, 0)
-        write_s = self._write_s[self.name] = self._ledger.status().write_s
         return News(
             self._run,
             self._board.position,
@@ -119,7 +116,7 @@ class Gossip:
             tuple(self.busy),
             self._board.since(position),
             presence.sightings(sighted, now()) if ask.sightings else {},
-            write_s,
+            self.vitals.report(),
             presence.kept_here(now()) if ask.sightings else [],
             presence.position if ask.sightings else sighted,
         )
@@ -131,11 +128,13 @@ class Gossip:
             ask = Ask(run, position, asked_at - sighted_at >= BEAT_S, sighted)
             try:
                 news = await self._peers.news(peer, ask)
-            except Unavailable:
+            except Unavailable as error:
+                self.vitals.miss(peer, str(error))
                 self._heard.pop(peer, None)
                 await asyncio.sleep(BEAT_S)
                 continue
-            run, position, sighted, self._write_s[peer] = news.run, news.position, news.sighted, news.write_s
+            run, position, sighted = news.run, news.position, news.sighted
+            self.vitals.hear(peer, news.report)
             if news.ready:
                 self._heard[peer] = now(), news.busy
                 self._presence.found_kept(news.kept_waiting, now())

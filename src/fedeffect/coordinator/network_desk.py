@@ -4,13 +4,19 @@ import logging
 from importlib.metadata import version
 from typing import Literal
 
+from msgspec.structs import replace
+
 from fedeffect.coordinator import records
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
+from fedeffect.ledger import Unavailable, View
 from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
+
+CERTIFICATES = "certificate/"
+"""`certificate/SITE/SERIAL` is an empty record: the site has registered with that certificate."""
 
 TROUBLES: dict[api.Trouble | None, str] = {
     "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
@@ -30,10 +36,22 @@ class NetworkDesk:
         return self._mirror.roster.columns.catalogue
 
     async def sites(self) -> api.Sites:
-        await self._mirror.sync()
-        return api.Sites(sites=tuple(map(self._site_health, sorted(self._mirror.roster.sites))))
+        revoked = self._revoked_sites(await self._mirror.sync())
+        listed = map(self._site_health, sorted(self._mirror.roster.sites))
+        return api.Sites(
+            sites=tuple(
+                replace(each, state="revoked") if each.site in revoked and each.state != "withdrawn" else each
+                for each in listed
+            )
+        )
 
     async def health(self) -> api.Health:
+        health = await self.coordinators()
+        if health.coordinator in health.sick:
+            raise Unavailable(f"{health.coordinator} is not healthy: {health.sick[health.coordinator]}")
+        return health
+
+    async def coordinators(self) -> api.Health:
         await self._mirror.sync()
         gossip = self._parts.gossip
         return api.Health(
@@ -43,12 +61,26 @@ class NetworkDesk:
             reachable=tuple(sorted(gossip.alive())),
             sites_online=self.sites_online(),
             pending_studies=len(self._mirror.pending),
+            sick=gossip.vitals.sick(),
         )
 
     async def revoke(self, revocation: api.Revocation, by: str) -> None:
         value = records.encode(revocation)
         await self._parts.ledger.create(records.REVOKED + sha256(value), value)
         log.warning("revoked", extra={"serials": revocation.serials, "by": by})
+
+    async def revoked(self) -> api.Revoked:
+        await self._mirror.sync()
+        return api.Revoked(serials=tuple(sorted(self._mirror.roster.revoked)))
+
+    async def note_certificate(self, site: str, serial: str) -> None:
+        await self._parts.ledger.create(f"{CERTIFICATES}{site}/{serial}", b"")
+
+    def _revoked_sites(self, view: View) -> set[str]:
+        """Those that have used no other certificates than revoked ones."""
+        revoked = self._mirror.roster.revoked
+        used = [key.split("/")[1:] for key in view.keys(CERTIFICATES)] if revoked else []
+        return {site for site, _ in used} - {site for site, serial in used if serial not in revoked}
 
     def sites_online(self) -> int:
         return sum(self._state(site) == "online" for site in self._mirror.roster.sites)

@@ -17,6 +17,7 @@ from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.site_desk import SiteDesk
 from fedeffect.coordinator.stages import Stages
 from fedeffect.coordinator.study_desk import StudyDesk
+from fedeffect.coordinator.vitals import Vitals
 from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger
 
@@ -38,9 +39,10 @@ class Coordinator:
         mirror = Mirror(ledger, self._on_stage)
         presence = Presence(lambda: len(mirror.roster.sites), now())
         board = Board(notebook, self._on_answer)
-        self.gossip = Gossip(run, ledger, peers, board, presence)
+        vitals = Vitals(ledger, calendar)
+        self.gossip = Gossip(run, ledger, peers, board, presence, vitals)
         stages = Stages(ledger, compute, mirror.roster)
-        self.parts = Parts(settings, ledger, mirror, board, presence, self.gossip, stages, calendar)
+        self.parts = Parts(settings, ledger, mirror, board, presence, self.gossip, stages, vitals.calendar)
         self.sites = SiteDesk(self.parts, compute)
         self.studies = StudyDesk(self.parts, compute)
         self.network = NetworkDesk(self.parts)

@@ -279,7 +279,7 @@ class SiteHealth(Wire, frozen=True):
     """
 
     site: str
-    state: Literal["online", "stuck", "offline", "withdrawn"]
+    state: Literal["online", "stuck", "offline", "withdrawn", "revoked"]
     rows: int
     extract_date: str | None
     silent_s: float | None
@@ -304,6 +304,12 @@ class Revocation(Wire, frozen=True):
     reason: Sentence = ""
 
 
+class Revoked(Wire, frozen=True):
+    """The serial numbers of all the certificates that are refused."""
+
+    serials: tuple[str, ...]
+
+
 class Export(Wire, frozen=True):
     """One line of a study's export log."""
 
@@ -318,7 +324,10 @@ class Exports(Wire, frozen=True):
 
 
 class Health(Wire, frozen=True):
-    """Sent only by a coordinator that has just reached a majority; any other answers 503."""
+    """Sent only by a coordinator that has just reached a majority; any other answers 503.
+
+    `sick` names each coordinator that the network cannot count on, with the reason.
+    """
 
     coordinator: str
     release: str
@@ -326,6 +335,7 @@ class Health(Wire, frozen=True):
     reachable: tuple[str, ...]
     sites_online: int
     pending_studies: int
+    sick: dict[str, str] = {}
 
 
 class Done(Wire, frozen=True):
@@ -396,8 +406,11 @@ SITES = Route("sites", "GET", "/v1/sites", _READERS, "Each site's size and healt
 
 REVOKE = Route("revoke", "POST", "/v1/revocations", ("operator",),
                "Refuse certificates, on open connections too.", Revocation)
+REVOKED = Route("revoked", "GET", "/v1/revocations", ("operator",), "What is refused.", None, Revoked)
 HEALTH = Route("health", "GET", "/v1/health", (*_READERS, "site", "coordinator"),
-               "Whether this coordinator can serve.", None, Health)
+               "Whether this coordinator can serve. A sick one answers 503.", None, Health)
+COORDINATORS = Route("coordinators", "GET", "/v1/coordinators", HEALTH.roles,
+                     "As health, but a sick coordinator answers too if it can serve.", None, Health)
 PING = Route("ping", "GET", "/v1/ping", (*_READERS, "site", "coordinator"),
              "Whether this coordinator believes that it can serve. It asks nobody, so it is quick.")
 METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prometheus metrics.", None, str)

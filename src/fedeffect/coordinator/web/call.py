@@ -25,6 +25,8 @@ FILE = {"Content-Type": "application/octet-stream"}
 class Call:
     request: web.Request
     caller: Identity
+    serial: str
+    """Of the caller's certificate."""
 
     @property
     def study(self) -> str:

@@ -85,12 +85,12 @@ class Door:
                 # It sat here while this coordinator was paused, and may have been overtaken since.
                 raise ConnectionError("the caller has gone")
         self._require_standing(held)
-        reply = await handler(Call(request, held.identity))
+        reply = await handler(Call(request, held.identity, held.serial))
         self._require_standing(held)
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
         if held.identity.role == "site":
             response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.2f}"
-        if self._gossip.name in self._gossip.slow_disks():
+        if self._gossip.name in self._gossip.lagging():
             response.headers[api.SLOW_HEADER] = "disk"
         return response
 
@@ -105,7 +105,7 @@ class Door:
     def _require_standing(self, held: pki.Credential) -> None:
         if self._is_revoked(held):
             raise Denied(403, f"The certificate of {held.identity.name} has been revoked.")
-        if held.expires < time.time():
+        if held.expires < self._gossip.vitals.calendar():
             raise Denied(403, f"The certificate of {held.identity.name} has expired. Renew it.")
 
     def _is_revoked(self, held: pki.Credential) -> bool:

@@ -49,6 +49,8 @@ class Handlers:
             api.COLUMNS: lambda _: self._network.columns(),
             api.SITES: lambda _: self._network.sites(),
             api.HEALTH: lambda _: self._network.health(),
+            api.COORDINATORS: lambda _: self._network.coordinators(),
+            api.REVOKED: lambda _: self._network.revoked(),
             api.PING: self._ping,
             api.METRICS: self._prometheus,
         }
@@ -69,7 +71,9 @@ class Handlers:
         }
 
     async def _register(self, call: Call) -> api.Registered:
-        return await self._sites.register(call.caller.name, await call.body(api.Registration))
+        registered = await self._sites.register(call.caller.name, await call.body(api.Registration))
+        await self._network.note_certificate(call.caller.name, call.serial)
+        return registered
 
     async def _enquire(self, call: Call) -> api.Received:
         return await self._sites.received(call.caller.name, await call.body(api.Enquiry))

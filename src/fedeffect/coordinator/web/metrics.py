@@ -32,6 +32,10 @@ class Metrics:
                 "Coordinators heard, this one included.",
                 lambda: len(parts.gossip.alive()),
             ),
+            "coordinators_sick": (
+                "Coordinators that the network cannot count on.",
+                lambda: len(parts.gossip.vitals.sick()),
+            ),
             "ledger_epoch": ("Grows when a coordinator rejoins.", lambda: parts.ledger.status().epoch),
             "sites": ("Sites in the network.", lambda: len(mirror.roster.members())),
             "sites_online": ("Sites heard in the last few seconds.", coordinator.network.sites_online),

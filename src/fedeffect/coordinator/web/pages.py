@@ -34,7 +34,7 @@ class Pages:
         return _page(pages.queue_page(listing, state).encode())
 
     async def _sites(self, _: Call) -> web.Response:
-        sites, health = await self._network.sites(), await self._network.health()
+        sites, health = await self._network.sites(), await self._network.coordinators()
         return _page(pages.sites_page(sites, health).encode())
 
     async def _columns(self, _: Call) -> web.Response:

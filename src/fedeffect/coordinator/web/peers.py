@@ -39,7 +39,7 @@ class HttpPeers:
             async with self._session.post(url, data=data, timeout=timeout, raise_for_status=True) as response:
                 return msgspec.json.decode(await response.read(), type=kind)
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
-            raise Unavailable(f"{url}: {error!r}") from error
+            raise Unavailable(str(error) or type(error).__name__) from error
 
 
 def peer_handlers(gossip: Gossip) -> dict[Route, Handler]:

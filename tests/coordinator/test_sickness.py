@@ -1,0 +1,64 @@
+"""Health names whoever is sick, and one wrong calendar misleads nobody. All times here are virtual."""
+
+import asyncio
+
+import pytest
+
+from fedeffect.ledger import Unavailable
+from fedeffect.wire import api
+from tests.simulation.loop import now
+
+SITES = {"s1": {"rows": 100}, "s2": {"rows": 100}}
+
+
+def break_arbiter(machine):
+    machine.arbiter_broken = True
+    machine.run.arbiter_killed.set()
+
+
+def set_clock_ahead(machine):
+    machine.run.coordinator.gossip.vitals._calendar = lambda: 1e9 + now() + 400 * 86_400
+
+
+@pytest.mark.parametrize(
+    ("strike", "words"),
+    [
+        (break_arbiter, "arbiter cannot start"),
+        (lambda machine: machine.vanish(), "data folder has gone"),
+        (lambda machine: setattr(machine, "full", True), "full"),
+        (set_clock_ahead, "400 days ahead"),
+        (lambda machine: machine.crash(), "cannot be reached"),
+    ],
+)
+def test_the_others_name_a_sick_coordinator_and_carry_on(simulated, strike, words):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        victim, *others = net.world.machines.values()
+        for machine in net.world.machines.values():
+            machine.run.coordinator.gossip.vitals._calendar = lambda: 1e9 + now()
+        strike(victim)
+        await asyncio.sleep(5)
+        for machine in others:
+            sick = (await machine.run.coordinator.network.health()).sick
+            assert list(sick) == [victim.name]
+            assert words in sick[victim.name]
+        if victim.run:
+            assert abs(victim.run.coordinator.parts.calendar() - 1e9 - now()) < 1
+            with pytest.raises(Unavailable, match=words):
+                await victim.run.coordinator.network.health()
+        assert (await net.analyst.until(await net.analyst.submit("k"), within_s=10)).state == "published"
+
+
+def test_a_site_shows_as_revoked_until_it_registers_with_another_certificate(simulated):
+    @simulated
+    async def _(net):
+        async def states():
+            return [site.state for site in (await net.analyst.call(lambda c: c.network.sites())).sites]
+
+        await net.start(SITES)
+        await net.analyst.call(lambda c: c.network.note_certificate("s1", "a1"))
+        await net.analyst.call(lambda c: c.network.revoke(api.Revocation(serials=("a1",)), "olu"))
+        assert await states() == ["revoked", "online"]
+        await net.analyst.call(lambda c: c.network.note_certificate("s1", "b2"))
+        assert await states() == ["online", "online"]
