@@ -2,7 +2,8 @@
 
 import asyncio
 
-from fedeffect.coordinator import receipts
+from fedeffect.console import wording
+from fedeffect.coordinator import delays, receipts
 from fedeffect.wire import api
 from tests.coordinator.toy import COLUMNS, Analyst
 
@@ -73,3 +74,19 @@ def test_status_says_why_a_site_is_stuck(simulated):
         await asyncio.sleep(1)
         sites = (await net.analyst.call(lambda c: c.network.sites())).sites
         assert [(s.state, s.reason) for s in sites] == [("stuck", "Its disk is full."), ("online", None)]
+
+
+def test_a_slow_study_says_which_sites_it_waits_for_and_why(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES | {"c": {"rows": 100, "took_s": 100}, "d": {"rows": 1}})
+        net.sites["a"].stop()
+        net.sites["b"].holds = True
+        study = await net.analyst.submit("k")
+        await asyncio.sleep(delays.SLOW_S + 1)
+        status = await net.analyst.status(study)
+        assert status.progress.delays == {"a": "offline", "b": "held", "c": "computing"}
+        assert wording.awaited(status) == ["a (offline)", "b (holding it for approval)", "c (computing)"]
+        (metric,) = delays.SlowStudies(net.driver_of(study).run.coordinator.parts).collect()
+        labels = {"study": study, "round": "1", "step": "profile", "site": "a", "why": "offline"}
+        assert (metric.samples[0].labels, len(metric.samples)) == (labels, 3)

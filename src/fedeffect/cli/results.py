@@ -75,7 +75,7 @@ def _unpublished(status: Status) -> Iterator[RenderableType]:
         answers = f": {progress.answered:,} of {progress.asked:,} sites have answered" * bool(progress.asked)
         yield f"{wording.step_name(progress.step)}{answers}."
     if status.state == "pending" and status.waiting_for:
-        yield f"Waiting for {some_of(status.waiting_for, 20)}."
+        yield f"Waiting for {some_of(wording.awaited(status), 20)}."
 
 
 def _counts(counts: Sequence[SiteCount]) -> Table:

@@ -17,6 +17,8 @@ from fedeffect.console.wording import count
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import State
 
+MOST_PENDING = 10
+
 
 @click.command()
 @options.study_file
@@ -150,8 +152,13 @@ def status(home: Path, as_json: bool) -> None:
     """Show the health of the coordinators and the sites. Exits with 3 unless a majority answers."""
     with Client(home) as client:
         health, sites = client.health(), client.sites()
+        oldest = [*client.studies(state="pending")][: -MOST_PENDING - 1 : -1]
     if as_json:
-        return options.print_json({"health": health, "sites": sites})
+        return options.print_json({"health": health, "sites": sites, "oldest_pending": oldest})
+    waits = [
+        (s.study, s.owner, str(s.progress.round or "") if s.progress else "", wording.standing(s))
+        for s in oldest
+    ]
     rows = (
         (s.site, state_cell(s.state), count(s.rows), s.extract_date or "", wording.workload(s))
         for s in sorted(sites, key=lambda site: site.state != "online")
@@ -161,4 +168,5 @@ def status(home: Path, as_json: bool) -> None:
         f"\n{health.sites_online:,} of {len(sites):,} sites are online, and {len(health.reachable)} of "
         f"{health.replicas} coordinators. Pending studies: {health.pending_studies:,}.",
         *(text(f"Coordinator {name} is sick: {why}.", "bold red") for name, why in health.sick.items()),
+        *[table(["Oldest pending", "Analyst", ">Round", "Now"], waits)] * bool(waits),
     )

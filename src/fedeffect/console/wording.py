@@ -189,11 +189,30 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     yield "Allowance for the models' bias", number(estimate.bias_allowance, places)
 
 
+_DELAYS = {
+    "stuck": "stuck on a fault",
+    "offline": "offline",
+    "held": "holding it for approval",
+    "outdated": "in need of upgrading",
+    "withdrawn": "withdrawn",
+    "queued": "busy with other studies",
+    "computing": "computing",
+    "sending": "sending its answer",
+}
+
+
+def awaited(status: "Status") -> list[str]:
+    """The sites that a study waits for, each with the cause. Those that need a person come first."""
+    delays = status.progress.delays if status.progress else {}
+    known = [f"{site} ({words})" for why, words in _DELAYS.items() for site in delays if delays[site] == why]
+    return [*known, *(site for site in status.waiting_for if site not in delays)]
+
+
 def standing(status: "Status") -> str:
     """What a list of studies says beside a study's state."""
     if status.state == "pending":
         step = step_name(status.progress.step if status.progress else "queued")
-        return step + (f"; waiting for {some_of(status.waiting_for, 3)}" if status.waiting_for else "")
+        return step + (f"; waiting for {some_of(awaited(status), 3)}" if status.waiting_for else "")
     if status.state != "published":
         return status.reason or ""
     if status.dry_run:

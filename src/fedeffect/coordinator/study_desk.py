@@ -8,6 +8,7 @@ import msgspec
 
 from fedeffect.coordinator import records
 from fedeffect.coordinator.compute import Compute
+from fedeffect.coordinator.delays import delays
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.records import Roll, Stage, Submitted
@@ -150,7 +151,11 @@ class StudyDesk:
             return tuple(sorted(sites)), api.Progress(step="queued", asked=len(sites))
         round, answered = live.stage.round, len(live.answers)
         progress = api.Progress(
-            step=round.step, round=round.number, answered=answered, asked=answered + len(live.silent)
+            step=round.step,
+            round=round.number,
+            answered=answered,
+            asked=answered + len(live.silent),
+            delays=delays(self._parts, live),
         )
         return tuple(sorted(live.silent)), progress
 

@@ -11,6 +11,7 @@ from msgspec import Meta
 
 Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
+Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
 Trouble = Literal["table", "disk_full", "disk", "policy"]
 
 PROTOCOL = 3
@@ -26,6 +27,7 @@ MAX_SITES = 5000
 MAX_COLUMNS = 10_000
 MAX_PENDING_STUDIES = 1000
 MAX_PENDING_STUDIES_EACH = 400
+MAX_DELAYS = 20
 MAX_TASKS = 256
 MAX_HELD_TASKS = 1000
 PAGE, MAX_PAGE = 50, 500
@@ -209,12 +211,16 @@ class Submission(Wire, frozen=True):
 
 
 class Progress(Wire, frozen=True):
-    """Where a pending study is. `step` is "queued" until its first round opens."""
+    """Where a pending study is. `step` is "queued" until its first round opens.
+
+    `delays` says why each site has not answered the round, for the largest `MAX_DELAYS` that have not.
+    """
 
     step: str
     round: int = 0
     answered: int = 0
     asked: int = 0
+    delays: dict[str, Delay] = {}
 
 
 class SiteCount(Wire, frozen=True):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 
+from fedeffect.coordinator.delays import SlowStudies
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.waiting import now
 
@@ -20,6 +21,7 @@ class Metrics:
         )
         parts = coordinator.parts
         mirror = parts.mirror
+        registry.register(SlowStudies(parts))
 
         def oldest_pending_s() -> float:
             return max(
