@@ -55,7 +55,12 @@ SOUND = {"patient_id": N, "age": 20 + N % 80, "drug": N % 2, "ward": np.where(N 
 
 
 def test_a_sound_table_has_no_findings(check):
-    assert check(SOUND) == []
+    assert check(SOUND | {"day": N.astype("M8[D]"), "month": [f"{1 + n % 12:02}" for n in N]}) == []
+
+
+def test_many_rows_of_a_few_patients_are_too_few(check):
+    (finding,) = check(SOUND | {"patient_id": N % 20})
+    assert (finding.severity, "11 patients" in finding.message) == ("error", True)
 
 
 @pytest.mark.parametrize(

@@ -152,7 +152,7 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
     yield "With treatment", interval(estimate.arms.treated.outcome, places)
     yield "Without treatment", interval(estimate.arms.control.outcome, places)
-    yield "Patients", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
+    yield "Patient records", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
     if estimate.estimands.risk_ratio:
         yield "Risk ratio", interval(estimate.estimands.risk_ratio)
     if estimate.survival:
@@ -183,7 +183,7 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
         yield name, f"{number(needed.estimate)} ({number(needed.low)} to {most})"
     for name, arm in (("Treated", estimate.arms.treated), ("Control", estimate.arms.control)):
         events = "" if arm.events is None else f", with {plural(arm.events, 'event')}"
-        yield f"{name} patients", count(arm.rows) + events
+        yield f"{name} records", count(arm.rows) + events
     places = decimals(estimate.face_value) + 1
     yield "Standard error from sampling", number(estimate.standard_error, places)
     yield "Allowance for the models' bias", number(estimate.bias_allowance, places)

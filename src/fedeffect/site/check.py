@@ -1,5 +1,6 @@
 """Tells a hospital what is wrong with its table and policy before it joins. Nothing here leaves the site."""
 
+import re
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from fedeffect.estimation.cohort.selection import first_rows
 from fedeffect.site.home import SiteHome
 from fedeffect.site.policy import Policy, PolicyError
 from fedeffect.site.tables.snapshots import Snapshots
@@ -18,7 +20,7 @@ from fedeffect.site.tables.source import TableError
 from fedeffect.site.workspaces import threads
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import Labels, Table
+from fedeffect.study.table import Labels, Table, spans
 from fedeffect.wire.home import HomeError
 
 SAMPLE_ROWS = 200_000
@@ -50,11 +52,10 @@ def check_table(path: Path) -> list[Finding]:
 
 def findings(table: Table, policy: Policy) -> Iterator[Finding]:
     allowed = [column for column in sorted(table.kinds) if policy.columns.roles(column)]
-    size = (
-        f"The table has {table.rows:,} rows and {len(table.kinds)} columns; the policy allows {len(allowed)}."
-    )
-    yield Finding("note", None, size)
-    if table.rows < 2 * policy.release.min_cell:
+    patients = sum(np.count_nonzero(first_rows(table.keys(*span))) for span in spans(table))
+    size = f"{table.rows:,} rows of {patients:,} patients, and {len(table.kinds)} columns"
+    yield Finding("note", None, f"The table has {size}; the policy allows {len(allowed)}.")
+    if patients < 2 * policy.release.min_cell:
         yield Finding(
             "error", None, f"A study needs at least {policy.release.min_cell} patients in each arm."
         )
@@ -71,8 +72,10 @@ def findings(table: Table, policy: Policy) -> Iterator[Finding]:
             problem: str | None = "It is blank in every row."
         elif isinstance(values, Labels):
             problem = _text_problem(values)
-        else:
+        elif table.kinds[column] == "number":
             problem = _number_problem(values[~np.isnan(values)])
+        else:
+            continue
         if problem:
             yield Finding("warning", column, problem)
 
@@ -80,7 +83,8 @@ def findings(table: Table, policy: Policy) -> Iterator[Finding]:
 def _text_problem(values: Labels) -> str | None:
     counts = np.bincount(values.codes[values.codes >= 0], minlength=len(values.levels))
     numeric = pc.match_substring_regex(pa.array(values.levels, pa.string()), r"^[-+]?\d+([.,]\d+)?$")
-    if counts[numeric.to_numpy(zero_copy_only=False)].sum() > 0.9 * counts.sum():
+    is_padded = any(re.match(r"0\d", level) for level in values.levels)
+    if not is_padded and counts[numeric.to_numpy(zero_copy_only=False)].sum() > 0.9 * counts.sum():
         return (
             "It is nearly all numbers, but is read as text, so studies will treat it as categories. "
             "If it is a measurement, remove entries such as '<5' or 'pending', or declare them blank."
