@@ -79,6 +79,14 @@ def test_a_timestamp_is_compared_on_its_own_clock_to_the_second(tmp_path, zone):
     assert matches(table, "when BETWEEN '1960-02-03' AND '1960-02-03 12:05'") == 1
 
 
+def test_a_date_can_be_a_code_for_missing(tmp_path):
+    expected = from_parquet(tmp_path, [*DAYS, None]).version
+    for source in (from_csv, from_parquet):
+        assert (
+            source(tmp_path, [*DAYS, dt.date.max], missing=("9999-12-31", "0000-00-00")).version == expected
+        )
+
+
 def test_a_time_of_day_is_its_hours(tmp_path):
     table = from_parquet(tmp_path, [dt.time(0), dt.time(8, 30), dt.time(13, 15), None])
     assert sorted(np.nan_to_num(table.read("when", 0, 4), nan=-1)) == [-1, 0, 8.5, 13.25]

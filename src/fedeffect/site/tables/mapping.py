@@ -37,6 +37,7 @@ class MappedSource:
         self._blanks = pa.array(blanks)
         self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(_CODE, blank)])
         self._blank_numbers = [float(blank) for blank in blanks if re.fullmatch(_CODE, blank)]
+        self._blank_dates = moments.dates_among(blanks)
         self._text = set(map(fold, source.text))
         self._codes = {fold(name): codes for name, codes in source.codes.items()}
         self._scale = {fold(name): factor for name, factor in source.scale.items()}
@@ -138,7 +139,7 @@ class MappedSource:
         elif name in self._text or not tally:
             return self._folded(cells)
         elif moments.is_moment(cells.type):
-            cells = moments.from_typed(cells)
+            cells = self._blanked_moments(moments.from_typed(cells))
         else:
             cells = self._blanked(cells) if is_number(cells.type) else self._inferred(name, cells, tally)
         if name in self._scale:
@@ -184,6 +185,12 @@ class MappedSource:
         rounded = to_precision(numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
         is_code = np.isin(rounded, to_precision(np.array(self._blank_numbers)))
         return pc.if_else(is_code, None, numbers) if is_code.any() else numbers
+
+    def _blanked_moments(self, cells: Any) -> Any:
+        """So is a date such as 9999-12-31."""
+        if cells.type != moments.DATE or not len(self._blank_dates):
+            return cells
+        return pc.if_else(pc.is_in(cells, self._blank_dates), None, cells)
 
     def _recoded(self, name: str, cells: Any) -> Any:
         codes = self._codes[name]

@@ -4,6 +4,9 @@ A date comes out as a timestamp with no zone, and a time of day as the duration 
 """
 
 import re
+from collections.abc import Iterable
+from contextlib import suppress
+from datetime import datetime
 from typing import Any
 
 import pyarrow as pa
@@ -71,6 +74,15 @@ def from_text(texts: Any, order: str | None) -> Any:
     moments = pc.utf8_rtrim(texts, " apm").cast(DATE)
     afternoon = pc.and_(pc.ends_with(texts, "pm"), pc.less(pc.hour(moments), 12))
     return pc.if_else(afternoon, pc.add(moments, pa.scalar(12 * 3600, pa.duration("s"))), moments)
+
+
+def dates_among(texts: Iterable[str]) -> Any:
+    dates = []
+    for text in texts:
+        if re.match(r"\d{4}-", text):
+            with suppress(ValueError):
+                dates.append(datetime.fromisoformat(text))
+    return pa.array(dates, DATE)
 
 
 def as_text(cells: Any) -> Any:
