@@ -69,6 +69,20 @@ def test_studies_that_wait_for_an_offline_site_hold_no_place(simulated):
         assert (await net.analyst.until(study, within_s=10)).state == "published"
 
 
+def test_the_backlog_of_a_site_that_returns_keeps_no_new_study_queued(simulated):
+    @simulated
+    async def _(net):
+        await net.start(TWO | {"s3": {"rows": 500, "took_s": 2}}, running_studies=2)
+        net.sites["s3"].stop()
+        for seed in range(8):
+            await net.analyst.submit(f"k{seed}", seed=seed)
+        await asyncio.sleep(20)
+        net.sites["s3"].start()
+        await asyncio.sleep(2)
+        study = await (bob := Analyst(net.world, "bob")).submit("k")
+        await bob.until(study, lambda status: status.progress.step != "queued", within_s=1)
+
+
 def test_a_full_queue_refuses_new_studies_but_not_a_retry(simulated, monkeypatch):
     monkeypatch.setattr(api, "MAX_PENDING_STUDIES_EACH", 2)
     monkeypatch.setattr(api, "MAX_PENDING_STUDIES", 3)

@@ -1,7 +1,8 @@
 """Which queued studies may start.
 
 Running everything at once would make every study as slow as the last, and fill the sites' disks with
-working files. A study that only waits (for an offline site, or for `wait_s`) holds no place.
+working files. A study gives its place up for good once it only waits (for an offline site, a straggler or
+`wait_s`), so the backlog of a site that returns keeps no new study out.
 """
 
 from collections import Counter, deque

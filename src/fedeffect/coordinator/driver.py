@@ -85,7 +85,6 @@ class Driver:
         queued, running, slow = [], [], parts.presence.slow_sites(time)
         for live in parts.mirror.live.values():
             action: Action | None = None
-            holds_place = not live.published
             if not parts.mirror.is_current(live):
                 pass
             elif live.published and live.stage.format < PROTOCOL:
@@ -99,10 +98,10 @@ class Driver:
                 action = self._after_publishing(live, time)
             elif not self._expects_more(live, time):
                 action = self._at_end_of_round(live, time)
-                holds_place = action is not None
+                live.has_place &= action is not None
             if action is not None:
                 due.append((live, action))
-            if holds_place:
+            if live.has_place:
                 running.append(live.submitted.owner)
         queued.sort(key=lambda live: (not live.submitted.dry_run, live.submitted.place))
         line = ((live.id, live.submitted.owner) for live in queued)

@@ -32,12 +32,14 @@ class Live:
         self.pace = Pace(
             task_name(id, stage.round.number if stage.round else 0), asked, self.rule.wait_s, now
         )
+        self.has_place = not self.published
         self._counted = frozenset(self.answers)
         self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 
     def follow(self, before: "Live") -> None:
         """Keep what this coordinator timed of the stage before."""
         self.born = min(self.born, before.born)
+        self.has_place &= before.has_place
         if self.key == before.key:
             self.pace = before.pace
 

@@ -77,7 +77,7 @@ class Seat(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     pin: str | None = None
     answer: Answer | None = None
     table_rows: int = 0
-    """0 where `rows` is not known to be less."""
+    """Its whole table's, for as long as `rows` is only a bound."""
 
 
 Seats = dict[str, Seat]

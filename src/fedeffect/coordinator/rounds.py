@@ -90,9 +90,8 @@ def close(seats: Seats, answers: Mapping[str, Answer], extract_dates: Mapping[st
         if (answer := answers.get(site)) is None:
             closed[site] = replace(seat, answer=None)
             continue
-        rows = seat.rows if answer.cohort_rows is None else answer.cohort_rows
         date = seat.extract_date if seat.pin else extract_dates.get(site, seat.extract_date)
-        closed[site] = Seat(rows, date, seat.pin or answer.pin, answer)
+        closed[site] = Seat(_cohort_rows(seat, answer), date, seat.pin or answer.pin, answer)
     return closed
 
 
@@ -115,8 +114,17 @@ def bystanders(seats: Seats, outdated: Collection[str] = ()) -> list[Bystander]:
 
 
 def _rows(seats: Seats, answers: Mapping[str, Answer]) -> dict[str, int]:
-    known = {site: a.cohort_rows for site, a in answers.items() if a.cohort_rows is not None}
-    return {site: known.get(site, seat.rows) for site, seat in seats.items()}
+    return {site: _cohort_rows(seat, answers.get(site)) for site, seat in seats.items()}
+
+
+def _cohort_rows(seat: Seat, answer: Answer | None) -> int:
+    """A site that cannot tell its cohort may code its columns otherwise, which would make its bound false."""
+    if answer is not None and answer.cohort_rows is not None:
+        return answer.cohort_rows
+    is_unsound = (
+        answer is not None and answer.refusal is not None and answer.refusal.status == "not_estimable"
+    )
+    return max(seat.rows, seat.table_rows) if is_unsound else seat.rows
 
 
 def _share(part: int, whole: int) -> float:

@@ -160,10 +160,11 @@ class StudyDesk:
         return tuple(sorted(live.silent)), progress
 
     async def _queue(self, id: str, owner: str, study: Study, dry_run: bool) -> None:
-        seats = self._mirror.roster.seats()
-        if not seats:
+        roster = self._mirror.roster
+        if not roster.members():
             raise Denied(409, "No site has joined the network yet.")
-        check_columns(study.question(), self._mirror.roster.columns.catalog)
+        check_columns(study.question(), roster.columns.catalog)
+        seats = roster.seats(study.question())
         check_sites(study.coverage, seats)
         await self._compute.first(study.question())
         definition = canonical_json(study)

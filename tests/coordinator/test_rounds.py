@@ -1,0 +1,23 @@
+"""What a site counts for in the coverage rule while its cohort's size is unknown."""
+
+import pytest
+
+from fedeffect.coordinator import rounds
+from fedeffect.coordinator.records import Answer, Round, Seat
+from fedeffect.study.model import Coverage
+from fedeffect.wire.api import Refusal
+
+SCORE = Round(5, "score", "request", "memo", None, True)
+RULE = Coverage(min_patient_share=0.9, wait_s=0)
+SEATS = {"heard": Seat(1000), "other": Seat(50, table_rows=9000)}
+HEARD = {"heard": Answer(summary="hash", cohort_rows=1000)}
+
+
+@pytest.mark.parametrize(
+    ("status", "action", "rows"),
+    [(None, "close", 50), ("declined", "close", 50), ("not_estimable", "fail", 9000)],
+)
+def test_a_site_counts_at_its_bound_unless_its_coding_is_in_doubt(status, action, rows):
+    answers = HEARD | ({"other": Answer(refusal=Refusal(status=status, reason="No."))} if status else {})
+    assert rounds.decide(RULE, SCORE, SEATS, answers, 1).action == action
+    assert [site.rows for site in rounds.bystanders(rounds.close(SEATS, answers, {}))] == [rows]
