@@ -26,10 +26,12 @@ Only the last was built. The search is the hard part, since any smooth tail hold
 cliff. Past a smooth tail's empty stretch, as many patients again hold about 2.5 times one treated patient's worth, so 16 of them come by
 chance (2.5 / 3.5)^16 = 0.5% of the time, and the stretch is then short. Past a rule there are hundreds. Running the same test along
 the fitted propensity finds combinations, with no search of its own. A site of 100 rows can show no cliff, so there the pooled model is
-believed if it all but closes an arm to 5% of patients.
+believed if it all but closes an arm to 15% of patients.
 
 Our first version counted rows. A patient with four rows, all untreated, then made a cliff of a smooth tail; the test of repeated
-patients caught it.
+patients caught it. It also looked as far past the stretch as the stretch was long, and believed the model at 5%. In `poor-overlap` a
+third of a site can lie in a smooth tail, so the look reached the middle of the cohort, and intervals were 2.4 times the oracle's
+width where they had been 1.3. The look now ends where 100 of the arm would usually be.
 
 ## Measured
 

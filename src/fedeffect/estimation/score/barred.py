@@ -28,7 +28,8 @@ SAMPLE_ROWS = 32768
 _BINS, _SHIFT = 256, 4  # of a number, which has one more for a blank
 _EDGES = expit((np.arange(1, _BINS) - _BINS // 2) / 8)  # between the propensity's bins
 _CLIFF, _PER_EXCEPTION = 16, 10  # patients of the arm just past a closed end, and more for each within it
-_CLIPPED_SHARE = 0.05
+_BESIDE = 100  # "just past" takes in no more rows than would usually hold so many of the arm
+_CLIPPED_SHARE = 0.15
 _COMMON_LEVEL, _SURELY_CLOSED = 0.02, 100
 FURTHEST = 4.0  # standard deviations from its mean, for the mean of a continuous outcome
 
@@ -152,9 +153,10 @@ def _closed_ends(counts: Counts, least: Floats, clipped: Mask | None = None) -> 
             last = int(shortfall.argmax())
             if shortfall[last] <= 0 or rows[last] == rows[-1]:
                 continue
-            past = min(int(rows.searchsorted(2 * rows[last])), len(rows) - 1)
-            beside = (inside[past] - inside[last]) * rows[last] / (rows[past] - rows[last])
+            window = min(rows[last], _BESIDE * rows[-1] / max(inside[-1], 1))
+            past = min(int(rows.searchsorted(rows[last] + window)), len(rows) - 1)
+            beside = (inside[past] - inside[last]) * window / (rows[past] - rows[last])
             unlikely = clipped is not None and clipped[arm] and step == 2 * arm - 1
-            if unlikely or beside >= _CLIFF + _PER_EXCEPTION * inside[last]:
+            if unlikely or beside >= _CLIFF + _PER_EXCEPTION * inside[last] * window / rows[last]:
                 closed[arm, ::step][: last + 1] = True
     return closed
