@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from fedeffect.console.spellings import Spellings, is_distinctive, letters
 from fedeffect.estimation.estimate.types import Estimate
 
 T = TypeVar("T")
@@ -14,6 +15,7 @@ _NAME_FIELDS = {"site", "sites", "omitted", "required", "waiting_for", "extract_
 _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
 _NUMBER_FIELDS = {"weights"}
+_QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
 
 
 class Pseudonyms:
@@ -25,18 +27,11 @@ class Pseudonyms:
     def __init__(self, estimate: Estimate) -> None:
         by_size = sorted(estimate.sites, key=lambda site: -(site.rows or site.expected_rows or 0))
         self._aliases = {site.site: f"Site {rank}" for rank, site in enumerate(by_size, start=1)}
-        self._loose = {_letters(name): alias for name, alias in self._aliases.items()}
-        names = sorted(self._aliases, key=len, reverse=True)
         # Our sentences quote a name. Bare, "7" or "a" is more likely a count or an article.
-        words = [name for name in names if len(_letters(name)) > 1 and not _letters(name).isdigit()]
-        quoted = "'(?P<quoted>{})'".format("|".join(map(re.escape, names)))
-        as_written = "|".join(map(re.escape, words)) or "(?!)"
-        any_spelling = (
-            "|".join(r"[\W_]{0,2}".join(map(re.escape, _letters(name))) for name in words) or "(?!)"
+        self._spellings = Spellings(
+            [name for name in self._aliases if len(letters(name)) > 1 and not letters(name).isdigit()]
         )
-        as_a_level = f"(?<== )(?i:{any_spelling})"  # "country = uk"; levels are in lower case
-        self._in_sentences = re.compile(rf"{quoted}|(?<![^\W_])(?:{as_written}|{as_a_level})(?![^\W_])")
-        self._in_free_text = re.compile(rf"{quoted}|(?<![^\W_])(?i:{any_spelling})(?![^\W_])")
+        self._quoted = re.compile("'({})'".format("|".join(map(re.escape, self._aliases))))
         self._text = cache(self._text)  # type: ignore[method-assign]
 
     def apply(self, value: T, field: str = "") -> T:
@@ -58,14 +53,20 @@ class Pseudonyms:
     def _text(self, text: str, field: str) -> str:
         if field in _NAME_FIELDS:
             return self._aliases.get(text, "another site")
-        pattern = self._in_sentences if field in _SENTENCE_FIELDS else self._in_free_text
-        return pattern.sub(self._alias, text)
+        parts = self._quoted.split(text)
+        parts[1::2] = [self._aliases[name] for name in parts[1::2]]
+        parts[::2] = [self._bare(part, field in _SENTENCE_FIELDS) for part in parts[::2]]
+        return "".join(parts)
 
-    def _alias(self, match: re.Match[str]) -> str:
-        name = match["quoted"] or match[0]
-        return self._aliases.get(name) or self._loose.get(_letters(name), "a site")
+    def _bare(self, text: str, is_sentence: bool) -> str:
+        """In our own sentences, a short name in another spelling is an ordinary word, such as "it" for IT.
 
-
-def _letters(name: str) -> str:
-    """What is left of "St. Mary's" and of "st_marys" alike."""
-    return "".join(filter(str.isalnum, name)).lower()
+        That is not so within quotation marks, which hold the analyst's words, or in "country = it".
+        """
+        quotations = [match.span() for match in _QUOTATION.finditer(text)]
+        for start, stop, name in reversed(list(self._spellings.find(text))):
+            is_theirs = text.endswith("= ", 0, start) or any(low < start < high for low, high in quotations)
+            if not is_sentence or is_theirs or is_distinctive(name) or text[start:stop] == name:
+                exact = self._aliases.get(text[start:stop])
+                text = text[:start] + (exact or self._aliases[name]) + text[stop:]
+        return text
