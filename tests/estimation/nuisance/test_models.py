@@ -8,6 +8,7 @@ from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.terms import directions_of
+from fedeffect.estimation.protocol import Limits
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
     gauged,
@@ -79,7 +80,7 @@ def test_a_few_strong_terms_call_for_little_allowance_and_a_crowd_of_faint_ones_
 
 def test_the_allowance_is_slight_where_confounding_is_linear():
     sites = make_sites([6000, 6000])
-    left = gauged(share(problem(), sites).message, sites["site 0"])[1]
+    left = gauged(share(problem(), sites, limits=Limits(mu=np.inf)).message, sites["site 0"])[1]
     assert not left.error.any()
     assert abs(left.overlooked.mean()) < 0.3 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
 

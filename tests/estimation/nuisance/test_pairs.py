@@ -11,7 +11,7 @@ from tests.estimation.nuisance.network import checked_answer, make_site, make_si
 
 ROWS = 4000
 ROW = np.arange(ROWS)
-UNPROTECTED = Limits(min_cell=1)
+UNPROTECTED, UNTHINNED = Limits(min_cell=1), Limits(mu=np.inf)
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +26,7 @@ def sums(request, first, second, limits=None):
     codes, labels = site.all_rows.codes.copy(), site.all_rows.labels.copy()
     codes[6], codes[7], labels[0] = first, second, ROW % 2
     site = site.changed(codes=codes, labels=labels, treated=ROW % 2 == 1)
-    arrays = checked_answer(request, "a", site, limits).arrays
+    arrays = checked_answer(request, "a", site, limits or UNTHINNED).arrays
     start = triangle.entries(len(design.pooled[0]))
     curvature = triangle.square(arrays["factor"][start:], arrays["steps"][design.parts[1]])
     terms, columns = [design.terms[at] for at in design.pooled[1]], design.columns

@@ -16,7 +16,7 @@ from fedeffect.estimation.nuisance.search.choose import renew
 from fedeffect.estimation.nuisance.search.grow import additive
 from fedeffect.estimation.nuisance.search.offers import Scope
 from fedeffect.estimation.nuisance.terms import Atom, Columns, column, line, pack, product, unpack
-from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.features import Shape
 from tests.estimation.nuisance.network import (
     make_site,
@@ -50,7 +50,7 @@ def test_a_pocket_is_found_as_a_product_of_bumps():
     def pocket(x):
         return linear(x) + 2 * np.exp(-np.square(x[2:5] - [[0.5], [-0.4], [0]]).sum(axis=0))
 
-    shared = share(problem("identity"), make_sites([60_000], pocket, "identity"))
+    shared = share(problem("identity"), make_sites([60_000], pocket, "identity"), limits=Limits(mu=np.inf))
     best = Design.of(shared.message).learned[0]
     assert [(atom.source[0][0], atom.shape) for atom in best] == [(j, Shape.BUMP) for j in (2, 3, 4)]
     assert [atom.start / CODE_UNIT for atom in best] == pytest.approx([0.5, -0.4, 0], abs=0.1)

@@ -20,6 +20,7 @@ from fedeffect.estimation.cohort.description import (
 from fedeffect.estimation.cohort.sample import Sample
 from fedeffect.estimation.cohort.selection import STEPS, take_census
 from fedeffect.estimation.disclosure import MASKED, rounded
+from fedeffect.estimation.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part, Workspace
 from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
@@ -56,13 +57,15 @@ def answer(question: Question, table: Table, limits: Limits, workspace: Workspac
     census.check(limits)
     sample, arrays = Sample.of(question, table), layout.zeros(shapes(question))
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
-    arrays["sampled"][:] = rounded(len(sample.outcome), limits)
-    outcome = sample.outcome if question.outcome_type == "continuous" else sample.outcome[:0]
+    conditions = question.cohort, question.treatment, question.outcome
+    kept = is_kept(np.arange(len(sample.outcome)), IN_SHAPES, limits, conditions)
+    arrays["sampled"][:] = rounded(max(int(kept.sum()), limits.min_cell), limits)
+    outcome = sample.outcome[kept] if question.outcome_type == "continuous" else sample.outcome[:0]
     levels: _Levels = []
     cells, entries = [], 0
     for index, name in enumerate([*question.described, None]):
         workspace.checkpoint()
-        column, groups = describe(outcome if name is None else sample.read(name), limits)
+        column, groups = describe(outcome if name is None else sample.read(name)[kept], limits)
         arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.width
         arrays["quantiles"][index] = column.cuts or 0
         arrays["counts"][index] = column.blanks, column.levels.get("1", 0) * (column.kind == Kind.FLAG)

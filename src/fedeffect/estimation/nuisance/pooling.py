@@ -6,10 +6,11 @@ site later checks that step on its own rows.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.pooled import GradientNoise
 from fedeffect.estimation.nuisance.basis import SPARSE
 from fedeffect.estimation.nuisance.newton import Prior, Quadratic, factorise
 from fedeffect.estimation.nuisance.sparsity import sparse_variances
@@ -55,15 +56,19 @@ def combine(sites: Sequence[Expansion], prior: Prior) -> Expansion:
     return _sum(sites, trust)
 
 
-def minimise(pool: Expansion, prior: Prior, rows: int) -> Floats:
+def minimise(pool: Expansion, prior: Prior, rows: int, noise: GradientNoise) -> Floats:
     """(folds, terms), for a network of so many rows."""
     origin = np.zeros(len(pool.curvature))
     return _modes(
-        [Quadratic(origin, 0.0, b, pool.curvature, None) for b in pool.target], prior, pool.weight, rows
+        [Quadratic(origin, 0.0, b, pool.curvature, None) for b in pool.target],
+        prior,
+        pool.weight,
+        rows,
+        noise,
     )
 
 
-def step(pool: Expansion, prior: Prior, at: Floats, sites: Scores, rows: int) -> Floats:
+def step(pool: Expansion, prior: Prior, at: Floats, sites: Scores, rows: int, noise: GradientNoise) -> Floats:
     """Newton's step from `at`, with the pool's curvature enlarged to match the sites that sent scores.
 
     The pool may have missed cells that other sites have, so the more it is enlarged the more it is damped.
@@ -80,7 +85,11 @@ def step(pool: Expansion, prior: Prior, at: Floats, sites: Scores, rows: int) ->
     spare = None if sites.spare is None else int(dot(trust, sites.spare))
     folds = zip(at, losses.tolist(), scores, strict=True)
     return _modes(
-        [Quadratic(point, loss, score, curvature, spare) for point, loss, score in folds], prior, weight, rows
+        [Quadratic(point, loss, score, curvature, spare) for point, loss, score in folds],
+        prior,
+        weight,
+        rows,
+        noise,
     )
 
 
@@ -103,13 +112,22 @@ def departure(pool: Expansion, prior: Prior, sites: Scores) -> float:
     return float(each[middle] * pool.weight / dot(linalg.diagonal(pool.curvature), prior.variance))
 
 
-def _modes(folds: Sequence[Quadratic], prior: Prior, weight: float, rows: int) -> Floats:
+def _modes(
+    folds: Sequence[Quadratic], prior: Prior, weight: float, rows: int, noise: GradientNoise
+) -> Floats:
     """Each fold tunes its own penalties, so that they do not depend on the rows that it will score.
 
     Penalties that predict best shrink both models alike, and that is a bias. So they are lightened as far
     as the rows can bear it.
     """
     modes, size = [], len(prior.variance)
+    if added := noise.relative_variance(size, weight):
+        draws = noise.draw(factorise(folds[0].curvature, np.full(size, 1e-9)), added)
+        curvature, weight = folds[0].curvature / (1 + added), weight / (1 + added)
+        folds = [
+            replace(fold, score=(fold.score + draw) / (1 + added), curvature=curvature)
+            for fold, draw in zip(folds, draws, strict=True)
+        ]
     lenience = min(max(min(weight, rows / 16) / (_WEIGHT_PER_TERM * size), 1.0), _MOST_LENIENCE)
     for quadratic in folds:
         tuned = quadratic.posterior(prior, prior.variance, 1.0, 2 if size > 200 else _TUNINGS)

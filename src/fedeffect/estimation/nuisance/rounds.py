@@ -15,6 +15,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.pooled import GradientNoise
 from fedeffect.estimation.nuisance import plan as planning
 from fedeffect.estimation.nuisance import pooling, triangle
 from fedeffect.estimation.nuisance.deep import relay
@@ -24,7 +25,7 @@ from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.pooling import Expansion
 from fedeffect.estimation.nuisance.proposals import merge, seconded
 from fedeffect.estimation.nuisance.terms import unpack
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 
 Arrays = Mapping[str, NDArray[Any]]
 
@@ -66,7 +67,7 @@ def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -
     if design.task == "train":
         return _after_turn(design, memo, answers)
     if design.task == "gradient":
-        return _shared(_stepped(design, memo, list(answers.values())))
+        return _shared(_stepped(design, memo, answers))
     sent = [
         any(arrays["weight"][m] > _LEAST_WEIGHT for arrays in answers.values())
         for m in range(len(design.models))
@@ -74,11 +75,7 @@ def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -
     lacking = any(model.guides and not done for model, done in zip(design.models, sent, strict=True))
     if answers and lacking and not memo.meta["narrowed"]:
         return _ask_for_curvature(design, sizes)
-    return (
-        _ask_for_scores(design, sizes, list(answers.values()))
-        if any(sent)
-        else _shared(replace(design, width=0))
-    )
+    return _ask_for_scores(design, sizes, answers) if any(sent) else _shared(replace(design, width=0))
 
 
 def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[str, Arrays]) -> Design:
@@ -134,8 +131,11 @@ def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shar
     return Round("fit", design.message(), Message({"sizes": sizes, "narrowed": narrowed}), asked)
 
 
-def _ask_for_scores(design: Design, sizes: Mapping[str, int], summaries: list[Arrays]) -> Round | Shared:
-    prior, end = design.prior, 0
+def _ask_for_scores(
+    design: Design, sizes: Mapping[str, int], answers: Mapping[str, Arrays]
+) -> Round | Shared:
+    prior, end, summaries, key = design.prior, 0, list(answers.values()), _noise_key(answers)
+    caution = max(float(arrays["caution"][0]) for arrays in summaries)
     kept: dict[str, NDArray[Any]] = {}
     coefficients = np.zeros((design.plan.folds, design.parts[-1].stop))
     for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
@@ -152,7 +152,8 @@ def _ask_for_scores(design: Design, sizes: Mapping[str, int], summaries: list[Ar
             for arrays in senders
         ]
         pool = pooling.combine(sites, prior.of(index))
-        coefficients[:, part] = pooling.minimise(pool, prior.of(index), sum(sizes.values()))
+        noise = GradientNoise(f"{key} {m}", caution, design.plan.folds, dispersion)
+        coefficients[:, part] = pooling.minimise(pool, prior.of(index), sum(sizes.values()), noise)
         kept[f"{m}.factor"], kept[f"{m}.steps"] = triangle.narrow(
             factorise(pool.curvature, np.full(len(index), 1e-6))
         )
@@ -164,11 +165,22 @@ def _ask_for_scores(design: Design, sizes: Mapping[str, int], summaries: list[Ar
         departures=(_USUAL_DEPARTURE,) * len(design.models),
     )
     asked = tuple(planning.fitting_sites(design.plan, sizes, design.width))
-    return Round("fit", design.message(), Message({"sizes": sizes}, kept), asked)
+    memo = {"sizes": sizes, "key": key, "caution": caution, "expanded": list(answers)}
+    return Round("fit", design.message(), Message(memo, kept), asked)
 
 
-def _stepped(design: Design, memo: Message, summaries: list[Arrays]) -> Design:
-    """Both the step and its starting point go to the sites, which keep whichever fits them better."""
+def _noise_key(answers: Mapping[str, Arrays]) -> str:
+    """From what only coordinators see, so that each of them draws the same noise, and nobody else can."""
+    return sha256(b"noise" + b"".join(arrays["score"].tobytes() for arrays in answers.values()))
+
+
+def _stepped(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> Design:
+    """Both the step and its starting point go to the sites, which keep whichever fits them better.
+
+    Over the same sites, both get the same noise, since two draws could be averaged.
+    """
+    summaries = list(answers.values())
+    key = memo.meta["key"] if set(answers) == set(memo.meta["expanded"]) else _noise_key(answers)
     prior, (before,) = design.prior, design.candidates
     after, departures, rows = before.copy(), list(design.departures), sum(memo.meta["sizes"].values())
     for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
@@ -183,7 +195,8 @@ def _stepped(design: Design, memo: Message, summaries: list[Arrays]) -> Design:
             spare = weights - 1 if design.models[m].link == "identity" else None
             sites = pooling.Scores(score / dispersion, weights / dispersion, loss / dispersion, spare)
             pool = Expansion(curvature, before[:, part], weight)
-            after[:, part] = pooling.step(pool, prior.of(index), before[:, part], sites, rows)
+            noise = GradientNoise(f"{key} {m}", memo.meta["caution"], design.plan.folds, dispersion)
+            after[:, part] = pooling.step(pool, prior.of(index), before[:, part], sites, rows, noise)
             if len(senders) > 2:
                 found = pooling.departure(pool, prior.of(index), sites)
                 departures[m] = min(max(found, _LEAST_DEPARTURE), 1.0)

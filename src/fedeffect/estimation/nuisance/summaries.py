@@ -8,6 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.noise import Noise, Share
+from fedeffect.estimation.disclosure.thinning import IN_SHAPES, IN_SUMS
 from fedeffect.estimation.nuisance import triangle
 from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_rare_levels
 from fedeffect.estimation.nuisance.deep.turn import take_turn
@@ -20,6 +22,7 @@ from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, 
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import Columns, Room, pack, unpack
+from fedeffect.estimation.nuisance.thinning import Thinned
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
@@ -47,6 +50,7 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
     found = {"weight": ("float64", (models,)), "score": ("float64", (plan.folds, size))}
     if header.task == "curvature":
         found["factor"] = "int16", (sum(map(triangle.entries, header.sizes)),)
+        found["caution"] = "float64", (1,)  # how much noise the site wants on the pooled fit: 1 / mu squared
         found["steps"], found["dispersion"] = ("float64", (size,)), ("float64", (models,))
     else:
         found["loss"] = "float64", (plan.folds, models)
@@ -66,6 +70,7 @@ def check(request: Message, site: str, summary: Message) -> None:
         "weight": (0, FIT_ROWS),
         "score": (-_LARGEST, _LARGEST),
         "steps": (0, 1),
+        "caution": (0, 1e4),
         "loss": (0, _LARGEST),
         "dispersion": (1e-5, 1e6),
     }
@@ -76,6 +81,8 @@ def check(request: Message, site: str, summary: Message) -> None:
 
 def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft:
     design = Design.of(request)
+    if design.task in ("search", "train"):
+        cohort = Thinned(cohort, IN_SHAPES, limits, design.plan.problem.seed)
     if design.task == "train" and design.deep:
         return take_turn(design.plan.problem, design.deep, cohort, limits)
     arrays: Arrays = {name: np.zeros(shape, dtype) for name, (dtype, shape) in shapes(request, site).items()}
@@ -87,6 +94,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
     if not parts:
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
+    cohort = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
     samples = [
         Sample(cohort, tuple(parts), fit_rows(design.plan.problem), folds, fold) for fold in range(folds)
     ]
@@ -98,6 +106,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
     likelihoods = [Likelihood(sample, models, fmap) for sample in samples]
     if design.task == "curvature":
         _expand(design, likelihoods, allowed, limits, arrays)
+        arrays["caution"] += 1 / Noise(limits).allowed(Share(1.0))
     else:
         _gradient(design, likelihoods, allowed, arrays)
     return Draft(Message(arrays=arrays), {"terms": allowed.cells}, tuple(chain(*parts.values())))

@@ -1,0 +1,1 @@
+"""What one patient shows through: the shared models, and campaigns of studies."""

@@ -1,0 +1,24 @@
+"""Noise on a Profile summary's counts of rows, which a dry run shows and which would undo a Score's noise."""
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.noise import Noise, Share
+from fedeffect.estimation.protocol import Limits
+from fedeffect.exact.message import Message
+
+_ROWS = Share(0.04)
+"""A patient is in one arm or is lost at one step, so all the counts share this. At mu = 1, five patients."""
+
+
+def noisy_profile(noise: Noise, exact: Message, limits: Limits) -> Message:
+    """A loss that noise could have made is shown as none, so that none and one look alike."""
+    if noise.is_off:
+        return exact
+    lost = exact.arrays["attrition"]
+    noisy = noise.add(_ROWS, np.r_[exact.arrays["rows"], lost], 1.0)
+    counts = np.rint(noisy.values).astype(np.int64)
+    rows = np.maximum(counts[:2], limits.min_cell)
+    shown = (lost > 0) & (counts[2:] >= limits.min_cell + np.sqrt(noisy.variance[2:]))
+    attrition = np.where(shown, counts[2:], 0)
+    attrition[-1] = min(attrition[-1], rows.sum())
+    return Message({}, {**exact.arrays, "rows": rows, "attrition": attrition})

@@ -1,0 +1,24 @@
+"""What cannot carry noise is computed without a secret share of the patients, drawn afresh for each study.
+
+That is the Fit rounds' sums, since noise at every small site would spoil the pooled fit, and all that is not
+a sum: quantiles, learned terms and a network's weights. Two studies then differ in many patients, and not
+only in the one at whom they are aimed. See journal/shared-models-privacy.md.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.protocol import Limits
+from fedeffect.exact.random import GOLDEN, hash64, mix
+
+IN_SUMS, IN_SHAPES = 0.8, 0.95
+"""The shares that are kept. A patient moves a quantile or a term far less than they move a sum."""
+
+
+def is_kept(places: NDArray[np.intp], share: float, limits: Limits, study: object) -> NDArray[np.bool_]:
+    """For patients at these places in the cohort. Any JSON value may name the study."""
+    if Noise(limits).is_off:
+        return np.ones(len(places), bool)
+    draws = mix(places.astype(np.uint64) * GOLDEN, hash64("thinning", limits.secret, study))
+    return draws < np.uint64(int(share * 2**64))

@@ -1,0 +1,36 @@
+"""The cohort as the Map and Fit rounds see it; `disclosure/thinning.py` says why."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.thinning import is_kept
+from fedeffect.estimation.nuisance.inputs import Cohort, Rows
+from fedeffect.estimation.protocol import Limits, Workspace
+
+_LARGEST_LABEL = 6.0
+"""In standard deviations, so that no extreme cost draws the shared models towards its patient."""
+
+
+@dataclass(frozen=True)
+class Thinned:
+    """The patients left out have no known label. They are the same in every round with this seed."""
+
+    cohort: Cohort
+    share: float
+    limits: Limits
+    seed: int
+
+    @property
+    def rows(self) -> int:
+        return self.cohort.rows
+
+    @property
+    def workspace(self) -> Workspace:
+        return self.cohort.workspace
+
+    def read(self, start: int, stop: int) -> Rows:
+        rows = self.cohort.read(start, stop)
+        first_rows = start + np.maximum.accumulate(np.arange(len(rows.first)) * rows.first)
+        known = rows.known & is_kept(first_rows, self.share, self.limits, self.seed)
+        return replace(rows, known=known, labels=rows.labels.clip(-_LARGEST_LABEL, _LARGEST_LABEL))
