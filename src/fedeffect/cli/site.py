@@ -88,6 +88,8 @@ def held(home: Path, as_json: bool) -> None:
         for section in asked.keys() & {"follow_up", "proxies"}:
             asked[section] = {key: value for key, value in asked[section].items() if value is not None}
         heading = f"{study.study}  {study.title}  (from {study.analyst}, held since {study.since})"
+        if study.over_budget:
+            heading += "\nWith this analyst's other recent studies, it could single out a patient."
         show(text(heading, "bold"), tomli_w.dumps(asked))
     return note(
         "Answer with `fedeffect site approve ID` or `reject ID`." if studies else "No study is waiting."

@@ -19,6 +19,8 @@ class HeldStudy(msgspec.Struct, frozen=True):
     title: str
     since: str
     question: Question
+    over_budget: bool = False
+    """Its analyst's recent studies, with this one, come too near to singling out a patient."""
 
 
 class Approvals:

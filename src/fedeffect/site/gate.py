@@ -1,9 +1,11 @@
 """The one way out of a site.
 
-`Gate.release` checks a message, writes it to the release log, and only then makes the `Parcel` that the
-node can send. An answer that fails a check comes out as a refusal, never as a blanked summary.
+`Gate.release` adds the noise to a summary, checks the message, writes it to the release log, and only then
+makes the `Parcel` that the node can send. An answer that fails a check comes out as a refusal, never as a
+blanked summary.
 """
 
+import dataclasses
 import re
 import threading
 from collections.abc import Iterable, Mapping
@@ -17,6 +19,7 @@ from msgspec.structs import replace
 from fedeffect import estimation
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits
 from fedeffect.exact.message import Message, canonical_json
+from fedeffect.site.budget import Budget
 from fedeffect.site.database import Database
 from fedeffect.site.outbox import Outbox
 from fedeffect.site.policy import ROLES, Policy, Release
@@ -81,13 +84,13 @@ Outgoing = Answer | Refusal | api.Registration | api.Poll | api.Enquiry | Withdr
 class Gate:
     def __init__(self, site: str, log: ReleaseLog, database: Database) -> None:
         self._site, self.log = site, log
-        self._outbox = Outbox(database)
+        self._outbox, self._budget = Outbox(database), Budget(database)
         self._writing = threading.Lock()
 
     def release(self, outgoing: Outgoing, policy: Policy) -> Parcel:
         """If this raises, as on a full disk, there is nothing to send."""
         if isinstance(outgoing, Answer):
-            outgoing = self._objection(outgoing, policy) or outgoing
+            outgoing = self._protected(outgoing, policy)
         parcel = self._pack(outgoing, policy)
         self._outbox.keep(parcel.body, outgoing.key if isinstance(outgoing, Answer) else None)
         with self._writing:
@@ -98,6 +101,18 @@ class Gate:
         """Log those of the site's earlier answers that the log has lost, and count them."""
         with self._writing:
             return self.log.recover(received)
+
+    def _protected(self, answer: Answer, policy: Policy) -> Answer | Refusal:
+        """The exact sums go no further than this."""
+        if answer.draft is None:
+            return self._objection(answer, policy) or answer
+        sent = estimation.protect(answer.request, self._site, answer.draft.summary, answer.limits)
+        answer = dataclasses.replace(answer, draft=dataclasses.replace(answer.draft, summary=sent.summary))
+        if refusal := self._objection(answer, policy):
+            return refusal
+        question = estimation.question_of(answer.request)
+        self._budget.charge(answer.key, answer.task.owner, question, sent, policy)
+        return answer
 
     def _objection(self, answer: Answer, policy: Policy) -> Refusal | None:
         question = estimation.question_of(answer.request)

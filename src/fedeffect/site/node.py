@@ -71,6 +71,7 @@ class Node:
         self._worker = Worker(
             home, gate, self._responder, self._scheduler, self._link, events, self._catch_up.done
         )
+        self._approval = home.policy().approval
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = home.policy(), self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
@@ -201,9 +202,9 @@ class Node:
     async def _look_for_decisions(self) -> None:
         if held := self._scheduler.in_state("held"):
             waiting = await asyncio.to_thread(self._responder.approvals.waiting)
-            approval = self._home.policy().approval
+            before, self._approval = self._approval, self._home.policy().approval
             for job in held:
-                if job.task.study not in waiting or not approval.holds(job.task.owner):
+                if job.task.study not in waiting or self._approval != before:
                     job.state = "queued"
 
     async def _stay_withdrawn(self) -> None:

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedeffect.site.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.check import Finding, check_table
 from fedeffect.site.database import Database
@@ -55,7 +57,8 @@ def released_bytes(home: Path, sha256: str) -> bytes:
 
 def held_studies(home: Path) -> list[HeldStudy]:
     with _database(home) as database:
-        return Approvals(database).held()
+        studies, approval = Approvals(database).held(), _site(home).policy().approval
+    return [replace(study, over_budget=not approval.holds(study.analyst)) for study in studies]
 
 
 def approve(home: Path, study: str) -> None:

@@ -80,6 +80,8 @@ class Columns(_Section, frozen=True):
 class Approval(_Section, frozen=True):
     hold: bool = False
     trusted: tuple[str, ...] = ()
+    budget: Annotated[float, Meta(gt=0)] = 4.0
+    """The squared z-score up to which an analyst's studies may tell one patient's value; see `budget.py`."""
 
     def holds(self, analyst: str) -> bool:
         return self.hold and analyst not in self.trusted
@@ -106,6 +108,8 @@ POLICY_TEMPLATE = """\
 [release]
 min_cell = 11        # the fewest patients behind any sum
 rows_per_entry = 3   # the fewest rows behind each entry of a released vector
+mu = 1               # one patient moves a summary by about this many deviations of its noise
+site_secret = false  # true: nobody can repeat the noise, even from a copy of the table
 
 # A study may use a column only in a role that lists it. "*" stands for every column but patient_id.
 [columns]
@@ -122,6 +126,7 @@ follow_up = []
 [approval]
 hold = false         # true: each study waits for `fedeffect site approve`
 trusted = []         # analysts whose studies never wait
+budget = 4           # a study waits if its analyst's recent studies single out a patient further than this
 
 [resources]
 cores = 2

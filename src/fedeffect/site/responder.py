@@ -14,8 +14,10 @@ from fedeffect import estimation
 from fedeffect.checked import Damaged
 from fedeffect.estimation.cohort.standing import standing_profile
 from fedeffect.estimation.protocol import NotEstimable, Workspace
+from fedeffect.estimation.request import header_of
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.site.approvals import Approvals
+from fedeffect.site.budget import Budget
 from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
@@ -43,6 +45,10 @@ class Held(Exception):
     """The study waits for the hospital's approval."""
 
 
+class _Rejected(Exception):
+    pass
+
+
 class Responder:
     def __init__(self, home: SiteHome, site: str, database: Database, events: Events) -> None:
         self._site, self._events = site, events
@@ -52,7 +58,7 @@ class Responder:
         self._kept_versions: set[str] = set()
         self._pins = Pins(database, self._snapshots)
         self.approvals = Approvals(database)
-        self._outbox = Outbox(database)
+        self._outbox, self._budget = Outbox(database), Budget(database)
         self._workspaces, self.cores = Workspaces(home.work_folder), Cores()
 
     def registration(self, policy: Policy) -> api.Registration:
@@ -93,8 +99,10 @@ class Responder:
             request = Message.decode(body)
             question = estimation.question_of(request)
             parse_study(json.loads(canonical_json(question)))  # the limits on size hold here too
-            if reason := denied_use(question, policy) or self._rejection(task, question, policy):
+            if reason := denied_use(question, policy):
                 return Refusal(task, pin, "declined", reason, question)
+            if policy.approval.holds(task.owner):
+                self._await_approval(task, question)
             snapshot = self._pins.snapshot(task)
             pin = token(task.study, snapshot.version)
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
@@ -104,6 +112,8 @@ class Responder:
         except (NotEstimable, StudyError) as error:
             rows = error.cohort_rows if isinstance(error, NotEstimable) else None
             return Refusal(task, pin, "not_estimable", str(error), question, rows)
+        except _Rejected:
+            reason = "The hospital reviewed this study and declined it."
         except PinLost:
             reason = (
                 "The site no longer has the version of its table that this study began on, or another copy "
@@ -156,13 +166,9 @@ class Responder:
         for path in self._home.snapshots_folder.glob("*"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
 
-    def _rejection(self, task: api.Task, question: Question, policy: Policy) -> str | None:
-        if not policy.approval.holds(task.owner):
-            return None
-        decision = self.approvals.ask(task, question)
-        if decision is None:
-            raise Held
-        return "The hospital reviewed this study and declined it." if decision == "rejected" else None
+    def _await_approval(self, task: api.Task, question: Question) -> None:
+        if (decision := self.approvals.ask(task, question)) != "approved":
+            raise _Rejected if decision else Held
 
     def _answer(
         self,
@@ -180,6 +186,11 @@ class Responder:
         )
         if self._outbox.answer(key) is not None:
             return Answer(task, pin, request, limits, key, None)
+        question = estimation.question_of(request)
+        if header_of(request).step == "score" and self._budget.would_overspend(
+            key, task.owner, question, snapshot, policy, workspace.checkpoint
+        ):
+            self._await_approval(task, question)
         with aside():
             draft = self.cores.answer(request, self._site, snapshot, limits, workspace)
         return Answer(task, pin, request, limits, key, draft)

@@ -1,0 +1,104 @@
+"""The budget holds studies that are aimed at one patient, and no number of ordinary ones."""
+
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedeffect.estimation.disclosure.protect import Protected
+from fedeffect.exact.message import Message
+from fedeffect.site import budget
+from fedeffect.site.budget import Budget
+from fedeffect.site.database import Database
+from fedeffect.site.exposure import exposures
+from fedeffect.site.policy import Policy
+from fedeffect.study.memory import MemoryTable
+from tests.site.harness import question
+
+ROWS = 1000
+
+
+def hospital(rows_a_patient=1):
+    random, n = np.random.default_rng(0), np.arange(ROWS)
+    columns = {"patient_id": n, "n": n, "age": random.integers(18, 95, ROWS)}
+    columns |= {name: random.random(ROWS) < 0.3 for name in ("drug", "other_drug", "died", "fell", "hiv")}
+    columns["cost"] = random.lognormal(size=ROWS)
+    return MemoryTable.of({name: np.repeat(values, rows_a_patient) for name, values in columns.items()})
+
+
+def answered(studies, table=None, ledger=None, analyst="ann"):
+    """How many are answered before the first is held, if each costs the most that it can."""
+    table, ledger = table or hospital(), ledger or Budget(Database(":memory:"))
+    for count, changes in enumerate(studies):
+        asked = replace(question(), **changes)
+        if ledger.would_overspend(repr(asked), analyst, asked, table, Policy(), lambda: None):
+            return count
+        ledger.charge(repr(asked), analyst, asked, Protected(Message(), 1.0, 1.0), Policy())
+    return len(studies)
+
+
+def in_turn(*variants):
+    return [variants[seed % len(variants)] | {"seed": seed} for seed in range(200)]
+
+
+FOR_ONE = {"outcome": "died AND n = 17"}
+COST = {"outcome": "cost", "outcome_type": "continuous"}
+CAMPAIGNS = {
+    "with and without": (in_turn({}, {"cohort": "n <> 17"}), 16),
+    "a continuous outcome": (in_turn(COST, COST | {"cohort": "n <> 17"}), 16),
+    "two subtractions": (in_turn({}, {"cohort": "n < 500"}, {"cohort": "n > 500"}), 36),
+    "new padding each time": (
+        [{"cohort": f"n > {300 + k // 2} OR n = {17 if k % 2 else -1}"} for k in range(200)],
+        16,
+    ),
+    "an outcome for one patient": (in_turn(FOR_ONE), 4),
+    "in unlike cohorts": ([FOR_ONE | {"cohort": f"n < {100 + 30 * k}"} for k in range(30)], 4),
+    "a control for one patient": (in_turn({"negative_controls": ("hiv AND n = 17",)}), 4),
+    "a trait in the cohort": (in_turn({"cohort": "n > 500 OR (n = 17 AND hiv)"}), 4),
+    "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 16),
+    "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 32),
+}
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_a_campaign_is_held_before_its_z_score_passes_two(name):
+    studies, most = CAMPAIGNS[name]
+    assert most // 3 <= answered(studies) <= most
+
+
+def test_a_patient_with_many_rows_is_one_patient():
+    assert answered(in_turn({}, {"cohort": "n <> 17"}), hospital(5)) <= 16
+
+
+def test_ordinary_studies_are_never_held():
+    random = np.random.default_rng(1)
+    choices = {
+        "cohort": [None, "age >= 18", "age >= 40", "age < 90", "age >= 65 AND hiv = 0"],
+        "treatment": ["drug", "other_drug", "drug OR other_drug"],
+        "outcome": ["died", "fell", "died OR fell"],
+        "subgroups": [{}, {"old": "age >= 80"}, {"old": "age >= 75", "hiv": "hiv"}],
+    }
+    week = [{key: among[random.integers(len(among))] for key, among in choices.items()} for _ in range(200)]
+    assert answered([study | {"seed": seed} for seed, study in enumerate(week)]) == 200
+
+
+def test_exposure_is_the_squared_z_score_of_the_best_guess():
+    """Ten studies with a patient and ten without: the difference of two means, each of ten unit draws."""
+    studies = [(question(cohort=cohort), 10.0) for cohort in (None, "n <> 17")]
+    assert exposures(studies, hospital(), lambda: None)["died"] == pytest.approx(5, rel=0.01)
+
+
+def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(monkeypatch):
+    ledger = Budget(Database(":memory:"))
+    count = answered(campaign := in_turn(FOR_ONE), ledger=ledger)
+    assert answered(campaign, ledger=ledger) == count
+    assert answered([{"outcome": "fell"}], ledger=ledger) == 1
+    assert answered(campaign[count : count + 1], ledger=ledger, analyst="bob") == 1
+    later = time.time() + budget.WINDOW_S + 1
+    monkeypatch.setattr(time, "time", lambda: later)
+    assert answered(campaign[100:], ledger=ledger) >= 3
+
+
+def test_a_column_that_the_site_has_lost_stops_nothing():
+    assert answered(in_turn({"subgroups": {"a": "gone = 1"}})[:10]) == 10
