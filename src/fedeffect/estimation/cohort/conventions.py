@@ -27,7 +27,7 @@ Voters = Mapping[str, Description]
 
 _MOST_VOTERS = 101
 _LEAST_PATIENTS = 20
-_LEAST_TIME_FACTOR = 6.0  # weeks are 7 days, and one site may well follow its patients for 5 times as long
+_LEAST_TIME_FACTOR = 5.0  # weeks are 7 days, and one site may well follow its patients for 4 times as long
 _NAMEABLE = 33  # a level that so many patients are expected to have is named, under the usual limits
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
 _EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
@@ -56,7 +56,7 @@ class Units(Struct, frozen=True, tag=True):
         narrow, wide = sorted((low_spread, high_spread))
         if low < low_spread / 2 and high < high_spread / 2:  # a change from baseline has no level to go by
             return own.cuts[8] < 0 < own.cuts[-9] and wide > 12 * narrow
-        if low == 0 or high < self.least_factor * low or high - low < 6 * self.typical.between:
+        if low == 0 or high / low < max(self.least_factor, 1 + 6 * self.typical.between / abs(self.typical.centre)):
             return False
         if narrow == 0:
             return high >= _LEAST_TIME_FACTOR * low and wide <= high / 2
@@ -199,16 +199,13 @@ def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
 
 
 def _majority(column: str, sites: Voters) -> Iterator[Convention]:
-    """Only the sites that lean far to one side vote, and they must be most of the network."""
     sites = {name: site for name, site in sites.items() if 0 < len(site.levels) <= 2}
-    leaning = {name: v for name, site in sites.items() for v in site.levels if site.share(v) >= 0.75}
-    if 2 * len(leaning) > len(sites):
-        values = list(leaning.values())
-        value = max(values, key=values.count)
-        share = median_low(sites[name].share(value) for name in leaning if leaning[name] == value)
-        yield _upheld(
-            Majority(column, value, float(coarse(share, 6))), {name: sites[name] for name in leaning}
-        )
+    if not (commonest := [max(site.levels, key=site.share) for site in sites.values()]):
+        return
+    value = max(commonest, key=commonest.count)
+    share = median_low(site.share(value) for site, own in zip(sites.values(), commonest, strict=True) if own == value)
+    if share >= 0.75:
+        yield _upheld(Majority(column, value, float(coarse(share, 6))), sites)
 
 
 def _numbers(tests: Iterable[tuple[Role, Test]]) -> list[float]:

@@ -1,0 +1,112 @@
+"""A standing profile bounds any cohort from above, and closely where the condition reads one column."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedeffect.estimation.cohort.bound import most_rows
+from fedeffect.estimation.cohort.selection import select
+from fedeffect.estimation.cohort.standing import ColumnProfile, standing_profile
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.wards import study
+
+
+def hospital(rows, seed=0):
+    random = np.random.default_rng(seed)
+
+    def with_blanks(values):
+        return np.where(random.random(rows) < 0.1, "" if values.dtype == object else np.nan, values)
+
+    return MemoryTable.of(
+        {
+            "patient_id": random.integers(0, 2 * rows, rows),
+            "treated": with_blanks(random.integers(0, 2, rows)),
+            "days": random.random(rows),
+            "age": random.normal(65, 12, rows).round(),
+            "lab": with_blanks(random.lognormal(0, 0.5, rows).round(2)),
+            "large": random.integers(0, 10**10, rows),
+            "stage": random.binomial(4, 0.3, rows),
+            "flag": (random.random(rows) < 0.02) + 2 * (np.arange(rows) < seed % 2),
+            "sparse": np.where(np.arange(rows) < 15, random.normal(0, 1, rows), np.nan),
+            "payer": with_blanks(random.choice(np.array(["a", "b", "c"], object), rows, p=[0.6, 0.399, 0.001])),
+            "code": np.array([f"{code:03}" for code in random.geometric(0.02, rows) % 1000], object),
+        }
+    )
+
+
+def registered(table):
+    sent = msgspec.json.encode(standing_profile(table, table.kinds, 11))
+    return msgspec.json.decode(sent, type=dict[str, ColumnProfile])
+
+
+def bound_and_truth(table, profile, cohort):
+    question = study(covariates=[], cohort=cohort).question()
+    truth = np.count_nonzero(select(question, table, 0, table.rows).kept)
+    return most_rows(question, profile, table.rows), truth
+
+
+def any_condition(table, random, depth):
+    if depth and random.random() < 0.7:
+        left, right = (any_condition(table, random, depth - 1) for _ in range(2))
+        return f"{random.choice(['', 'NOT '])}({left} {random.choice(['AND', 'OR'])} {right})"
+    column = random.choice(["age", "age", "lab", "large", "stage", "flag", "sparse", "payer", "code"])
+    values = table.read(column, 0, table.rows)
+
+    def constant():
+        if table.kinds[column] == "text":
+            level = random.choice([*values.levels, "000"])
+            return f"'{level}'" if column == "payer" or random.random() < 0.7 else str(int(level))
+        return f"{np.nan_to_num(random.choice(values)) + random.choice([0, 0, 0.5, -1000]):.2f}"
+
+    return random.choice(
+        [
+            *(f"{column} {operator} {constant()}" for operator in ("=", "<>", "<", "<=", ">", ">=")),
+            f"{column} IN ({constant()}, {constant()})",
+            f"{column} IS {random.choice(['', 'NOT '])}NULL",
+            "flag",
+        ]
+    )
+
+
+@pytest.mark.parametrize("rows", [5, 60, 2001, 90_000])
+def test_the_bound_is_never_below_the_cohort(rows):
+    table, random, tried = hospital(rows, rows), np.random.default_rng(rows), 0
+    profile = registered(table)
+    for _ in range(400):
+        cohort = any_condition(table, random, 3)
+        try:
+            bound, truth = bound_and_truth(table, profile, cohort)
+        except ColumnMismatch:
+            continue
+        assert truth <= bound < rows + 11, cohort
+        tried += 1
+    assert tried > 150
+
+
+@pytest.mark.parametrize(
+    ("cohort", "slack"),
+    [
+        ("age >= 80", 22),
+        ("age BETWEEN 40 AND 50 AND age <> 200", 1000),
+        ("age > 200", 100),
+        ("lab > 3", 22),
+        ("lab IS NULL", 11),
+        ("stage = 4 OR stage = 0", 44),
+        ("flag = 1", 44),
+        ("payer = 'c'", 11),
+        ("payer = 'none'", 11),
+        ("NOT payer IN ('a', 'b')", 33),
+        ("code = '150'", 900),
+    ],
+)
+def test_a_condition_on_one_column_is_bounded_closely(cohort, slack):
+    table = hospital(100_000)
+    table.columns["treated"][:] = 1
+    bound, truth = bound_and_truth(table, registered(table), cohort)
+    assert 0 <= bound - truth <= slack
+
+
+def test_a_column_with_no_profile_bounds_nothing():
+    table = hospital(1000)
+    assert bound_and_truth(table, {}, "age > 90")[0] == 1000

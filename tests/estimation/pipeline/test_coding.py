@@ -1,0 +1,252 @@
+"""A column that is not what the study takes it for gives a refusal that names it. A true difference does not."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.study.model import StudyError
+from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
+
+SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 90}}
+
+
+def words(flags, no, yes):
+    return np.where(flags == 1, yes, no).astype(object)
+
+
+def network(count=4, rows=1500):
+    sites = wards(*[rows] * count)
+    for at, columns in enumerate(sites.values()):
+        random = np.random.default_rng([7, at])
+        event = random.exponential(150 * np.exp(-columns["risk"]))
+        ended = random.exponential(200, rows)
+        columns |= {
+            "fever": random.normal(37.4, 0.8, rows).round(1),
+            "weight": random.normal(78, 15, rows).round(1),
+            "urea": random.lognormal(1.5, 0.4, rows).round(1),
+            "status": words(columns["died"], "alive", "dead"),
+            "arm": words(columns["treated"], "placebo", "drug"),
+            "sex": words(random.integers(0, 2, rows), "male", "female"),
+            "rare": (random.random(rows) < 0.08) * 1.0,
+            "hospice": (random.random(rows) < 0.1) * 1.0,
+            "time": np.minimum(event, ended),
+            "event": (event <= ended) * 1.0,
+        }
+    return sites
+
+
+def refused(estimate):
+    return {site.site: site.reason for site in estimate.sites if site.status == "not_estimable"}
+
+
+def renamed(old, new):
+    return lambda values: np.where(values == old, new, values).astype(object)
+
+
+MISCODED = {
+    "Fahrenheit in a cohort": ("fever", lambda x: x * 1.8 + 32, {"cohort": "fever > 37"}),
+    "Fahrenheit that lets nobody in": ("fever", lambda x: x * 1.8 + 32, {"cohort": "fever < 38"}),
+    "pounds in a cohort": ("weight", lambda x: x * 2.2046, {"cohort": "weight > 80"}),
+    "other units in a treatment": ("urea", lambda x: x * 6, {"treatment": "urea > 5"}),
+    "other units in an outcome": ("urea", lambda x: x / 1000, BINARY | {"outcome": "urea > 5"}),
+    "other units in a subgroup": ("weight", lambda x: x * 1000, {"subgroups": {"heavy": "weight > 90"}}),
+    "other units in a control": ("urea", lambda x: x * 88.4, {"negative_controls": ["urea > 6"]}),
+    "an outcome in hours": ("days", lambda x: x * 24, {}),
+    "an outcome with its sign reversed": ("days", lambda x: 20 - x, {}),
+    "follow-up in hours": ("time", lambda x: x * 24, SURVIVAL),
+    "follow-up in weeks": ("time", lambda x: x / 7, SURVIVAL),
+    "another word for the event": ("status", renamed("dead", "died"), BINARY | {"outcome": "status = 'dead'"}),
+    "another word for no event": ("status", renamed("alive", "home"), BINARY | {"outcome": "status <> 'alive'"}),
+    "another word for an arm": ("arm", renamed("drug", "active"), {"treatment": "arm = 'drug'"}),
+    "letters in a cohort": ("sex", lambda x: words(x == "male", "f", "m"), {"cohort": "sex = 'female'"}),
+    "arms coded 1 and 2": ("treated", lambda x: x + 1, {"treatment": "treated = 1"}),
+    "events coded 1 and 2": ("died", lambda x: x + 1, BINARY | {"outcome": "died = 1"}),
+    "a cohort coded 1 and 2": ("hospice", lambda x: x + 1, {"cohort": "hospice = 1"}),
+    "a rare event reversed": ("rare", lambda x: 1 - x, BINARY | {"outcome": "rare"}),
+    "a common event reversed": ("died", lambda x: 1 - x, BINARY),
+    "censoring for the event": ("event", lambda x: 1 - x, SURVIVAL),
+}
+
+
+@pytest.mark.parametrize("count", [3, 4])
+@pytest.mark.parametrize("fault", MISCODED)
+def test_a_miscoded_site_is_refused_by_name_even_if_it_is_late(fault, count):
+    column, recode, study = MISCODED[fault]
+    sites = network(count)
+    sites["site_1"][column] = recode(sites["site_1"][column])
+    reasons = refused(run(sites, {"late": ["site_1"] * (count == 4)}, **study).estimate)
+    assert list(reasons) == ["site_1"]
+    assert repr(column) in reasons["site_1"]
+
+
+@pytest.mark.parametrize("fault", ["an outcome in hours", "arms coded 1 and 2", "a rare event reversed"])
+def test_an_even_split_fails_the_study(fault):
+    column, recode, study = MISCODED[fault]
+    sites = network()
+    for site in ("site_0", "site_2"):
+        sites[site][column] = recode(sites[site][column])
+    with pytest.raises(StudyError, match=f"'{column}' has other units or codes at site_., site_. than"):
+        run(sites, **study)
+
+
+def test_a_threshold_says_which_units_are_meant():
+    sites = network()
+    for site in ("site_0", "site_1", "site_2"):
+        sites[site]["fever"] = sites[site]["fever"] * 1.8 + 32
+    assert list(refused(run(sites, cohort="fever > 37.5").estimate)) == ["site_0", "site_1", "site_2"]
+
+
+def test_a_covariate_in_other_units_costs_a_site_only_the_subgroups_on_it():
+    sites = network()
+    sites["site_1"]["lab"] *= 18
+    estimate = run(sites, subgroups={"high": "lab > 142", "old": "age > 70"}).estimate
+    assert not refused(estimate)
+    assert [estimate.subgroups[name].omitted for name in ("high", "old")] == [("site_1",), ()]
+    assert any("'lab' at 'site_1'" in warning for warning in estimate.warnings)
+
+
+def draw(chance):
+    return (np.random.default_rng(1).random(len(chance)) < chance) * 1.0
+
+
+DIFFERENT = {
+    "children": ("age", lambda c: np.random.default_rng(1).integers(0, 18, 1500), {"cohort": "age >= 2"}),
+    "five times the risk": ("rare", lambda c: draw(np.full(1500, 0.45)), BINARY | {"outcome": "rare"}),
+    "no events": ("status", lambda c: np.full(1500, "alive", object), BINARY | {"outcome": "status = 'dead'"}),
+    "harm": ("died", lambda c: draw(expit(c["risk"] - 1 + 3 * c["treated"])), BINARY),
+    "stays twice as long": ("days", lambda c: c["days"] + 11, {}),
+    "follow-up three times as long": ("time", lambda c: 3 * c["time"], SURVIVAL),
+    "treats nearly everyone": ("treated", lambda c: draw(np.full(1500, 0.95)), {"treatment": "treated = 1"}),
+    "treats the least sick": ("treated", lambda c: draw(expit(-c["risk"])), {}),
+    "has no such payer": ("payer", lambda c: renamed("c", "a")(c["payer"]), {"cohort": "payer IN ('a', 'c')"}),
+    "a word that the study lists": (
+        "status",
+        lambda c: renamed("dead", "died")(c["status"]),
+        BINARY | {"outcome": "status IN ('dead', 'died')"},
+    ),
+    "other units against zero": ("days", lambda c: (c["days"] - 11) * 1000, BINARY | {"outcome": "days > 0"}),
+}
+
+
+@pytest.mark.parametrize("difference", DIFFERENT)
+def test_a_hospital_that_truly_differs_stays_in(difference):
+    column, make, study = DIFFERENT[difference]
+    sites = network()
+    if difference == "other units against zero":
+        for columns in sites.values():
+            columns["days"] -= 11 * (columns is not sites["site_1"])
+    sites["site_1"][column] = make(sites["site_1"])
+    assert not refused(run(sites, **study).estimate)
+
+
+def test_a_ward_that_only_one_site_has_is_an_empty_cohort_elsewhere():
+    sites = network()
+    for at, columns in enumerate(sites.values()):
+        columns["ward"] = np.array([f"ward {at}{'abcde'[row % 5]}" for row in range(1500)], object)
+    reasons = refused(run(sites, cohort="ward = 'ward 0a'").estimate)
+    assert len(reasons) == 3
+    assert all("no eligible patients" in reason for reason in reasons.values())
+
+
+def only_if(flag, column):
+    return lambda c: np.where(c[flag] == 1, c[column], np.nan)
+
+
+def coded(column, code, every=40):
+    return lambda c: np.where(np.arange(1500) % every == 0, code, c[column])
+
+
+def with_covariate(name, study=BINARY):
+    return study | {"covariates": ["age", name]}
+
+
+MISLEADING = {
+    "outcome 1 or blank": ("died", only_if("died", "died"), BINARY, "left join"),
+    "outcome a word or blank": (
+        "status",
+        lambda c: words(c["died"], "", "dead"),
+        BINARY | {"outcome": "status = 'dead'"},
+        "left join",
+    ),
+    "event 1 or blank": ("event", only_if("event", "event"), SURVIVAL, "left join"),
+    "treatment 1 or blank": ("treated", only_if("treated", "treated"), {}, "left join"),
+    "control 1 or blank": ("rare", only_if("rare", "rare"), {"negative_controls": ["rare"]}, "left join"),
+    "cohort 1 or blank": ("hospice", only_if("hospice", "hospice"), {"cohort": "hospice = 0"}, "left join"),
+    "outcome blank": ("days", lambda c: np.full(1500, np.nan), {}, "blank throughout"),
+    "999": ("days", coded("days", 999), {}, "unknown"),
+    "one 9999": ("days", coded("days", 9999, 1500), {}, "unknown"),
+    "99.9": ("days", coded("days", 99.9), {}, "unknown"),
+    "-9": ("urea", coded("urea", -9), {"outcome": "urea"}, "unknown"),
+    "an odd code": ("days", coded("days", 32767), {}, "unknown"),
+    "999 in a threshold": ("urea", coded("urea", 999), BINARY | {"outcome": "urea > 6"}, "unknown"),
+    "999 in a cohort": ("age", coded("age", 999), {"cohort": "age >= 75"}, "unknown"),
+    "no time for survivors": ("time", only_if("event", "time"), SURVIVAL, "no time"),
+    "no days for survivors": ("time", lambda c: c["time"] * c["event"], SURVIVAL, "no time"),
+    "a word gives it away": ("to", lambda c: words(c["died"], "home", "expired"), with_covariate("to"), "away"),
+    "a flag gives most away": (
+        "to",
+        lambda c: c["died"] * (np.arange(1500) % 4 > 0),
+        with_covariate("to"),
+        "away",
+    ),
+    "a blank gives it away": ("to", only_if("died", "lab"), with_covariate("to"), "away"),
+    "a number gives it away": ("to", lambda c: c["lab"] + 50 * c["died"], with_covariate("to"), "away"),
+    "a copy of the outcome": ("to", lambda c: 24 * c["days"], with_covariate("to", {}), "away"),
+    "a value for each patient": ("to", lambda c: c["lab"].astype(str), with_covariate("to"), "nobody else"),
+}
+
+
+@pytest.mark.parametrize("fault", MISLEADING)
+def test_a_fault_that_every_site_shares_is_refused_with_its_cause(fault):
+    column, make, study, cause = MISLEADING[fault]
+    sites = network(2)
+    for columns in sites.values():
+        columns[column] = make(columns)
+    finished = run(sites, **study)
+    assert not finished.summaries
+    assert all(repr(column) in site.reason and cause in site.reason for site in finished.bystanders)
+
+
+def test_the_remedies_work():
+    sites = network(2)
+    sound = run(sites).estimate.effect
+    for columns in sites.values():
+        columns["days"], columns["died"] = coded("days", 999)(columns), only_if("died", "died")(columns)
+    assert covers(run(sites, cohort="days < 999").estimate.effect, sound.estimate)
+    assert run(sites, outcome="died IS NOT NULL", outcome_type="binary").estimate.effect.high < 0
+
+
+def test_an_event_flag_that_marks_censoring_everywhere_is_refused():
+    sites = network(1)
+    columns = sites["site_0"]
+    columns["event"] = 1 - columns["event"] * (columns["time"] < 200)
+    columns["time"] = np.minimum(columns["time"], 200)
+    assert "censoring" in run(sites, **SURVIVAL).bystanders[0].reason
+
+
+def diagnosed(codes, rows, seed):
+    """Only the diagnosis confounds, and the treatment does nothing. Unadjusted, it seems to add 0.08."""
+    random = np.random.default_rng(seed)
+    risk, share = np.random.default_rng(0).normal(0, 1, codes), 1 / (np.arange(codes) + codes / 40)
+    code = random.choice(codes, rows, p=share / share.sum())
+    return {
+        "diagnosis": np.array([f"d{each}" for each in code], object),
+        "treated": (random.random(rows) < expit(0.8 * risk[code])) * 1.0,
+        "died": (random.random(rows) < 0.05 + 0.5 * expit(1.2 * risk[code] - 0.5)) * 1.0,
+    }
+
+
+@pytest.mark.parametrize("codes", [800, 4000])
+def test_thousands_of_codes_are_adjusted_for(codes):
+    sites = {f"site_{at}": diagnosed(codes, 30_000, [at, codes]) for at in range(3)}
+    estimate = run(sites, **BINARY, covariates=["diagnosis"]).estimate
+    assert entry(estimate, "site_0").status == "included"
+    assert covers(estimate.effect, 0)
+    assert estimate.standard_error < 0.006
+
+
+def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():
+    sites = network()
+    sites["site_1"]["payer"] = np.array([f"plan {payer}" for payer in sites["site_1"]["payer"]], object)
+    assert not refused(run(sites).estimate)
+    assert "'payer'" in refused(run(sites, {"late": ["site_1"]}).estimate)["site_1"]
