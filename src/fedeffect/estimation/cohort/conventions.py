@@ -187,7 +187,7 @@ def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
     sites = {
         name: site
         for name, site in sites.items()
-        if site.numeric and 2 <= len(_used(site)) <= 5 and _used(site) <= _SMALL_CODES
+        if site.numeric and 2 <= len(_used(site)) <= 5 and _used(site) <= _SMALL_CODES and site.quantiles[-5] <= 9
     }
     if not (wanted := set(map(level_of, _numbers(tests)))) or not sites:
         return

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
-from fedeffect.estimation.cohort import spill
+from fedeffect.estimation.cohort import rates, spill
 from fedeffect.estimation.cohort.columns import Columns
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
@@ -88,6 +88,7 @@ class Block:
     controls_known: Mask
     proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
     plain: Codes  # the covariates in `Encoding.plain`, on their own scale; then the `crowded` ones' rates
+    matched: Mask  # false where a rare level of a crowded category happens to hold only this row's arm
 
     def labelled(self, models: Sequence[Model]) -> Rows:
         survival = any(model.name == "censored" for model in models)
@@ -198,6 +199,7 @@ class EncodedCohort:
             known,
             proxies,
             plain if columns is None else plain[:0],
+            rates.matched(plain[len(self._lines) :]),
         )
 
 

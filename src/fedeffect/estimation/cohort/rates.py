@@ -3,6 +3,9 @@
 Each patient gets the share of treated patients among those at the site with the same level, herself included.
 Given that share, which of them were treated is unrelated to anything that the level stands for. So one number
 removes the confounding by any count of levels, and no level's name leaves the site. This is Mundlak's device.
+
+A rare level may by chance hold one arm only. Its patients are *unmatched*. They are of no kind that an arm
+lacks, so they take the effect that the outcome model finds in the others, and do not count against overlap.
 """
 
 from dataclasses import dataclass
@@ -15,9 +18,12 @@ from fedeffect.estimation.cohort.selection import select
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.protocol import NotEstimable, Workspace
 from fedeffect.exact.maths import Floats, logit
+from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Table, Values, spans
 
+_BY_CHANCE = 8  # a level that should have had so many patients in an arm, and has none, is closed to it
+_MOST_UNMATCHED = 0.3  # beyond this share, too much would rest on the model, and they count against overlap
 _MOST_ALONE = 0.25
 """The share of patients who may have a level to themselves. They can be compared with nobody."""
 _CODE_LOGITS = 1.5  # to a unit of code, so that codes reach a share of 1 in 400
@@ -46,11 +52,21 @@ class Rates:
                 "that nobody else has. Group its values in the site's mapping, or leave it out."
             )
         odds = logit(np.clip(treated / np.maximum(rows, 1), 1e-6, 1 - 1e-6))
-        codes = np.clip(np.rint(odds * (CODE_UNIT / _CODE_LOGITS)), -CODE_LIMIT, CODE_LIMIT)
+        codes = np.clip(np.rint(odds * (CODE_UNIT / _CODE_LOGITS)), 1 - CODE_LIMIT, CODE_LIMIT - 1)
+        share = treated.sum() / rows.sum()
+        expected = np.where(treated == 0, share, 1 - share) * rows
+        unmatched = ((treated == 0) | (treated == rows)) & (expected < _BY_CHANCE)
+        if rows[unmatched].sum() <= _MOST_UNMATCHED * rows.sum():
+            codes[unmatched] = np.sign(codes[unmatched]) * CODE_LIMIT
         return cls(numbers, codes.astype(np.int16))
 
     def encode(self, values: Values) -> Codes:
         return self.codes[_places(values, self.numbers)]
+
+
+def matched(codes: Codes) -> Mask:
+    """From a row of codes for each crowded category. The two end codes are kept for the unmatched."""
+    return np.all(np.abs(codes) < CODE_LIMIT, axis=0)
 
 
 def _distinct(table: Table, column: str) -> Floats:

@@ -45,7 +45,8 @@ class Barred:
     @classmethod
     def find(cls, encoding: Encoding, census: Census, sample: Block, propensity: Floats) -> "Barred":
         """The evidence is counted in patients, since a patient's rows may all be in one arm."""
-        patients = slice(None) if sample.first.all() else sample.first
+        counted = sample.first & sample.matched
+        patients = slice(None) if counted.all() else counted
         codes, treated, propensity = sample.codes[:, patients], sample.treated[patients], propensity[patients]
         shares = np.array(census.rows) / sum(census.rows)
         least = least_chance(len(propensity)) * 2 * shares
@@ -66,7 +67,7 @@ class Barred:
 
     def among(self, block: Block, propensity: Floats) -> Mask:
         """(arm, row): whether the row is of a kind that the arm lacks."""
-        found = self.by_propensity[:, _EDGES.searchsorted(propensity)]
+        found = self.by_propensity[:, _EDGES.searchsorted(propensity)] & block.matched
         for index, closed in self.by_covariate.items():
             found |= closed[:, _bins(self.encoding, index, block.codes[index])]
         return found
