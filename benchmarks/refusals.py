@@ -52,10 +52,14 @@ def _real(name: str, data: Path, second_split: bool) -> Count:
     frame = pd.read_csv(data / name / f"{name}.csv.gz", skipinitialspace=True, low_memory=False)
     parts = frame.groupby(_OTHER_SPLITS[name] if second_split else reference.site_column)
     largest = sorted(parts, key=lambda part: -len(part[1]))[:_MOST_SITES]
-    tables = {str(key): memory_table(pa.Table.from_pandas(rows, preserve_index=False)) for key, rows in largest}
+    tables = {
+        str(key): memory_table(pa.Table.from_pandas(rows, preserve_index=False)) for key, rows in largest
+    }
     covariates = reference.study["covariates"]
     studies = [reference.study]
-    studies += [reference.study | {"covariates": covariates[:3], "cohort": c} for c in _cohorts(frame[covariates])]
+    studies += [
+        reference.study | {"covariates": covariates[:3], "cohort": c} for c in _cohorts(frame[covariates])
+    ]
     counts = [_count(study, tables) for study in studies]
     return sum(sites for sites, _ in counts), [reason for _, reasons in counts for reason in reasons]
 
@@ -81,7 +85,9 @@ def main() -> None:
             for name in (_OTHER_SPLITS if options.data else ())
             for second in (False, True)
         ]
-        jobs += [("worlds", pool.submit(_world, name, seed)) for name in sound for seed in range(options.seeds)]
+        jobs += [
+            ("worlds", pool.submit(_world, name, seed)) for name in sound for seed in range(options.seeds)
+        ]
         sites, reasons = Counter[str](), Counter[tuple[str, str]]()
         for group, job in jobs:
             count, refused = job.result()

@@ -34,6 +34,8 @@ The models changed a little between the first three rows and the last two.
 
 ## A site in other units
 
+This holds for covariates. Columns in other roles are [vetted](coding.md).
+
 | Option | Result |
 |---|---|
 | Mix all sites' quantiles | With three sites, a third of the codes go to the wrong units |

@@ -21,7 +21,7 @@ from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.encoded import encoded_cohort
 from fedeffect.estimation.nuisance.inputs import BLANK
 from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.request import ScoreRequest, header_of
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -76,7 +76,7 @@ def main(name, rows):
     encoding = ScoreRequest.read(message).encoding
     with ExitStack() as stack:
         workspace = Workspace(Path(stack.enter_context(tempfile.TemporaryDirectory())))
-        cohort = stack.enter_context(encoded_cohort(question, encoding, table, Limits(), workspace))
+        cohort = stack.enter_context(encoded_cohort(header_of(message), table, Limits(), workspace))
         predictor, every = nuisance.correct(message, cohort), cohort.read(0, rows)
         means = predictor.predict(every).means
         error = nuisance.gauge(cohort, predictor).remainder(every, means).error

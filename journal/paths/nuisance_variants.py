@@ -85,7 +85,7 @@ def encode(world, header, name):
     truth[:2] = (truth[:2] - outcome.centre) / outcome.scale
     with (
         tempfile.TemporaryDirectory() as folder,
-        encoded.encoded_cohort(question, header.encoding, table, Limits(), Workspace(Path(folder))) as cohort,
+        encoded.encoded_cohort(header, table, Limits(), Workspace(Path(folder))) as cohort,
     ):
         return Site(cohort.read(0, cohort.rows), truth)
 

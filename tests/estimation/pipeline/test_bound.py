@@ -29,7 +29,9 @@ def hospital(rows, seed=0):
             "stage": random.binomial(4, 0.3, rows),
             "flag": (random.random(rows) < 0.02) + 2 * (np.arange(rows) < seed % 2),
             "sparse": np.where(np.arange(rows) < 15, random.normal(0, 1, rows), np.nan),
-            "payer": with_blanks(random.choice(np.array(["a", "b", "c"], object), rows, p=[0.6, 0.399, 0.001])),
+            "payer": with_blanks(
+                random.choice(np.array(["a", "b", "c"], object), rows, p=[0.6, 0.399, 0.001])
+            ),
             "code": np.array([f"{code:03}" for code in random.geometric(0.02, rows) % 1000], object),
         }
     )

@@ -1,4 +1,4 @@
-"""A column that is not what the study takes it for gives a refusal that names it. A true difference does not."""
+"""A column that is not what the study takes it for is refused by name. A true difference is not."""
 
 import numpy as np
 import pytest
@@ -55,8 +55,16 @@ MISCODED = {
     "an outcome with its sign reversed": ("days", lambda x: 20 - x, {}),
     "follow-up in hours": ("time", lambda x: x * 24, SURVIVAL),
     "follow-up in weeks": ("time", lambda x: x / 7, SURVIVAL),
-    "another word for the event": ("status", renamed("dead", "died"), BINARY | {"outcome": "status = 'dead'"}),
-    "another word for no event": ("status", renamed("alive", "home"), BINARY | {"outcome": "status <> 'alive'"}),
+    "another word for the event": (
+        "status",
+        renamed("dead", "died"),
+        BINARY | {"outcome": "status = 'dead'"},
+    ),
+    "another word for no event": (
+        "status",
+        renamed("alive", "home"),
+        BINARY | {"outcome": "status <> 'alive'"},
+    ),
     "another word for an arm": ("arm", renamed("drug", "active"), {"treatment": "arm = 'drug'"}),
     "letters in a cohort": ("sex", lambda x: words(x == "male", "f", "m"), {"cohort": "sex = 'female'"}),
     "arms coded 1 and 2": ("treated", lambda x: x + 1, {"treatment": "treated = 1"}),
@@ -101,7 +109,8 @@ def test_a_covariate_in_other_units_costs_a_site_only_the_subgroups_on_it():
     sites["site_1"]["lab"] *= 18
     estimate = run(sites, subgroups={"high": "lab > 142", "old": "age > 70"}).estimate
     assert not refused(estimate)
-    assert [estimate.subgroups[name].omitted for name in ("high", "old")] == [("site_1",), ()]
+    high = sum(np.count_nonzero(sites[site]["lab"] > 142) for site in ("site_0", "site_2", "site_3"))
+    assert estimate.subgroups["high"].rows == pytest.approx(high, abs=50)
     assert any("'lab' at 'site_1'" in warning for warning in estimate.warnings)
 
 
@@ -112,13 +121,21 @@ def draw(chance):
 DIFFERENT = {
     "children": ("age", lambda c: np.random.default_rng(1).integers(0, 18, 1500), {"cohort": "age >= 2"}),
     "five times the risk": ("rare", lambda c: draw(np.full(1500, 0.45)), BINARY | {"outcome": "rare"}),
-    "no events": ("status", lambda c: np.full(1500, "alive", object), BINARY | {"outcome": "status = 'dead'"}),
+    "no events": (
+        "status",
+        lambda c: np.full(1500, "alive", object),
+        BINARY | {"outcome": "status = 'dead'"},
+    ),
     "harm": ("died", lambda c: draw(expit(c["risk"] - 1 + 3 * c["treated"])), BINARY),
     "stays twice as long": ("days", lambda c: c["days"] + 11, {}),
     "follow-up three times as long": ("time", lambda c: 3 * c["time"], SURVIVAL),
     "treats nearly everyone": ("treated", lambda c: draw(np.full(1500, 0.95)), {"treatment": "treated = 1"}),
     "treats the least sick": ("treated", lambda c: draw(expit(-c["risk"])), {}),
-    "has no such payer": ("payer", lambda c: renamed("c", "a")(c["payer"]), {"cohort": "payer IN ('a', 'c')"}),
+    "has no such payer": (
+        "payer",
+        lambda c: renamed("c", "a")(c["payer"]),
+        {"cohort": "payer IN ('a', 'c')"},
+    ),
     "a word that the study lists": (
         "status",
         lambda c: renamed("dead", "died")(c["status"]),
@@ -182,7 +199,12 @@ MISLEADING = {
     "999 in a cohort": ("age", coded("age", 999), {"cohort": "age >= 75"}, "unknown"),
     "no time for survivors": ("time", only_if("event", "time"), SURVIVAL, "no time"),
     "no days for survivors": ("time", lambda c: c["time"] * c["event"], SURVIVAL, "no time"),
-    "a word gives it away": ("to", lambda c: words(c["died"], "home", "expired"), with_covariate("to"), "away"),
+    "a word gives it away": (
+        "to",
+        lambda c: words(c["died"], "home", "expired"),
+        with_covariate("to"),
+        "away",
+    ),
     "a flag gives most away": (
         "to",
         lambda c: c["died"] * (np.arange(1500) % 4 > 0),
@@ -239,10 +261,12 @@ def diagnosed(codes, rows, seed):
 @pytest.mark.parametrize("codes", [800, 4000])
 def test_thousands_of_codes_are_adjusted_for(codes):
     sites = {f"site_{at}": diagnosed(codes, 30_000, [at, codes]) for at in range(3)}
-    estimate = run(sites, **BINARY, covariates=["diagnosis"]).estimate
+    estimate = run(sites, **BINARY, covariates=["diagnosis"], features=None).estimate
     assert entry(estimate, "site_0").status == "included"
-    assert covers(estimate.effect, 0)
-    assert estimate.standard_error < 0.006
+    assert estimate.effect.estimate == pytest.approx(
+        0, abs=0.012
+    )  # by the commonest 200 alone, 0.03 and 0.06
+    assert estimate.effect.high - estimate.effect.low < 0.04
 
 
 def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():

@@ -56,7 +56,9 @@ class Units(Struct, frozen=True, tag=True):
         narrow, wide = sorted((low_spread, high_spread))
         if low < low_spread / 2 and high < high_spread / 2:  # a change from baseline has no level to go by
             return own.cuts[8] < 0 < own.cuts[-9] and wide > 12 * narrow
-        if low == 0 or high / low < max(self.least_factor, 1 + 6 * self.typical.between / abs(self.typical.centre)):
+        if low == 0 or high / low < max(
+            self.least_factor, 1 + 6 * self.typical.between / abs(self.typical.centre)
+        ):
             return False
         if narrow == 0:
             return high >= _LEAST_TIME_FACTOR * low and wide <= high / 2
@@ -187,7 +189,10 @@ def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
     sites = {
         name: site
         for name, site in sites.items()
-        if site.numeric and 2 <= len(_used(site)) <= 5 and _used(site) <= _SMALL_CODES and site.quantiles[-5] <= 9
+        if site.numeric
+        and 2 <= len(_used(site)) <= 5
+        and _used(site) <= _SMALL_CODES
+        and site.quantiles[-5] <= 9
     }
     if not (wanted := set(map(level_of, _numbers(tests)))) or not sites:
         return
@@ -203,7 +208,9 @@ def _majority(column: str, sites: Voters) -> Iterator[Convention]:
     if not (commonest := [max(site.levels, key=site.share) for site in sites.values()]):
         return
     value = max(commonest, key=commonest.count)
-    share = median_low(site.share(value) for site, own in zip(sites.values(), commonest, strict=True) if own == value)
+    share = median_low(
+        site.share(value) for site, own in zip(sites.values(), commonest, strict=True) if own == value
+    )
     if share >= 0.75:
         yield _upheld(Majority(column, value, float(coarse(share, 6))), sites)
 
