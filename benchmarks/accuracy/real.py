@@ -90,11 +90,11 @@ def _run(study: dict[str, Any], sites: Iterable[pd.DataFrame], limits: Limits) -
     return run_study(parse_study(study).question(), tables, limits=limits)
 
 
-def estimate_of(reference: Reference, data: Path) -> Estimate:
+def estimate_of(reference: Reference, data: Path, limits: Limits | None = None) -> Estimate:
     file = data / reference.data_set / f"{reference.data_set}.csv.gz"
     frame = pd.read_csv(file, skipinitialspace=True, low_memory=False)
     return _run(
-        reference.study, (rows for _, rows in frame.groupby(reference.site_column)), Limits()
+        reference.study, (rows for _, rows in frame.groupby(reference.site_column)), limits or Limits()
     ).estimate
 
 

@@ -18,7 +18,7 @@ def test_a_study_is_published_exported_audited_and_used_to_predict(network, stud
     result = network.json("submit", study, "--key", "first", "--wait")
     assert set(FIELDS) <= result.keys()
     assert result["effect"]["low"] < hospitals.true_effect(65) < result["effect"]["high"] < 0
-    assert {site["site"]: site["rows"] for site in result["sites"]} == hospitals.ROWS
+    assert {site["site"]: site["rows"] for site in result["sites"]} == pytest.approx(hospitals.ROWS, abs=25)
     assert network.json("submit", study, "--key", "first") == result
     assert [listed["study"] for listed in network.json("list")] == [result["study"]]
     assert result["digest"] in network.command("show", result["study"]).stdout
@@ -56,7 +56,7 @@ def test_mistakes_are_named_before_any_site_does_work(network, study, tmp_path):
     assert {column["name"] for column in network.json("columns")} == {"age", "payer", "early", "readmitted"}
     assert not network.json("list")
     counts = network.json("dry-run", study)["counts"]
-    assert {count["site"]: count["rows"] for count in counts} == hospitals.ROWS
+    assert {count["site"]: count["rows"] for count in counts} == pytest.approx(hospitals.ROWS, abs=25)
     adults = write_study(tmp_path / "adults.toml", cohort="age >= 65")
     assert "Outside the cohort" in network.command("dry-run", adults).stdout
     nobody = network.json(

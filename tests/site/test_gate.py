@@ -42,7 +42,8 @@ def answer(tmp_path):
 
 def test_a_sound_summary_is_logged_and_remembered(gate, answer, database, tmp_path):
     parcel = gate.release(answer(cells={"arms": [0, 11]}, parts=(Part("gradient", 10, 30),)), open_policy())
-    assert parcel.body == answer().draft.summary.encode()
+    sent = estimation.protect(answer().request, SITE, answer().draft.summary, Limits()).summary
+    assert parcel.body == sent.encode() != answer().draft.summary.encode()
     assert [(e.kind, e.study, e.analyst, e.bytes) for e in read_log(tmp_path / "log")] == [
         ("summary", "s", "ann", len(parcel.body))
     ]

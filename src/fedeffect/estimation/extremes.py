@@ -1,12 +1,8 @@
-"""Blurs a continuous outcome that is so far out that the sums over it would give it away.
+"""Top-codes the one patient whose continuous outcome dwarfs everyone else's at the site.
 
-Any sum that keeps such a value in full shows it, so sharing it among other patients does not help, and
-clipping it biases the estimate. It is moved instead by up to half of its distance from the median, either
-way with equal chance. Every sum is then unbiased, and the variance, which is taken from the blurred values,
-includes the noise.
-
-The move is a hash of the patient, the value and a few other patients' values. So other studies cannot
-average it away, a guess at the value cannot be checked, and the same rows give the same bits in any network.
+No unbiased sum can hide such a value: noise on its scale would still name the hospital. So it is brought in
+to the next patient's. That is done only where the site's own tail makes it surprising, so that skewed
+outcomes keep their means. Two or more extreme patients are summed in full, with noise on their scale.
 """
 
 from dataclasses import dataclass
@@ -15,16 +11,16 @@ import numpy as np
 
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.sample import Sample, in_order
-from fedeffect.estimation.cohort.selection import first_rows, numbers, select
-from fedeffect.estimation.disclosure import coarse
+from fedeffect.estimation.cohort.selection import first_rows, select
 from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.exact.maths import Floats
-from fedeffect.exact.random import Keys, hash64, mix
+from fedeffect.exact.maths import Floats, exp, log, total
 from fedeffect.study.model import Question
-from fedeffect.study.table import Table, spans
+from fedeffect.study.table import spans
 
-_SECRET_PATIENTS = 4
-"""More would be harder to guess, but a new extract would more often change them, and so redraw the moves."""
+_TAIL = 22  # patients whose values say how heavy the tail is
+_SURPRISE = 4.0
+"""A Pareto tail passes the fence at one site in e^4, and a log-normal one at fewer. See journal/noise.md."""
+_LEAST_GAP, _GAP_AMONG_FEW = 3.0, 11.0
 
 
 @dataclass(frozen=True)
@@ -33,31 +29,20 @@ class Fence:
 
     median: float = 0.0
     reach: float = np.inf
-    secret: int = 0
 
     @classmethod
-    def of(cls, median: float, distances: Floats, limits: Limits, secret: int = 0) -> "Fence":
-        """From each patient's distance. Inside the fence, 11 patients together outweigh any one.
-
-        The reach is 11 times the 11th largest distance from the median. Where few patients are off the
-        median at all, it is 11 times their middle distance: over 7 standard deviations of a normal law.
-        """
-        if not len(largest := _largest(distances, limits)):
+    def of(cls, median: float, distances: Floats) -> "Fence":
+        """From each patient's distance. The tail's index is Hill's estimate, without the furthest patient."""
+        if len(largest := _largest(distances)) < 2:
             return cls()
-        rank = min(limits.min_cell - 1, len(largest) // 2)
-        return cls(median, max(limits.min_cell, 11) * float(largest[rank]), secret)
+        gap = _GAP_AMONG_FEW
+        if len(largest) > _TAIL // 2:
+            index = float(total(log(largest[1:-1] / largest[-1]))) / (len(largest) - 2)
+            gap = max(float(exp(min(_SURPRISE * index, 100.0))), _LEAST_GAP)
+        return cls(median, float(largest[1])) if largest[0] > gap * largest[1] else cls()
 
-    def blur(self, values: Floats, keys: Keys) -> Floats:
-        """The distance is coarse, and in the hash, or two cohorts' medians would give two equations."""
-        beyond = np.flatnonzero(np.abs(values - self.median) > self.reach)
-        if not len(beyond):
-            return values
-        distances = coarse(np.abs(values[beyond] - self.median), 4)
-        bits = mix(mix(keys[beyond], self.secret) ^ values[beyond].view(np.uint64))
-        bits = mix(bits ^ distances.view(np.uint64))
-        blurred = values.copy()
-        blurred[beyond] += distances * ((bits >> np.uint64(12)).astype(np.float64) / 2**52 - 0.5)
-        return blurred
+    def top_coded(self, values: Floats) -> Floats:
+        return np.clip(values, self.median - self.reach, self.median + self.reach)
 
 
 def cohort_fence(question: Question, sample: Sample, limits: Limits, workspace: Workspace) -> Fence:
@@ -72,26 +57,13 @@ def cohort_fence(question: Question, sample: Sample, limits: Limits, workspace: 
         distances = np.abs(selection.outcome[selection.kept] - median)
         if not (first := first_rows(table.keys(start, stop)[selection.kept])).all():
             distances = np.fmax.reduceat(distances, np.flatnonzero(first))
-        return _largest(distances, limits)
+        return _largest(distances)
 
     distances = np.concatenate(list(blocks.each_block(furthest, spans(table), workspace)))
-    return Fence.of(median, distances, limits, _secret(table, question.outcome))
+    return Fence.of(median, distances)
 
 
-def _largest(distances: Floats, limits: Limits) -> Floats:
+def _largest(distances: Floats) -> Floats:
     """Largest first, and only as many as can decide the reach."""
-    off, most = distances[distances > 0], 2 * limits.min_cell
-    return np.sort(np.partition(off, -most)[-most:] if len(off) > most else off)[::-1]
-
-
-def _secret(table: Table, column: str) -> int:
-    """A hash of the table's first few patients whose value is not 0 or blank, whatever the cohort."""
-    found: list[tuple[int, float]] = []
-    for start, stop in spans(table):
-        keys, values = table.keys(start, stop), numbers(table, column, start, stop)
-        rows = np.flatnonzero(np.abs(values) > 0)
-        rows = rows[first_rows(keys[rows])][: _SECRET_PATIENTS - len(found)]
-        found += zip(keys[rows].tolist(), values[rows].tolist(), strict=True)
-        if len(found) == _SECRET_PATIENTS:
-            break
-    return hash64("extremes", repr(found))
+    off = distances[distances > 0]
+    return np.sort(np.partition(off, -_TAIL)[-_TAIL:] if len(off) > _TAIL else off)[::-1]

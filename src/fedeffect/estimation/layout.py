@@ -53,6 +53,16 @@ def check_range(summary: Message, name: str, low: ArrayLike, high: ArrayLike) ->
     require(((array >= low) & (array <= high)).all(), f"{name!r} is out of range")
 
 
+def is_gram(matrix: Floats, rounding: float) -> bool:
+    """A verdict, which enters no estimate, so LAPACK may give it."""
+    diagonal = np.diag(matrix) + rounding
+    if (diagonal < 0).any():
+        return False
+    scale = np.sqrt(np.maximum(diagonal, 1e-30))
+    scaled = (matrix + rounding * np.eye(len(matrix))) / scale / scale[:, None]
+    return bool(np.abs(scaled).max() < 2 and np.linalg.eigvalsh(scaled)[0] > -1e-9)
+
+
 def require(holds: object, fault: str) -> None:
     if not holds:
         raise BadSummary(f"The summary is refused: {fault}.")

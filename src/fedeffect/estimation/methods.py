@@ -38,3 +38,5 @@ UNSEEN_PROFILES = Change(3)
 """A profile unlike any patient in the study gets no effect."""
 FEWER_WARNINGS = Change(3)
 """A check that fails only at sites with few of the patients stays in those sites' diagnostics."""
+NOISE = Change(3)
+"""Every number of a Score summary has keyed noise, whose variance is in every interval."""

@@ -4,6 +4,7 @@ from functools import cache
 
 import numpy as np
 
+from fedeffect.estimation.protocol import Limits
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -44,9 +45,9 @@ def confounded(seed, rows=6000):
     return {name: values.astype(float) for name, values in columns.items()}
 
 
-def run(sites, *, absent=None, **changes):
+def run(sites, *, absent=None, mu=1.0, **changes):
     tables = {f"site_{index:02}": MemoryTable.of(columns) for index, columns in enumerate(sites)}
-    return run_study(parse_study(STUDY | changes), tables, absent=absent)
+    return run_study(parse_study(STUDY | changes), tables, absent=absent, limits=Limits(mu=mu))
 
 
 def hospitals(shifts=(0.0,) * 10):

@@ -85,7 +85,9 @@ def test_negative_controls_calibrate_away_a_bias_that_they_share():
 
 
 def test_a_tiny_network_of_modifiers_gets_regression_points_inside_robust_intervals():
-    study = run([patients(seed, 400) for seed in range(3)], modifiers=["age", "frail"], subgroups={})
+    study = run(
+        [patients(seed, 400) for seed in range(3)], mu=np.inf, modifiers=["age", "frail"], subgroups={}
+    )
     profiles = MemoryTable.of({"age": np.linspace(45, 85, 9), "frail": np.zeros(9)})
     found = study.predict(profiles)
     points = np.array([each.estimate for each in found])

@@ -155,7 +155,7 @@ def test_absent_sites_are_listed_and_widen_only_the_whole_network():
 
 
 def test_tiny_sites_contribute_and_their_withheld_subgroups_are_named():
-    study = run([*hospitals()[:3], patients(7, 40), patients(8, 36)])
+    study = run([*hospitals()[:3], patients(7, 40), patients(8, 36)], mu=np.inf)
     estimate = study.estimate
     assert_well_formed(estimate)
     assert estimate.transfer.sites[-2:] == ("site_03", "site_04")
@@ -185,7 +185,7 @@ def test_few_events_are_masked():
     sites = hospitals()[-3:]
     for site in sites:
         site["event"] *= (site["treated"] == 0) | (np.cumsum(site["event"] * site["treated"]) <= 3)
-    arms = run(sites, outcome="event", outcome_type="binary").estimate.arms
+    arms = run(sites, mu=np.inf, outcome="event", outcome_type="binary").estimate.arms
     assert arms.treated.events is None
     assert arms.control.events == sum(site["event"] @ (1 - site["treated"]) for site in sites)
 

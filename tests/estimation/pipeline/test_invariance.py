@@ -82,7 +82,8 @@ def test_a_kept_workspace_gives_the_bytes_of_an_empty_one_and_never_serves_anoth
     table, kept = MemoryTable.of(sites["site_0"]), Workspace(tmp_path)
     for finished in [run(sites), run(sites, cohort="age >= 60")] * 2:
         draft = estimation.answer(finished.request, "site_0", table, Limits(), kept)
-        assert draft.summary.encode() == finished.summaries["site_0"].encode()
+        sent = estimation.protect(finished.request, "site_0", draft.summary, Limits()).summary
+        assert sent.encode() == finished.summaries["site_0"].encode()
 
 
 def test_a_cancelled_answer_leaves_nothing_behind(tmp_path):

@@ -6,6 +6,7 @@ import pytest
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import (
     BINARY,
+    EXACT,
     check,
     covers,
     entry,
@@ -80,7 +81,7 @@ def test_an_outcome_that_never_varies_gives_no_effect_in_an_interval_with_width(
         columns["died"][:], columns["days"][:] = 0, 7
     effect = run(sites, **changes).estimate.effect
     assert effect.low < 0 < effect.high
-    assert effect.estimate == pytest.approx(0, abs=1e-3)
+    assert run(sites, EXACT, **changes).estimate.effect.estimate == pytest.approx(0, abs=1e-3)
 
 
 def test_patients_whom_nobody_treats_are_counted_and_another_estimand_is_offered():
@@ -125,9 +126,9 @@ def test_an_outcome_that_is_no_number_is_counted_and_never_summed(value):
     complete = run(sites).estimate
     sites["site_0"]["days"][-20:] = value
     sites["site_1"]["days"][-1] = value
-    estimate = run(sites).estimate
+    estimate = run(sites, EXACT).estimate
     assert estimate.effect.estimate == pytest.approx(complete.effect.estimate, abs=complete.standard_error)
-    assert [site.attrition[-1].lost for site in estimate.sites] == [20, None]
+    assert [site.attrition[-1].lost for site in estimate.sites] == [20, 0]
     assert estimate.attrition[-1].lost == 20
 
 
@@ -136,7 +137,7 @@ def test_attrition_accounts_for_every_row():
     sites["site_0"]["age"][:] = np.where(np.arange(1000) < 110, 10, 50)
     sites["site_0"]["treated"][100:130] = np.nan
     sites["site_0"]["days"][120:170] = np.nan
-    steps = run(sites, cohort="age >= 18").estimate.attrition
+    steps = run(sites, EXACT, cohort="age >= 18").estimate.attrition
     assert [(step.lost, step.remaining) for step in steps] == [(110, 890), (20, 870), (40, 830)]
 
 

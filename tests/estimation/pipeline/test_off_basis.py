@@ -57,11 +57,10 @@ def test_a_linear_effect_pays_little_for_that():
     assert coverage_and_width("linear")[1] < 1.2 * coverage_and_width("linear", method=1)[1]
 
 
-def test_a_site_measures_the_ripples_variance_coarsely_and_a_small_one_not_at_all():
+def test_a_site_measures_the_ripples_variance_and_a_small_one_not_at_all():
     summaries = study("ripple").summaries
-    along_x, along_z, _ = measured = summaries["large"].arrays["off_basis"]
+    along_x, along_z, _ = summaries["large"].arrays["off_basis"]
     assert along_x[0] > 8 * along_x[1] and abs(along_z[0]) < 4 * along_z[1]
-    assert (np.frexp(measured)[0] * 16 % 1 == 0).all()
     assert not summaries["small"].arrays["off_basis"].any()
 
 

@@ -8,7 +8,7 @@ from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.moments import pooled
 from fedeffect.estimation.score.reading import read_summary
-from tests.estimation.pipeline.wards import BINARY, blur, check, covers, joined, run, true_effect, wards
+from tests.estimation.pipeline.wards import BINARY, EXACT, check, covers, joined, run, true_effect, wards
 
 
 def regress(design, labels, rows, logistic):
@@ -52,7 +52,7 @@ def both(request):
     changes = {"subgroups": {"old": "age >= 75"}, "negative_controls": ["sprain"]}
     columns = joined(sites)
     return (
-        run(sites, **changes, **BINARY if request.param == "died" else {}),
+        run(sites, EXACT, **changes, **BINARY if request.param == "died" else {}),
         Twin(columns, request.param),
         columns,
     )
@@ -116,7 +116,7 @@ def test_a_patient_repeated_four_times_counts_once_in_every_variance():
     for columns in sites.values():
         columns["patient_id"] = np.arange(2000)
     repeated = {site: {name: np.tile(values, 4) for name, values in sites[site].items()} for site in sites}
-    once, often = (run(each, subgroups={"old": "age >= 70"}).estimate for each in (sites, repeated))
+    once, often = (run(each, EXACT, subgroups={"old": "age >= 70"}).estimate for each in (sites, repeated))
     assert often.rows == 4 * once.rows
     for pick in (lambda e: e.effect, lambda e: e.subgroups["old"], lambda e: e.estimands.treated):
         assert pick(often).high - pick(often).low == pytest.approx(pick(once).high - pick(once).low, rel=0.1)
@@ -145,17 +145,15 @@ def test_an_outcome_that_the_covariates_nearly_fix_keeps_its_narrow_interval():
     assert run(sites).estimate.standard_error < 1.4 * ratio(twin.g1 - twin.g0, np.ones(400))[1]
 
 
-@pytest.mark.parametrize("min_cell", [1, 11])
-def test_one_huge_outcome_is_summed_in_full(min_cell):
-    sites = wards(1000, 1000)
+@pytest.mark.parametrize(("min_cell", "count"), [(1, 1), (11, 2)])
+def test_huge_outcomes_are_summed_in_full_unless_one_stands_alone(min_cell, count):
+    sites, huge = wards(1000, 1000), 1e15
     for columns in sites.values():
         columns["treated"], columns["patient_id"] = np.arange(1000) % 2, np.arange(1000)
-    sites["site_0"]["days"][1] = 1e15
-    huge = 1e15 if min_cell == 1 else 1e15 + blur(sites["site_0"])[1]
-    assert huge == pytest.approx(1e15, rel=0.54)
-    federated = run(sites, {"limits": Limits(min_cell=min_cell)}, covariates=[])
+    sites["site_0"]["days"][[1, 3][:count]] = huge / count
+    federated = run(sites, {"limits": Limits(min_cell=min_cell, mu=np.inf)}, covariates=[])
     request = ScoreRequest.read(federated.request)
     effect = pooled([read_summary(request, summary).everyone for summary in federated.summaries.values()])
     assert effect.estimate == pytest.approx(huge / 1000, rel=0.1)
-    assert effect.degrees_of_freedom == 4
+    assert effect.degrees_of_freedom == pytest.approx(4, abs=0.1)
     assert covers(federated.estimate.effect, 0)

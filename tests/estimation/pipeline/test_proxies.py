@@ -226,7 +226,10 @@ def test_absurd_moments_are_refused_and_odd_ones_cannot_stop_a_study(bridge_requ
     odd = Message({}, {name: values if "rows" in name else -100 * values for name, values in arrays.items()})
     for summaries in ({}, {"odd": odd}):
         step = estimation.next_step(Step("bridge", request), summaries)
-        estimation.check_summary(step.request, "site", answer(step.request, site, tmp_path).summary)
+        sent = estimation.protect(
+            step.request, "site", answer(step.request, site, tmp_path).summary, Limits()
+        )
+        estimation.check_summary(step.request, "site", sent.summary)
 
 
 def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
@@ -243,7 +246,7 @@ def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
 
 @needs_public_data
 def test_catheterisation_in_six_sites_is_within_one_standard_error_of_the_published_figure():
-    estimate = real.estimate_of(real.REFERENCES["rhc-proxies"], PUBLIC_DATA)
+    estimate = real.estimate_of(real.REFERENCES["rhc-proxies"], PUBLIC_DATA, Limits(mu=np.inf))
     assert len(estimate.transfer.sites) == 6
     assert estimate.effect.estimate == pytest.approx(-1.80, abs=0.43)
 

@@ -5,7 +5,7 @@ import pytest
 
 from fedeffect.estimation.score import hazards
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL, network, truths
-from tests.estimation.pipeline.wards import check, covers, entry, joined, rows_of, run
+from tests.estimation.pipeline.wards import EXACT, check, covers, entry, joined, rows_of, run
 
 
 def near(interval, truth, errors=3):
@@ -64,7 +64,7 @@ def aalen_johansen(time, event, competing):
 def test_with_no_covariates_each_arm_is_the_aalen_johansen_estimate_even_with_heavy_ties(step):
     (columns,) = network(5000, whole_days=True).values()
     columns["time"] = np.ceil(columns["time"] / step) * step
-    arms = run({"only": columns}, covariates=[], **SURVIVAL).estimate.arms
+    arms = run({"only": columns}, EXACT, covariates=[], **SURVIVAL).estimate.arms
     for treated, arm in enumerate((arms.control, arms.treated)):
         rows = rows_of(columns, columns["treated"] == treated)
         expected = aalen_johansen(rows["time"], rows["readmitted"], rows["died"])
@@ -75,8 +75,8 @@ def test_with_no_censoring_it_is_the_binary_estimate():
     sites = {name: as_binary(site) for name, site in network(4000, 4000).items()}
     for columns in sites.values():
         columns["time"][columns["readmitted"] == 0] = HORIZON
-    timed = run(sites, **SURVIVAL | {"follow_up": {"time": "time", "horizon": HORIZON}}).estimate
-    plain = run(sites, outcome="by_horizon", outcome_type="binary").estimate
+    timed = run(sites, EXACT, **SURVIVAL | {"follow_up": {"time": "time", "horizon": HORIZON}}).estimate
+    plain = run(sites, EXACT, outcome="by_horizon", outcome_type="binary").estimate
     assert timed.effect.estimate == pytest.approx(plain.effect.estimate, abs=0.3 * plain.standard_error)
     assert timed.standard_error == pytest.approx(plain.standard_error, rel=0.05)
     assert timed.arms.treated.events == plain.arms.treated.events
@@ -91,7 +91,7 @@ def test_a_landmark_keeps_those_who_died_before_treatment_out_of_the_controls():
     changes = {"covariates": [], "outcome": "died", "outcome_type": "survival"}
     assert run({"only": columns}, follow_up=plan, **changes).estimate.effect.high < -0.03
     estimate = run(
-        {"only": columns}, follow_up=plan | {"treatment_time": "day", "landmark": 14}, **changes
+        {"only": columns}, EXACT, follow_up=plan | {"treatment_time": "day", "landmark": 14}, **changes
     ).estimate
     assert covers(estimate.effect, 0)
     assert estimate.attrition[2].lost == np.count_nonzero(time <= 14)

@@ -1,5 +1,6 @@
 """Small hospitals with a plain, known law, written for these tests."""
 
+import math
 from pathlib import Path
 
 import numpy as np
@@ -48,6 +49,7 @@ def study(**changes):
     return parse_study(base | {"covariates": COVARIATES} | changes)
 
 
+EXACT = {"limits": Limits(mu=math.inf)}
 BINARY = {"outcome": "died", "outcome_type": "binary"}
 
 
@@ -59,13 +61,13 @@ def run(sites, options=None, **changes):
     return run_study(study(**changes), tables(sites), **options or {})
 
 
-def blur(columns):
+def top_coding(columns):
     """How far a site moves each row's `days`, in the order given."""
     table = MemoryTable.of(columns | {"place": np.arange(len(columns["days"]))})
     question, whole = study(covariates=[]).question(), (0, table.rows)
     fence = cohort_fence(question, Sample.of(question, table), Limits(), Workspace(Path()))
     days = table.read("days", *whole)
-    return (fence.blur(days, table.keys(*whole)) - days)[np.argsort(table.read("place", *whole))]
+    return (fence.top_coded(days) - days)[np.argsort(table.read("place", *whole))]
 
 
 def joined(sites):

@@ -95,7 +95,7 @@ class Packer:
         if question.outcome_type != "binary":
             outcome = selection.outcome.take(kept)
             if question.outcome_type == "continuous":
-                outcome = self.encoder.fence.blur(outcome, keys)
+                outcome = self.encoder.fence.top_coded(outcome)
             measures = np.where(bits[2], (outcome[None] - scaling.centre) / scaling.scale, 0.0)
         stored, deferred = (kept, kept[:0]) if start < self.stored_rows else (kept[:0], kept)
         return [

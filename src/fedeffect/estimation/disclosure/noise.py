@@ -90,14 +90,16 @@ class Noise:
         grid = np.ldexp(1.0, np.frexp(deviation)[1] - _GRID_BITS)
         return Noisy(np.rint((exact + deviation * self.normal(exact.shape)) / grid) * grid + 0.0, variance)
 
-    def scale(self, share: Share, values: ArrayLike, bound: ArrayLike, most: float = 0.5) -> Floats:
+    def scale(self, share: Share, values: ArrayLike, bound: ArrayLike, least: float = 0.0) -> Floats:
         """For positive values that one patient moves by a fraction `bound`, and that set others' noise.
 
-        They are wrong by no more than about a fraction `most`. At a tiny site that costs more than the share.
+        They err by a fraction of at least `least`, and at most a half, which may cost more than the share.
         """
         if self.is_off:
             return floats(values)
-        cost = max(self.allowed(share), float(np.max(np.square(floats(bound) / most))))
+        cost = max(self.allowed(share), float(np.max(np.square(2 * floats(bound)))))
         widened = Share(cost / (self._mu * self._mu), share.reads_outcome)
-        noisy = self.add(widened, log(np.maximum(floats(values), 1e-100)), bound)
+        noisy = self.add(
+            widened, log(np.maximum(floats(values), 1e-100)), bound, least * least / SAMPLING_SHARE
+        )
         return exp(noisy.values - noisy.variance / 2)

@@ -2,7 +2,11 @@
 
 from dataclasses import dataclass
 
+from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.disclosure.profile import noisy_profile
+from fedeffect.estimation.disclosure.score import noisy_summary
 from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.request import ScoreRequest, essence, header_of
 from fedeffect.exact.message import Message
 
 
@@ -17,4 +21,11 @@ class Protected:
 
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
     """A pure function, so that asking again gives the same bytes and teaches nothing new."""
-    return Protected(exact)
+    if (step := header_of(request).step) == "profile":
+        noise = Noise(limits, site.encode(), (essence(request) or "").encode(), exact.encode())
+        return Protected(noisy_profile(noise, exact, limits), noise.spent)
+    if step != "score":
+        return Protected(exact)
+    noise = Noise(limits, site.encode(), request.encode(), exact.encode())
+    summary = noisy_summary(noise, ScoreRequest.read(request), exact, limits)
+    return Protected(summary, noise.spent, noise.spent_on_outcome)

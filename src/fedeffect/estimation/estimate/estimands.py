@@ -24,6 +24,7 @@ from fedeffect.exact.maths import Floats, exp, log, logit, t_quantile, total
 
 CONTROL, TREATED = 0, 1
 SMALLEST_COUNT = 11
+_SURE = 2.0  # standard deviations of noise by which a count must exceed that
 
 
 def everyone(site: SiteSums) -> Effect:
@@ -35,7 +36,8 @@ def arms(network: Network) -> Arms:
         rows = sum(site.arm_rows[arm] for site in network.sums)
         counts = [site.events[arm] for site in network.sums if site.events is not None]
         events = sum(counts)
-        shown = len(counts) == len(network.sums) and min(events, rows - events) >= SMALLEST_COUNT
+        least = SMALLEST_COUNT + _SURE * math.sqrt(sum(site.checks.event_noise for site in network.sums))
+        shown = len(counts) == len(network.sums) and min(events, rows - events) >= least
         return Arm(_outcome(network, everyone, arm), rows, events if shown else None)
 
     return Arms(treated=describe(TREATED), control=describe(CONTROL))
@@ -92,7 +94,10 @@ def _linked(
         return None
     gradient = slope(risks) * np.array([-1.0, 1.0])
     variance = dot(gradient, matvec(effect.arm_covariance, gradient))
-    floor = dot(gradient * gradient, effect.expected + effect.one_event) / (effect.weight * effect.weight)
+    own_noise = np.diag(effect.noise) - effect.noise[0, 1]
+    floor = dot(gradient * gradient, effect.expected + effect.one_event + own_noise) / (
+        effect.weight * effect.weight
+    )
     return float(link(risks)[TREATED] - link(risks)[CONTROL]), math.sqrt(max(variance, floor))
 
 

@@ -123,7 +123,7 @@ class Network:
             return basis.mix / basis.mix[0]
         for sites in ([self.sums[index]], self.sums):
             rows = [
-                site.basis.gram[column]
+                site.basis.row(column)
                 for site in sites
                 if site.basis is not None
                 and site.basis.gram is not None

@@ -1,8 +1,10 @@
 """Effects in subgroups, and the differences between them."""
 
 import math
+from collections.abc import Callable
 from itertools import combinations
 
+import numpy as np
 from msgspec import UNSET, UnsetType
 
 from fedeffect.estimation.estimate.intervals import around, critical, spanning
@@ -11,9 +13,11 @@ from fedeffect.estimation.estimate.omissions import Has
 from fedeffect.estimation.estimate.profiles import Profiles
 from fedeffect.estimation.estimate.types import Contrast, Interval, Range, Subgroup
 from fedeffect.estimation.methods import OMISSIONS
-from fedeffect.estimation.score.moments import Effect, Moments
+from fedeffect.estimation.score.moments import Effect
 from fedeffect.estimation.score.view import SiteSums
-from fedeffect.exact.maths import exp, log
+from fedeffect.exact.maths import exp, log, total
+
+Correlation = Callable[[Effect, Effect], float]
 
 
 def subgroups(network: Network) -> dict[str, Subgroup]:
@@ -56,7 +60,7 @@ def _contrast(network: Network, profiles: Profiles | None, name: str, against: s
             return site.subgroups[name] is not None and site.subgroups[against or name] is not None
 
         sides, omitted = (_where(has_both, sides[0]), _where(has_both, sides[1])), network.without(has_both)
-    correlation = 0.0 if against is None else _correlation(profiles, name, against)
+    correlation = _with_the_rest if against is None else _correlation(profiles, name, against)
     shown = _difference(network.readings(sides[0]), network.readings(sides[1]), correlation)
     return None if shown is None else Contrast(name, against, shown, omitted)
 
@@ -70,40 +74,37 @@ def _inside(name: str) -> Pick:
 
 
 def _outside(name: str) -> Pick:
-    """By subtraction. If a patient has rows on both sides, their covariance is left in this side's sums."""
-
-    def pick(site: SiteSums) -> Effect | None:
-        whole, part = site.everyone, site.subgroups[name]
-        if part is None:
-            return None
-        moments = Moments(
-            whole.moments.totals - part.moments.totals, whole.moments.products - part.moments.products
-        )
-        expected, fourth = (whole.expected - part.expected).clip(0.0), abs(whole.fourth - part.fourth)
-        return Effect(
-            whole.rows - part.rows, moments, expected, fourth, whole.bias - part.bias, whole.one_event
-        )
-
-    return pick
+    return lambda site: None if (part := site.subgroups[name]) is None else site.everyone.without(part)
 
 
-def _correlation(profiles: Profiles | None, first: str, second: str) -> float:
+def _with_the_rest(inside: Effect, outside: Effect) -> float:
+    """The correlation of their estimates, which share no patients but do share noise."""
+    covariance = (inside.shared_noise - inside.added) / (inside.weight * outside.weight)
+    return min(max(covariance / (inside.standard_error * outside.standard_error), -1.0), 0.99)
+
+
+def _correlation(profiles: Profiles | None, first: str, second: str) -> Correlation:
     """Of two subgroups' estimates, from the patients in both. Zero, where it is unknown, is the safe side."""
     if profiles is None:
-        return 0.0
-    basis, noise = profiles.network.request.basis, profiles.sums.noise
+        return lambda a, b: 0.0
+    basis, noise = profiles.network.request.basis, profiles.sums.noise[1:]
+    sent = [site.basis.crossed for site in profiles.network.agreeing if site.basis is not None]
+    if crossed := [each[1] for each in sent if each is not None]:
+        noise = total(np.array(crossed), 0)
     i, j = basis.subgroup_column(first), basis.subgroup_column(second)
-    if noise[i, i] * noise[j, j] <= 0:
-        return 0.0
-    return min(float(noise[i, j]) / math.sqrt(noise[i, i] * noise[j, j]), 0.99)
+    spreads = noise[i - 1, i] * noise[j - 1, j]
+    sampling = min(float(noise[i - 1, j]) / math.sqrt(spreads), 0.99) if spreads > 0 else 0.0
+    return lambda a, b: (
+        sampling * math.sqrt((1 - a.noise_variance / a.variance) * (1 - b.noise_variance / b.variance))
+    )
 
 
-def _difference(first: list[Effect], second: list[Effect], correlation: float) -> Interval | None:
+def _difference(first: list[Effect], second: list[Effect], correlation: Correlation) -> Interval | None:
     if not first or not second:
         return None
     shown = []
     for a, b in ((first[0], second[0]), (first[-1], second[-1])):
         x, y = critical(a) * a.standard_error, critical(b) * b.standard_error
-        margin = math.sqrt(x * x + y * y - 2 * correlation * x * y) + a.allowance + b.allowance
+        margin = math.sqrt(x * x + y * y - 2 * correlation(a, b) * x * y) + a.allowance + b.allowance
         shown.append(around(a.estimate - b.estimate, margin))
     return spanning(*shown)

@@ -20,6 +20,7 @@ def standardised_differences(sites: Sequence[SiteSums]) -> tuple[Floats, Floats]
             rows = np.where(np.isnan(differences[0]), 0.0, site.rows)
             control, treated = (max(size, 1) for size in site.checks.support.effective)
             variance = (1 / control + 1 / treated) * max(site.rows / BALANCE_ROWS, 1.0)
+            variance += site.checks.balance_noise
             parts.append([rows, *(np.nan_to_num(differences) * rows), variance * rows * rows])
     if not parts:
         return None

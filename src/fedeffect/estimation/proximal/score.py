@@ -27,9 +27,11 @@ _PRIOR_SHARE = 0.8  # of the plain models' prior, since the bridges add an allow
 class ProximalScorer:
     """Raises NotEstimable if the proxies are too weak."""
 
-    def __init__(self, request: ScoreRequest, cohort: EncodedCohort, limits: Limits) -> None:
+    def __init__(
+        self, request: ScoreRequest, cohort: EncodedCohort, predictor: nuisance.Predictor, limits: Limits
+    ) -> None:
         self._layout = layout_of(request.message)
-        predictor, self._models = nuisance.correct(request.message, cohort), cohort.models
+        self._models = cohort.models
         self._expansion = Expansion(self._layout, predictor, cohort)
         self._fit = fit_bridges(self._expansion, cohort, Pool.of(request.message), limits)
         self._gauge = nuisance.gauge(cohort, predictor)
@@ -58,7 +60,8 @@ class ProximalScorer:
             variance=plain.variance * fit.noise[:, None],
             bias=bias,
         )
-        return Scores(rows.propensity, rows.inverse, outcome, {}, plain)
+        standing = rows.weights[0] * np.abs(1 + total(tilts, 0) / inverse)
+        return Scores(rows.propensity, rows.inverse, outcome, {}, standing, plain)
 
     def _by_measure(self, rows: Rows, terms: Index, coefficients: Floats, fold: Index) -> Floats:
         """(2, 1 + measures, n): each measure's part of coefficients' x terms, as if in each arm."""

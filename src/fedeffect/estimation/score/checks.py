@@ -1,21 +1,20 @@
-"""A site's evidence on overlap, balance and model fit. All of it is rounded before it leaves."""
+"""A site's evidence on overlap, balance and model fit."""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.encoded import Block
 from fedeffect.estimation.cohort.encoding import Category, Encoding
 from fedeffect.estimation.cohort.selection import Census, Ending
-from fedeffect.estimation.disclosure import rounded
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT
 from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.score.estimands import by_patient
 from fedeffect.estimation.score.fixed import ALONE, ONE, Integers, product, product_totals
 from fedeffect.estimation.score.scores import Scores, in_own_arm, least_propensities
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, total
 from fedeffect.study.conditions import Mask
 
 BINS = 20
@@ -79,11 +78,14 @@ def support_sums(block: Block, scores: Scores, census: Census, survival: bool) -
     mean = in_own_arm(outcome.means, treated)
     terms = [weight, weight * weight, (treated - e) * (treated - e), outcome.squared, mean + outcome.residual]
     terms.append(mean * (mean + 2 * outcome.residual))  # with `squared`, this makes the outcome's square
+    terms += [outcome.squared * outcome.squared / np.maximum(scores.standing, 1.0), total(scores.inverse, 0)]
+    squares = np.square(by_patient(arms * (weight * scores.standing), block.first))
     return {
         "groups": np.array([np.count_nonzero(group) for group in groups]),
         "events": np.array([_patients(events & arm, block.first) for arm in arms]),
         "histogram": np.bincount(bins, minlength=2 * BINS).reshape(2, BINS),
         "arms": product_totals(np.array(terms), [(at, ALONE) for at in range(len(terms))], arms)[1:],
+        "patients' weights": product_totals(squares, [(0, ALONE), (1, ALONE), (0, 0), (1, 1)])[0],
     }
 
 
@@ -92,25 +94,32 @@ def _patients(rows: Mask, first: Mask) -> int:
     return int(np.count_nonzero(rows)) if first.all() else len(np.unique(np.cumsum(first)[rows]))
 
 
-def residual_variances(sums: dict[str, Floats], census: Census) -> Floats:
-    return sums["arms"][:, 3] / ONE / np.array(census.rows)
+def residuals(sums: dict[str, Floats], census: Census) -> Floats:
+    """By arm: their mean square, and their kurtosis."""
+    squares, fourths = sums["arms"][:, [3, 6]].T / ONE / np.array(census.rows)
+    return np.array([squares, fourths / np.maximum(squares * squares, 1e-12)])
 
 
-def support(sums: dict[str, Floats], limits: Limits) -> NDArray[np.int64]:
-    """Four groups' rows, then by arm: its effective size, the rows barred from it, and by which covariate."""
-    weights, squares = sums["arms"][:, 0] / ONE, sums["arms"][:, 1] / ONE
-    counts = rounded(np.r_[sums["groups"], weights * weights / squares, sums["barred"]], limits)
-    return np.r_[counts, sums["barred by"].astype(np.int64) * (counts[-2:] > 0)]
+def weights(sums: dict[str, Floats], census: Census) -> Floats:
+    """The figures that `disclosure.scales.Scales` describes, from `weight` to `tilt`.
+
+    The score for nu^2 is 2 (1/e + 1/(1 - e)) - alpha^2, which a small error in e does not move.
+    """
+    squares, fourths = sums["patients' weights"].reshape(2, 2) / ONE
+    squares, rows = np.maximum(squares, 1.0), np.array(census.rows)
+    weight, squared, tilt, inverses = sums["arms"][:, [0, 1, 2, 7]].T / ONE
+    both = np.array([max(float(total(2 * inverses - squared)), 0.0), total(tilt)]) / total(rows)
+    return np.array([squares / census.patients, fourths / squares, weight * weight / (squared * rows), both])
 
 
-def explained(sums: dict[str, Floats], census: Census) -> NDArray[np.int16]:
-    """In thousandths: the share of the treatment's and the outcome's variance that the models predict."""
-    rows, (_, _, treatment, squared, mean, rest) = sum(census.rows), (sums["arms"][0] + sums["arms"][1]) / ONE
+def explained(sums: dict[str, Floats], census: Census) -> Floats:
+    """The share of the treatment's and the outcome's variance that the models predict."""
+    rows, (treatment, squared, mean, rest) = sum(census.rows), total(sums["arms"][:, 2:6], 0) / ONE
     errors = np.array([treatment, squared])
     variations = np.array([census.rows[0] * census.rows[1] / rows, squared + rest - mean * mean / rows])
     varies = variations > 1e-6 * rows
     shares = np.where(varies, 1 - errors / np.where(varies, variations, 1.0), 0.0)
-    return np.rint(THOUSAND * np.clip(shares, -9.0, 1.0)).astype(np.int16)
+    return np.clip(shares, -9.0, 1.0)
 
 
 def balance_sums(block: Block, scores: Scores, encoding: Encoding, start: int) -> dict[str, Integers]:
@@ -134,18 +143,16 @@ def balance_sums(block: Block, scores: Scores, encoding: Encoding, start: int) -
     return {"balance": np.vstack([sums, np.array(squares, object)])}
 
 
-def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits) -> NDArray[np.int16]:
-    """Standardised differences in thousandths, rounded to what the smallest cell can move them."""
+def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits) -> Floats:
+    """Standardised differences before and after weighting, or NaN for a flag that is rare in an arm."""
     patients, plain, weighted, (squares,) = np.split(sums["balance"], [2, 4, 6])
     if not plain[:, 0].all():  # an arm so rare that the sample missed it
-        return np.full((2, len(terms)), WITHHELD, np.int16)
+        return np.full((2, len(terms)), np.nan)
     mean = (plain[0] + plain[1]) / squares[0]
     deviation = np.sqrt(np.maximum(squares / squares[0] - mean * mean, 0.0))[1:]
     flags = np.array([term.code is not None for term in terms], bool)
     fewest = np.minimum(patients[:, 1:], patients[:, :1] - patients[:, 1:])
     shown = (deviation > 1e-6) & ~(flags & ((fewest > 0) & (fewest < limits.min_cell)).any(0))
     deviation = np.where(shown, deviation, 1.0)
-    step = limits.min_cell / plain[:, 0].min() / np.where(flags, deviation, 1.0)
     gaps = np.array([arms[1, 1:] / arms[1, 0] - arms[0, 1:] / arms[0, 0] for arms in (plain, weighted)])
-    differences = np.clip(np.rint(gaps / deviation / step) * step, -30.0, 30.0)
-    return np.where(shown, np.rint(THOUSAND * differences), WITHHELD).astype(np.int16)
+    return np.where(shown, gaps / deviation, np.nan)

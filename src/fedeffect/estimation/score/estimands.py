@@ -16,8 +16,7 @@ from fedeffect.exact.whole import gram
 from fedeffect.study.conditions import Mask
 
 # An effect's sums, in order. Pairs run (control, treated).
-TOTALS, PRODUCTS, FOURTH = slice(0, 3), slice(3, 9), 9
-EXPECTED, SQUARED_WEIGHTS, ARM_ROWS, BIAS = slice(10, 12), slice(12, 14), slice(14, 16), slice(16, None)
+TOTALS, PRODUCTS, EXPECTED, ROWS, BIAS = slice(0, 3), slice(3, 9), slice(9, 11), 11, slice(12, None)
 
 SHAPE_ROWS = 1 << 19
 """C only gives the variance's shape over patients, so it is summed over no more rows than this."""
@@ -47,7 +46,7 @@ def populations(scores: Scores, treated: Mask) -> dict[str, Population]:
     }
 
 
-def _by_patient(rows: Floats, first: Mask) -> Floats:
+def by_patient(rows: Floats, first: Mask) -> Floats:
     """Adds up each patient's rows, in their fixed order, so that variances are clustered."""
     if first.all():
         return rows
@@ -61,32 +60,28 @@ def _with_products(count: int) -> list[tuple[int, int]]:
 
 
 def _row_terms(response: Response, population: Population, treated: Mask) -> Floats:
-    """The weight, both arms' scores, the weighted residual, and then all that needs no squaring."""
-    terms = np.empty((10 + len(response.bias), len(treated)))
-    terms[8], terms[9] = ~treated, treated
-    terms[0] = population.weight
-    np.multiply(in_own_arm(population.reach, treated), response.residual, out=terms[3])
+    """The weight and both arms' scores, and then all that needs no squaring."""
+    terms = np.empty((6 + len(response.bias), len(treated)))
+    terms[0], terms[5] = population.weight, 1.0
     np.multiply(population.weight, response.means, out=terms[1:3])
-    terms[1:3] += terms[8:10] * terms[3]
-    terms[3] *= terms[9] - terms[8]
-    np.multiply(population.reach, population.tilt, out=terms[6:8])
-    np.multiply(terms[6:8], response.variance, out=terms[4:6])
-    np.multiply(population.tilt, response.bias, out=terms[10:])
+    terms[1:3] += np.array([~treated, treated]) * (in_own_arm(population.reach, treated) * response.residual)
+    np.multiply(population.reach * population.tilt, response.variance, out=terms[3:5])
+    np.multiply(population.tilt, response.bias, out=terms[6:])
     return terms
 
 
 def _summed(row_terms: Floats, first: Mask, groups: Mask | None = None) -> Integers:
-    """An effect's sums over all patients, then over each group's. May overwrite the weighted residual."""
-    terms = _by_patient(row_terms, first)
-    np.square(terms[3], out=terms[3])
-    pairs = [*_with_products(3), (3, 3), *((term, ALONE) for term in range(4, len(terms)))]
-    return product_totals(terms, pairs, groups)
+    """An effect's sums over all patients, then over each group's."""
+    terms = by_patient(row_terms, first)
+    return product_totals(
+        terms, [*_with_products(3), *((term, ALONE) for term in range(3, len(terms)))], groups
+    )
 
 
 def effect_sums(block: Block, scores: Scores, survey: Survey) -> dict[str, Integers]:
     groups = populations(scores, block.treated)
     rows = _row_terms(scores.outcome, groups["everyone"], block.treated)
-    sums = {"sensitivity": _sensitivity(block, scores, rows[2] - rows[1])}
+    sums = {}
     released = np.flatnonzero(survey.subgroups)
     if block.first.all():
         sums["everyone"], *subgroups = _summed(rows, block.first, block.subgroups[released])
@@ -99,17 +94,6 @@ def effect_sums(block: Block, scores: Scores, survey: Survey) -> dict[str, Integ
     for name, response, population in comparisons:
         sums[name] = _summed(_row_terms(response, population, block.treated), block.first)[0]
     return sums
-
-
-def _sensitivity(block: Block, scores: Scores, effect: Floats) -> Integers:
-    """Scores for the effect, for sigma^2 = E (Y - m)^2, and for nu^2 = E alpha^2 (alpha is the weight).
-
-    The score for nu^2 is 2 (1/e + 1/(1 - e)) - alpha^2, which a small error in e does not move.
-    """
-    weight = in_own_arm(scores.inverse, block.treated)
-    nu = 2 * (scores.inverse[0] + scores.inverse[1]) - weight * weight
-    linear = _by_patient(np.array([np.ones_like(effect), effect, scores.outcome.squared, nu]), block.first)
-    return product_totals(linear, _with_products(4))[0]
 
 
 def effect_scores(block: Block, scores: Scores) -> Floats:

@@ -51,7 +51,8 @@ class Effect:
     event would add to it. Together they are a floor under the observed sum, which is too small in just
     those samples that miss the events of the heavily weighted patients. `fourth` is roughly the sum of
     the scores' fourth powers, which says how well the variance is known. `bias` holds signed sums that
-    estimate the models' remaining bias.
+    estimate the models' remaining bias. `noise` is the covariance of what sites added to the arms' totals,
+    and `shared_noise` that of their difference with the headline's.
     """
 
     rows: int
@@ -60,6 +61,8 @@ class Effect:
     fourth: float
     bias: Floats
     one_event: Floats = field(default_factory=lambda: np.zeros(2))
+    noise: Floats = field(default_factory=lambda: np.zeros((2, 2)))
+    shared_noise: float = 0.0
 
     def __add__(self, other: "Effect") -> "Effect":
         return Effect(
@@ -69,7 +72,38 @@ class Effect:
             self.fourth + other.fourth,
             self.bias + other.bias,
             (self.rows * self.one_event + other.rows * other.one_event) / max(self.rows + other.rows, 1),
+            self.noise + other.noise,
+            self.shared_noise + other.shared_noise,
         )
+
+    def without(self, part: "Effect") -> "Effect":
+        """The headline less a subgroup. If a patient has rows on both sides, their covariance stays here."""
+        moments = Moments(
+            self.moments.totals - part.moments.totals, self.moments.products - part.moments.products
+        )
+        expected, fourth = (self.expected - part.expected).clip(0.0), abs(self.fourth - part.fourth)
+        slope = part.shared_noise / self.added if self.added else 0.0
+        noise = part.noise + np.diag(np.diag(self.noise) - self.noise[0, 1]) * (1 - 2 * slope)
+        return Effect(
+            self.rows - part.rows,
+            moments,
+            expected,
+            fourth,
+            self.bias - part.bias,
+            self.one_event,
+            np.maximum(noise, 0.0),
+            self.added - part.shared_noise,
+        )
+
+    @property
+    def added(self) -> float:
+        """The variance of the noise in the difference of the arms' totals."""
+        return max(float(self.noise[0, 0] + self.noise[1, 1] - 2 * self.noise[0, 1]), 0.0)
+
+    @property
+    def noise_variance(self) -> float:
+        """The part of `variance` that is noise."""
+        return self.added / (self.weight * self.weight)
 
     @property
     def weight(self) -> float:
@@ -87,7 +121,8 @@ class Effect:
     @property
     def arm_covariance(self) -> Floats:
         observed = self.moments.covariance
-        return observed + np.diag(np.maximum(self._floor - np.diag(observed), 0.0))
+        sampling = observed + np.diag(np.maximum(self._floor - np.diag(observed), 0.0))
+        return sampling + self.noise / (self.weight * self.weight)
 
     @property
     def estimate(self) -> float:
@@ -97,7 +132,8 @@ class Effect:
     def variance(self) -> float:
         """Never zero: a difference varies at least as much as both arms' floors together."""
         arms = self.moments.covariance
-        return float(max(arms[0, 0] + arms[1, 1] - 2 * arms[0, 1], self._floor[0] + self._floor[1]))
+        sampling = max(arms[0, 0] + arms[1, 1] - 2 * arms[0, 1], self._floor[0] + self._floor[1])
+        return float(sampling) + self.noise_variance
 
     @property
     def standard_error(self) -> float:

@@ -7,55 +7,61 @@ import numpy as np
 from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
+from fedeffect.estimation.score import legacy
+from fedeffect.estimation.score import summary as at
 from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
-from fedeffect.estimation.score.estimands import (
-    ARM_ROWS,
-    BIAS,
-    EXPECTED,
-    FOURTH,
-    PRODUCTS,
-    SQUARED_WEIGHTS,
-    TOTALS,
-)
 from fedeffect.estimation.score.moments import Effect, Moments
-from fedeffect.estimation.score.summary import parts
 from fedeffect.estimation.score.view import BasisSums, Checks, SiteSums, Support
-from fedeffect.exact.linalg import matmul, matvec
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 
-def _moments(totals: Floats, products: Floats, units: Floats) -> Moments:
-    return Moments(matvec(units, totals), matmul(matmul(units, layout.square(products)), units.T))
+def _moments(weight: float, squared_weight: float, means: Floats, squares: Floats) -> Moments:
+    """From the scores' means, and their sums of products about those."""
+    point = np.append(1.0, means)
+    products = squared_weight * point[:, None] * point
+    products[1:, 1:] += squares
+    return Moments(weight * point, products)
 
 
 def _effect(sums: Floats, centre: float, scale: float) -> Effect:
-    """On the outcome's own scale, where a score is centre x weight + scale x its standardised form."""
-    units, square = np.array([[1.0, 0, 0], [centre, scale, 0], [centre, 0, scale]]), scale * scale
-    one_event = np.maximum(sums[SQUARED_WEIGHTS] / np.maximum(sums[ARM_ROWS], 1.0), 1e-9)
+    """On the outcome's own scale."""
+    square, (control, treated, apart) = scale * scale, sums[at.SQUARES]
+    across = (control + treated - apart) / 2
+    squares = np.array([[control, across], [across, treated]]) * square
     return Effect(
-        int(sums[ARM_ROWS][0] + sums[ARM_ROWS][1]),
-        _moments(sums[TOTALS], sums[PRODUCTS], units),
-        sums[EXPECTED] * square,
-        float(sums[FOURTH]) * square * square,
-        sums[BIAS] * scale,
-        one_event * square,
+        int(sums[at.ROWS]),
+        _moments(sums[at.WEIGHT], sums[at.SQUARED_WEIGHT], centre + scale * sums[at.MEANS], squares),
+        sums[at.EXPECTED] * square,
+        float(sums[at.FOURTH]) * square * square,
+        sums[at.BIAS] * scale,
+        np.maximum(sums[at.ONE_EVENT], 1e-9) * square,
+        (np.diag(sums[at.NOISE_BY_ARM]) + sums[at.COMMON_NOISE]) * square,
+        float(sums[at.SHARED_NOISE]) * square,
+    )
+
+
+def _sensitivity(figures: Floats, everyone: Effect, scale: float) -> Moments:
+    units, rows = np.array([scale * scale, 1.0]), everyone.weight
+    variances = np.append(everyone.variance, figures[2:] * units * units)
+    return _moments(
+        rows, rows, np.append(everyone.estimate, figures[:2] * units), np.diag(variances * rows * rows)
     )
 
 
 def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     arrays, question, outcome = summary.arrays, request.question, request.encoding.outcome
-    released = dict(zip(parts(request), arrays["released"].tolist(), strict=True))
+    released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=True))
     effects: dict[str, Effect | None] = {}
+    noisy = "count_noise" in arrays
     for name, sums in zip(request.effects, arrays["effects"], strict=True):
         units = (0.0, 1.0) if name.startswith("control") else (outcome.centre, outcome.scale)
         if name in ("restricted mean", "time lost") and question.follow_up:
             units = (0.0, question.follow_up.horizon - (question.follow_up.landmark or 0.0))
-        effects[name] = _effect(sums, *units) if released[name] else None
+        effects[name] = (_effect if noisy else legacy.effect)(sums, *units) if released[name] else None
     everyone, (control, treated) = effects["everyone"], arrays["rows"].tolist()
     assert everyone is not None
     curve = tuple(filter(None, (effects.get(f"curve {index}") for index in range(CURVE_POINTS))))
-    sensitivity_units = np.diag([1.0, outcome.scale, outcome.scale * outcome.scale, 1.0])
     sums = SiteSums(
         rows=control + treated,
         arm_rows=(control, treated),
@@ -76,9 +82,9 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     )
     if not released["sensitivity"]:
         return sums
-    return replace(
-        sums, sensitivity=_moments(arrays["sensitivity"][:4], arrays["sensitivity"][4:], sensitivity_units)
-    )
+    if not noisy:
+        return replace(sums, sensitivity=legacy.sensitivity(arrays["sensitivity"], outcome.scale))
+    return replace(sums, sensitivity=_sensitivity(arrays["sensitivity"], everyone, outcome.scale))
 
 
 def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSums:
@@ -86,10 +92,11 @@ def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSu
     matrices, units, arms = released["matrices"], np.r_[np.ones(vectors.shape[1]), scale], None
     if released["regressions"]:
         arms = layout.square(summary.arrays["regressions"]) * units * units[:, None]
-    missed = summary.arrays.get("off_basis")
+    missed, crossed = summary.arrays.get("off_basis"), summary.arrays.get("crossed")
     return BasisSums(
         off_basis=missed * (scale * scale) if missed is not None and missed.any() else None,
         arms=arms,
+        crossed=crossed * [[[1.0]], [[scale * scale]]] if crossed is not None and matrices else None,
         mix=vectors[0],
         scores=vectors[1] * scale,
         bias=vectors[2:] * scale,
@@ -111,7 +118,10 @@ def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) 
     causes = tuple(names[index] if rows else None for rows, index in zip(n[6:8], n[8:], strict=True))
     support = Support(n[0], n[1], n[2], n[3], (n[4], n[5]), (n[6], n[7]), causes)
     balance = np.where(arrays["balance"] == WITHHELD, np.nan, arrays["balance"] / THOUSAND)
+    event_noise, balance_noise = arrays.get("count_noise", np.zeros(2)).tolist()
     return Checks(
+        event_noise=event_noise,
+        balance_noise=balance_noise,
         lost=lost_rows(summary),
         unknown=tuple(arrays["unknown"].tolist()),
         reached=tuple(arrays["reached"].tolist()),

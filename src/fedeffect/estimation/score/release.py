@@ -1,4 +1,4 @@
-"""Puts a site's sums into its summary, part by part, as far as its size allows.
+"""Chooses the parts that a site's size allows it to release, and hands their exact figures on for noise.
 
 What is released depends on counts of patients alone, never on their outcomes.
 """
@@ -10,14 +10,15 @@ import numpy as np
 from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.cohort.selection import Census
-from fedeffect.estimation.disclosure import coarse, fits, rounded
+from fedeffect.estimation.disclosure import fits
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import checks, off_basis, summary
 from fedeffect.estimation.score.basis import UNIT
-from fedeffect.estimation.score.estimands import EXPECTED, FOURTH, ROOT_GAIN, SHAPE_ROWS, SQUARED_WEIGHTS
+from fedeffect.estimation.score.estimands import BIAS, EXPECTED, PRODUCTS, ROWS, TOTALS
 from fedeffect.estimation.score.fixed import ONE
+from fedeffect.estimation.score.moments import Moments
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
@@ -25,11 +26,24 @@ from fedeffect.study.grammar import parse_condition
 from fedeffect.study.roles import uses
 
 _AFTER_VECTORS = {"matrices", "regressions", "off_basis"}
+_AS_SUMMED = (
+    "events",
+    "groups",
+    "histogram",
+    "barred",
+    "barred by",
+    "variance",
+    "regressions",
+    "off_basis",
+    "proxies",
+)
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
 """An effect is a vector of totals, and a matrix of their products and expected products."""
 
 
-def _offers(request: ScoreRequest, survey: Survey, census: Census) -> Iterator[tuple[list[str], list[Part]]]:
+def _offers(
+    request: ScoreRequest, survey: Survey, census: Census, limits: Limits
+) -> Iterator[tuple[list[str], list[Part]]]:
     """Groups of parts that go together or not at all, most important first."""
     question, size, rows = request.question, request.basis.size, sum(census.rows)
     values = rows * len({column for _, column in uses(question)})
@@ -55,7 +69,7 @@ def _offers(request: ScoreRequest, survey: Survey, census: Census) -> Iterator[t
     )
     if grids := off_basis.grids(request):
         yield ["off_basis"], [Part("off the basis", 2 * len(grids), rows)]
-    if request.basis.by_arm and survey.arms_cross_safely:
+    if request.basis.by_arm and (question.outcome_type == "continuous" or limits.min_cell == 1):
         entries = (size + 1) * (size + 2) // 2
         yield (
             ["regressions"],
@@ -87,7 +101,7 @@ def _choose(
     """The first group is always offered: if even that is too much for the policy, the gate declines."""
     released: set[str] = set()
     declared: list[Part] = []
-    for names, parts in _offers(request, survey, census):
+    for names, parts in _offers(request, survey, census, limits):
         if not released or (
             fits(parts, limits) and (_AFTER_VECTORS.isdisjoint(names) or "vectors" in released)
         ):
@@ -99,42 +113,42 @@ def _choose(
 def draft(
     request: ScoreRequest, cohort: EncodedCohort, survey: Survey, sums: dict[str, Floats], limits: Limits
 ) -> Draft:
-    census, arrays = cohort.census, layout.zeros(summary.shapes(request))
+    """The draft's arrays are what `disclosure.score` reads. They are exact, and never leave the site."""
+    census, continuous = cohort.census, request.question.outcome_type == "continuous"
     released, declared = _choose(request, survey, census, limits)
-    arrays["released"][:] = [name in released for name in summary.parts(request)]
-    arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
-    arrays["unknown"][:] = census.unknown_by_arm(limits)
-    arrays["reached"][:] = rounded(census.reached, limits) * bool(request.times)
-    arrays["odd"][list(cohort.odd_columns)] = 1
-    noise, surprise, explained = np.ones(2), 1.0, checks.explained(sums, census)
-    if request.question.outcome_type == "continuous":
-        noise = checks.residual_variances(sums, census)
-        surprise = min(max(1 - explained[1] / checks.THOUSAND, 0.01), 1.0)  # the square of one event's size
-    else:
-        arrays["events"][:] = sums["events"]
-    for name, effect in zip(request.effects, arrays["effects"], strict=True):
-        if name in released:
-            effect[:] = sums[name] / ONE
-            effect[FOURTH] = min(coarse(effect[FOURTH], 3), 1e100)
-            if not name.startswith("control"):
-                effect[EXPECTED] *= noise
-                effect[SQUARED_WEIGHTS] *= surprise
-    gain = max(cohort.rows / SHAPE_ROWS, 1.0) / (ROOT_GAIN * ROOT_GAIN)
-    variance = sums["variance"] * (gain * (noise[0] + noise[1]) / 2)
-    others = {
-        "sensitivity": np.clip(sums["sensitivity"] / ONE, -1e100, 1e100),
-        "vectors": np.vstack([sums["gram"][0] / (UNIT * UNIT), sums["vectors"] / (UNIT * ONE)]),
-        "matrices": layout.triangle(np.array([sums["gram"], variance])) / (UNIT * UNIT),
-        "proxies": sums.get("proxies"),
-        "off_basis": sums.get("off_basis"),
-        "explained": explained,
-        "support": checks.support(sums, limits),
-        "histogram": rounded(sums["histogram"], limits),
+    residuals = checks.residuals(sums, census)
+    effects = np.zeros((len(request.effects), summary.BIAS.stop))
+    for name, effect in zip(request.effects, effects, strict=True):
+        if name in released and sums[name][ROWS]:
+            _describe(effect, sums[name] / ONE)
+            if continuous and not name.startswith("control"):
+                effect[summary.EXPECTED] *= residuals[0]
+    levelled = np.zeros(request.basis.size, np.uint8)
+    levelled[list(survey.levelled)] = "vectors" in released
+    odd = np.zeros(len(request.encoding.described) + 1, np.uint8)
+    odd[list(cohort.odd_columns)] = 1
+    counts = {name: getattr(census, name) for name in ("rows", "patients", "unknown", "reached", "lost")}
+    arrays = {
+        **{name: np.array(count, float) for name, count in counts.items()},
+        **{name: sums[name] for name in _AS_SUMMED if name in sums},
+        **({"residuals": residuals} if continuous else {}),
+        "released": np.array([name in released for name in summary.parts(request)], np.uint8),
+        "levelled": levelled,
+        "odd": odd,
+        "effects": effects,
+        "weights": checks.weights(sums, census),
+        "gram": sums["gram"] / (UNIT * UNIT),
+        "vectors": sums["vectors"] / (UNIT * ONE),
+        "explained": checks.explained(sums, census),
         "balance": checks.balance(sums, checks.balance_terms(request.encoding), limits),
     }
-    if request.basis.by_arm:
-        others["regressions"] = layout.triangle(sums["regressions"]) / (UNIT * ONE)
-    for name in released.intersection(others):
-        arrays[name][:] = others[name]
-    arrays["levelled"][list(survey.levelled)] = "vectors" in released
-    return Draft(Message({}, arrays), census.cells(limits) | survey.cells, tuple(declared))
+    return Draft(Message({}, arrays), {"arms": list(census.patients)} | survey.cells, tuple(declared))
+
+
+def _describe(effect: Floats, sums: Floats) -> None:
+    moments = Moments(np.append(max(sums[TOTALS][0], 1e-9), sums[TOTALS][1:]), layout.square(sums[PRODUCTS]))
+    (control, across), (_, treated) = moments.covariance * moments.weight * moments.weight
+    effect[summary.ROWS], effect[summary.WEIGHT] = sums[ROWS], moments.weight
+    effect[summary.MEANS] = moments.means
+    effect[summary.SQUARES] = control, treated, control + treated - 2 * across
+    effect[summary.EXPECTED], effect[summary.BIAS] = sums[EXPECTED], sums[BIAS]

@@ -13,7 +13,6 @@ import numpy as np
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.cohort.selection import Census
-from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats, log
 from fedeffect.exact.rows import choose
@@ -39,6 +38,7 @@ class Scores:
     inverse: Floats  # (2, n): 1 / e_a(x), capped
     outcome: Response
     others: dict[str, Response]  # by their names in `ScoreRequest.effects`
+    standing: Floats  # the outcome's weight over `inverse`: 0 if it was lost, and more to make up for that
     regression: Response | None = None  # for the checks, where `outcome` is not the plain regression's
 
 
@@ -144,9 +144,8 @@ def plain_response(
     return outcome, chance
 
 
-def plain_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
+def plain_scorer(cohort: EncodedCohort, predictor: nuisance.Predictor, survey: Survey) -> Scorer:
     """For a binary or continuous outcome, with no hidden confounding."""
-    predictor = nuisance.correct(request.message, cohort)
     gauge = nuisance.gauge(cohort, predictor)
 
     def score(block: Block) -> Scores:
@@ -160,7 +159,7 @@ def plain_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -
         standing = block.known / in_own_arm(chance, block.treated)
         remedy = Remedy.of(gauge.remainder(rows, predictions.means), inverse, block.treated, standing)
         return Scores(
-            propensity, inverse, remedy(plain), control_responses(block, predictions, survey), plain
+            propensity, inverse, remedy(plain), control_responses(block, predictions, survey), standing, plain
         )
 
     return score

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedeffect.estimation import blocks
+from fedeffect.estimation import blocks, nuisance
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
 from fedeffect.estimation.proximal.score import ProximalScorer
@@ -16,8 +16,9 @@ from fedeffect.estimation.score.survival import survival_scorer
 
 def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
     survey, survival = take_survey(request, cohort, limits, workspace), bool(request.times)
-    proximal = ProximalScorer(request, cohort, limits) if request.question.proxies else None
-    scorer = proximal or (survival_scorer if survival else plain_scorer)(request, cohort, survey)
+    predictor = nuisance.correct(request.message, cohort)
+    proximal = ProximalScorer(request, cohort, predictor, limits) if request.question.proxies else None
+    scorer = proximal or (survival_scorer if survival else plain_scorer)(cohort, predictor, survey)
     gridded, first_rows = bool(off_basis.grids(request)), dict[int, off_basis.Scored]()
     sample = cohort.block(0, min(barred.SAMPLE_ROWS, cohort.rows))
     propensity = scorer(sample).propensity

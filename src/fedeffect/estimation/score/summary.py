@@ -8,21 +8,21 @@ import numpy as np
 from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
+from fedeffect.estimation.methods import NOISE
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import off_basis
+from fedeffect.estimation.score import legacy, off_basis
 from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
-from fedeffect.estimation.score.estimands import (
-    ARM_ROWS,
-    BIAS,
-    EXPECTED,
-    FOURTH,
-    PRODUCTS,
-    SQUARED_WEIGHTS,
-    TOTALS,
-)
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
+
+# An effect's figures, in order. Pairs run (control, treated), and variances are those of totals.
+ROWS, WEIGHT, SQUARED_WEIGHT, MEANS = 0, 1, 2, slice(3, 5)
+SQUARES = slice(5, 8)  # about the means: each arm's scores, then their difference
+EXPECTED, ONE_EVENT, FOURTH = slice(8, 10), slice(10, 12), 12  # as in `Effect`
+NOISE_BY_ARM, COMMON_NOISE = slice(13, 15), 15  # the variance of each arm's own noise, and of that in both
+SHARED_NOISE = 16  # the covariance of the difference's noise with the headline's
+BIAS = slice(17, 17 + BIAS_TERMS)
 
 OTHER_PARTS = (
     "sensitivity",
@@ -45,7 +45,14 @@ def parts(request: ScoreRequest) -> tuple[str, ...]:
 
 def shapes(request: ScoreRequest) -> layout.Shapes:
     size, grids = request.basis.size, len(off_basis.grids(request))
+    noisy: layout.Shapes = {
+        "effects": ("float64", (len(request.effects), BIAS.stop)),
+        "sensitivity": ("float64", (4,)),  # sigma^2 and nu^2, and the variance of each
+        "crossed": ("float64", (2, len(request.question.subgroups), size)),  # as in `BasisSums`
+        "count_noise": ("float64", (2,)),  # its variance in an arm's events, and in a standardised difference
+    }
     return {
+        **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects))),
         **({"off_basis": ("float64", (grids, 2))} if grids else {}),
         "released": ("uint8", (len(parts(request)),)),
         "rows": ("int64", (2,)),
@@ -54,8 +61,6 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "unknown": ("int64", (2,)),
         "reached": ("int64", (2,)),
         "odd": ("uint8", (len(request.encoding.described) + 1,)),
-        "effects": ("float64", (len(request.effects), BIAS.start + BIAS_TERMS)),
-        "sensitivity": ("float64", (14,)),
         "vectors": ("float64", (2 + BIAS_TERMS, size)),  # psi times 1, G and each bias term
         "matrices": ("float64", (2, size * (size + 1) // 2)),  # upper triangles of A and C
         "regressions": ("float64", (2, (size + 1) * (size + 2) // 2 * request.basis.by_arm)),
@@ -88,17 +93,16 @@ def check(request: ScoreRequest, summary: Message) -> None:
         layout.check_range(summary, name, low, high)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
-    layout.check_range(summary, "events", 0, arrays["rows"])
     layout.require((arrays["support"][8:] < len(arrays["odd"])).all(), "it names a column that is not there")
     released, effects = dict(zip(parts(request), arrays["released"], strict=True)), arrays["effects"]
-    layout.require(released["everyone"] and effects[0, 0] == rows, "it lacks its patients' scores")
-    layout.require((effects[0, ARM_ROWS] == arrays["rows"]).all(), "its arms do not add up")
+    layout.require(released["everyone"], "it lacks its patients' scores")
     for name, sums in zip(request.effects, effects, strict=True):
         layout.require(released[name] or not sums.any(), "a withheld part is not empty")
-        if sums.any():
-            _check_effect(name, sums, arrays["rows"], risk=request.question.outcome_type != "continuous")
-    if released["sensitivity"]:
-        _check_moments(arrays["sensitivity"][:4], arrays["sensitivity"][4:], rows)
+    risk = request.question.outcome_type != "continuous"
+    if NOISE.applies(request.method):
+        _check_noisy(summary, rows, risk=risk)
+    else:
+        legacy.check(summary, request.effects, risk=risk)
     if released["vectors"]:
         mix = arrays["vectors"][0]
         layout.require(mix[0] == rows and (np.abs(mix) <= 8 * rows).all(), "its patient mix is out of range")
@@ -111,7 +115,8 @@ def check(request: ScoreRequest, summary: Message) -> None:
         )
         layout.require((np.abs(gram) <= 64 * rows).all(), "its basis sums are out of range")
         layout.require(
-            _is_gram(gram, 0.0) and _is_gram(variance, 0.0), "its basis sums are not sums of squares"
+            layout.is_gram(gram, 0.0) and layout.is_gram(variance, 0.0),
+            "its basis sums are not sums of squares",
         )
 
 
@@ -119,36 +124,25 @@ def _check_regressions(request: ScoreRequest, summary: Message, rows: int) -> No
     layout.require(request.basis.by_arm, "it releases a part that was not asked for")
     for arm in map(layout.square, summary.arrays["regressions"]):
         sound = 1 <= arm[0, 0] <= rows and (np.abs(arm[:-1, :-1]) <= 64 * rows).all()
-        layout.require(sound and _is_gram(arm, 1e-6 * rows), "its arms' sums are not sums of squares")
+        layout.require(sound and layout.is_gram(arm, 1e-6 * rows), "its arms' sums are not sums of squares")
 
 
-def _check_effect(name: str, sums: Floats, arm_rows: Floats, *, risk: bool) -> None:
-    arms = sums[ARM_ROWS]
-    layout.require(
-        ((arms >= 1) & (arms <= arm_rows) & (arms == np.rint(arms))).all(), "an arm's size is out of range"
-    )
-    rows = float(arms[0] + arms[1])
-    least = {"treated": arms[1], "overlap": 0.0}.get(name, rows)
-    layout.require(sums[0] >= least and (sums[0] == 0 or sums[0] > 1e-9), "its weights do not add up")
-    _check_moments(sums[TOTALS], sums[PRODUCTS], rows)
-    layout.require(sums[FOURTH] >= 0 and (sums[EXPECTED] >= 0).all(), "a variance is negative")
-    layout.require((sums[SQUARED_WEIGHTS] >= 0).all(), "a variance is negative")
-    layout.require(not risk or (np.abs(sums[TOTALS]) <= 1e6 * rows).all(), "a risk is out of range")
+def _check_noisy(summary: Message, rows: int, *, risk: bool) -> None:
+    """Noise can take a count of events, or a risk, below zero."""
+    layout.check_range(summary, "events", -layout.MOST_ROWS, layout.MOST_ROWS)
+    layout.check_range(summary, "count_noise", 0, _LARGEST)
+    layout.check_range(summary, "sensitivity", 0, _LARGEST)
+    layout.check_range(summary, "crossed", -_LARGEST, _LARGEST)
+    effects = summary.arrays["effects"]
+    layout.require((effects[0, : WEIGHT + 1] == rows).all(), "it lacks its patients' scores")
+    for sums in effects[effects.any(1)]:
+        _check_effect(sums, rows, 1e6 if risk else 1e40)
 
 
-def _check_moments(totals: Floats, products: Floats, rows: float) -> None:
-    """Cauchy-Schwarz, for at most `rows` patients."""
-    bordered = np.block([[rows, totals], [totals[:, None], layout.square(products)]])
-    layout.require(
-        0 <= totals[0] <= rows and _is_gram(bordered, 1e-6 * rows), "its scores' squares are too small"
-    )
-
-
-def _is_gram(matrix: Floats, rounding: float) -> bool:
-    """A verdict, which enters no estimate, so LAPACK may give it."""
-    diagonal = np.diag(matrix) + rounding
-    if (diagonal < 0).any():
-        return False
-    scale = np.sqrt(np.maximum(diagonal, 1e-30))
-    scaled = (matrix + rounding * np.eye(len(matrix))) / scale / scale[:, None]
-    return bool(np.abs(scaled).max() < 2 and np.linalg.eigvalsh(scaled)[0] > -1e-9)
+def _check_effect(sums: Floats, rows: int, largest: float) -> None:
+    count, weight = sums[ROWS], sums[WEIGHT]
+    layout.require(1 <= count <= rows and count == round(count), "an effect's size is out of range")
+    sound = 1e-9 < weight <= 2 * count and 0 <= sums[SQUARED_WEIGHT] <= 4 * count * count
+    layout.require(sound, "its weights do not add up")
+    layout.require((np.abs(sums[MEANS]) <= largest).all(), "a mean is out of range")
+    layout.require((sums[SQUARES.start : SHARED_NOISE] >= 0).all(), "a variance is negative")

@@ -17,7 +17,7 @@ import numpy as np
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.cohort.selection import Ending
-from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
+from fedeffect.estimation.request import CURVE_POINTS
 from fedeffect.estimation.score import hazards
 from fedeffect.estimation.score.hazards import CELLS, Hazard
 from fedeffect.estimation.score.scores import (
@@ -42,8 +42,7 @@ _TIME_LEFT = (1 - (np.arange(CURVE_POINTS) + 0.5) / CURVE_POINTS)[:, None]
 Hazards = dict[Ending, Hazard]
 
 
-def survival_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey) -> Scorer:
-    predictor = nuisance.correct(request.message, cohort)
+def survival_scorer(cohort: EncodedCohort, predictor: nuisance.Predictor, survey: Survey) -> Scorer:
     fitted, most_weight = _fit(predictor, cohort), 1 / least_chance(cohort.rows)
     gauge = nuisance.gauge(cohort, predictor)
 
@@ -57,7 +56,7 @@ def survival_scorer(request: ScoreRequest, cohort: EncodedCohort, survey: Survey
         plain, horizon = _responses(block, course), f"curve {CURVE_POINTS - 1}"
         responses = {name: remedy(*pair) for name, pair in plain.items()}
         others = responses | control_responses(block, predictions, survey)
-        return Scores(propensity, inverse, responses[horizon], others, plain[horizon][0])
+        return Scores(propensity, inverse, responses[horizon], others, course.standing, plain[horizon][0])
 
     return score
 

@@ -13,9 +13,9 @@ from fedeffect.exact.maths import Floats
 class BasisSums:
     """Sums over the effect basis psi, with G the effect's score. A small site withholds the matrices.
 
-    A flag that would single out a few patients is replaced, in every sum, by its rough mean at the site;
+    A flag that only a few patients have, or lack, is replaced in every sum by its rough mean at the site;
     `levelled` lists those columns. The site then says nothing about them, but its mix is still transported.
-    A number that would do so is replaced by the network's mean.
+    About their means, the sums are those of as many patients as the noise leaves them worth.
     """
 
     mix: Floats  # sum psi; (q,)
@@ -26,11 +26,17 @@ class BasisSums:
     levelled: tuple[int, ...]
     arms: Floats | None = None  # sum z z' in each arm, with z = (psi, Y - a centre); (2, q + 1, q + 1)
     off_basis: Floats | None = None  # the variance of the effect that psi misses, and its error; (grids, 2)
+    crossed: Floats | None = None  # the subgroups' rows of A and C, for all the patients; (2, subgroups, q)
+
+    def row(self, column: int) -> Floats:
+        """The sum of psi over everyone, for column 0, or over a subgroup. It needs the matrices."""
+        assert self.gram is not None
+        return self.gram[column] if self.crossed is None or column == 0 else self.crossed[0, column - 1]
 
 
 @dataclass(frozen=True)
 class Support:
-    """How far the arms resemble each other. Counts are of rows, and rounded."""
+    """How far the arms resemble each other. Counts are of rows, and approximate."""
 
     equipoise: int  # preference score from 0.3 to 0.7
     never_treated: int  # propensity near 0
@@ -54,6 +60,8 @@ class Checks:
     histogram: NDArray[np.int64] | None = None  # rounded rows by arm and propensity
     balance: Floats | None = None  # standardised differences (before, after) by term; NaN if withheld
     proxies: Floats | None = None  # their correlation, their strength, and the imbalance left in them
+    event_noise: float = 0.0  # its variance in each arm's count of events
+    balance_noise: float = 0.0  # and in each standardised difference
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,221 @@
+"""Noise on the sums over the effect basis.
+
+The scores' covariance with the basis gets its noise in whitened coordinates, where a patient moves every
+direction alike. It is then sent as if it came from fewer patients, each direction by as much as the noise has
+cost it. So whatever reads the sums weighs them rightly, with no need to know of the noise.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation import layout
+from fedeffect.estimation.disclosure.effects import BIAS, BIAS_REACH
+from fedeffect.estimation.disclosure.noise import Noise, Share
+from fedeffect.estimation.disclosure.scales import Scales
+from fedeffect.estimation.disclosure.sketch import draws, sketch
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score import summary as at
+from fedeffect.estimation.score.estimands import SHAPE_ROWS
+from fedeffect.exact.linalg import cholesky, diagonal, matmul, matvec, solve, solve_lower
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+MIX, GRAM = Share(0.015), Share(0.03)
+SCORES, SHAPE = Share(0.12, reads_outcome=True), Share(0.01, reads_outcome=True)
+REGRESSIONS = Share(0.05, reads_outcome=True)
+
+_RIDGE = 0.05
+"""On the basis's covariance where it whitens, so that a patient whom some terms single out is hidden too."""
+_DRAWS_FOR_SHAPE = 10  # for each column; with fewer, the scores' variance is taken to be the same for all
+
+Index = NDArray[np.intp]
+
+
+@dataclass(frozen=True)
+class _Spread:
+    """Of some columns over the patients: with noise, and exact."""
+
+    mean: Floats
+    covariance: Floats
+    root: Floats  # of the noisy covariance with its ridge
+    draws: float
+    exact_mean: Floats
+    exact_covariance: Floats
+
+
+def basis(
+    noise: Noise, request: ScoreRequest, exact: Message, scales: Scales, effects: Floats
+) -> dict[str, Floats]:
+    """The summary's arrays for the basis. Levelled columns are constants, and get no noise."""
+    arrays, rows = exact.arrays, scales.total
+    released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=True))
+    if not released["vectors"]:
+        return {}
+    free = np.flatnonzero(arrays["levelled"] == 0)[1:]
+    first = request.effects.index("subgroup 0") if request.question.subgroups else 0
+    subgroups = effects[first - 1 + free[free <= len(request.question.subgroups)]]
+    moments = arrays["gram"] / arrays["gram"][0, 0]
+    spread = _spread(
+        noise, (GRAM, MIX), moments, free, float(total(scales.patients)), subgroups[:, at.ROWS] / rows
+    )
+    mean = moments[0].copy()
+    mean[free] = np.clip(spread.mean, -6.0, 6.0)
+    sent = {"vectors": np.zeros((len(arrays["vectors"]) + 1, len(mean)))}
+    sent["vectors"][0] = rows * mean
+    if released["matrices"]:
+        sent |= _sums(noise, request, exact, scales, (effects[0], subgroups), spread, mean, free)
+    if released["regressions"]:
+        arms = zip(arrays["regressions"], scales.rows.tolist(), strict=True)
+        sent["regressions"] = layout.triangle(np.array([_regression(noise, *arm, free) for arm in arms]))
+    return sent
+
+
+def _spread(
+    noise: Noise, shares: tuple[Share, Share], moments: Floats, free: Index, patients: float, flags: Floats
+) -> _Spread:
+    """`flags` are the leading columns' means, which have been sent already and set their variances too."""
+    mean, count = moments[0, free], len(flags)
+    covariance = moments[np.ix_(free, free)] - mean[:, None] * mean
+    drawn = sketch(noise, shares[0], covariance, patients)
+    stretch = np.ones(len(free))
+    stretch[:count] = np.sqrt(flags * (1 - flags) / np.maximum(diagonal(drawn.covariance)[:count], 1e-300))
+    noisy = drawn.covariance * (stretch[:, None] * stretch)
+    root = cholesky(noisy + _RIDGE * np.eye(len(free))) if len(free) else noisy
+    bound = math.sqrt(len(free) - count) / patients
+    noisy_mean, _ = _whitened(noise, shares[1], root, mean, flags, bound, 0.0)
+    return _Spread(noisy_mean, noisy, root, drawn.draws, mean, covariance)
+
+
+def _whitened(
+    noise: Noise, share: Share, root: Floats, values: Floats, leading: Floats, bound: float, sampling: float
+) -> tuple[Floats, float]:
+    """The values with noise, and its variance in each whitened direction. The `leading` ones have theirs."""
+    if noise.is_off or len(leading) == len(values):
+        return np.r_[leading, values[len(leading) :]], 0.0
+    count = len(leading)
+    known = solve_lower(root, np.r_[leading, values[count:]][:, None])[:count, 0]
+    rest = noise.add(share, solve_lower(root, values[:, None])[count:, 0], bound, sampling)
+    return matvec(root, np.r_[known, rest.values]), float(rest.variance[0])
+
+
+def _sums(
+    noise: Noise,
+    request: ScoreRequest,
+    exact: Message,
+    scales: Scales,
+    effects: tuple[Floats, Floats],
+    spread: _Spread,
+    mean: Floats,
+    free: Index,
+) -> dict[str, Floats]:
+    rows, (headline, subgroups), size = scales.total, effects, len(free)
+    level = np.r_[headline[at.MEANS][1] - headline[at.MEANS][0], headline[at.BIAS] / rows]
+    sampling = max(
+        float(headline[at.SQUARES][2]), float(total(headline[at.EXPECTED] + headline[at.ONE_EVENT]))
+    )
+    variance = sampling + float(total(headline[at.NOISE_BY_ARM]))
+    means = exact.arrays["vectors"] / exact.arrays["gram"][0, 0]
+    pulls = means[:, free] - means[:, :1] * spread.exact_mean
+    shape = _shape(noise, exact.arrays["variance"], spread, free, sampling / scales.influence.max())
+    fade, added = np.eye(size), np.zeros((size, size))
+    if size and not noise.is_off:
+        pulls, added = _pulls(noise, pulls, spread, scales, headline, subgroups, level, sampling)
+        unsure = (sampling * spread.covariance + added) / variance
+        fade = solve(unsure + 1e-12 * np.eye(size), spread.covariance).T
+        pulls = matmul(pulls, fade.T)
+    faded = matmul(fade, spread.covariance) if size else fade
+    plain = _outer(mean, free, _bordered(1.0, spread.covariance))
+    total_noise = sampling * shape + _bordered(variance - sampling, added)
+    through = _bordered(1.0, fade)
+    vectors = level[:, None] * mean
+    vectors[:, free] += pulls
+    matrices = [
+        rows * _outer(mean, free, _bordered(1.0, faded)),
+        _outer(mean, free, matmul(matmul(through, total_noise), through.T)),
+    ]
+    named = 1 + len(request.question.subgroups)
+    return {
+        "vectors": np.vstack([matrices[0][0], rows * vectors]),
+        "matrices": layout.triangle(np.array(matrices)),
+        "crossed": np.array([rows * plain[1:named], sampling * _outer(mean, free, shape)[1:named]]),
+    }
+
+
+def _pulls(
+    noise: Noise,
+    exact: Floats,
+    spread: _Spread,
+    scales: Scales,
+    headline: Floats,
+    subgroups: Floats,
+    level: Floats,
+    sampling: float,
+) -> tuple[Floats, Floats]:
+    """The basis's covariance with the score and with each bias term, and the covariance of the first's noise.
+
+    A subgroup's entry follows from its effect. The others are moved to agree with the noisy covariance
+    matrix, so that its noise changes how the patients are weighed, and not what they say.
+    """
+    rows, count, size = scales.total, len(subgroups), len(spread.mean)
+    portion, arms = subgroups[:, at.ROWS] / rows, subgroups[:, at.MEANS]
+    own = np.vstack([portion * (arms[:, 1] - arms[:, 0]), subgroups[:, at.BIAS].T / rows])
+    leading = own - level[:, None] * portion
+    slopes = solve(spread.exact_covariance + _RIDGE * np.eye(size), exact.T)
+    agreed = exact + matmul(spread.covariance - spread.exact_covariance, slopes).T
+    bound, pulls = math.sqrt((size - count) * scales.influence.max()) / rows, np.empty_like(exact)
+    pulls[0], each = _whitened(
+        noise, SCORES, spread.root, agreed[0], leading[0], bound, sampling / (rows * rows)
+    )
+    for term in range(1, len(exact)):
+        pulls[term], _ = _whitened(
+            noise, BIAS, spread.root, agreed[term], leading[term], BIAS_REACH * bound, 0.0
+        )
+    whole = total(headline[at.NOISE_BY_ARM])
+    departure = (
+        total(subgroups[:, at.NOISE_BY_ARM]) - (2 * subgroups[:, at.SHARED_NOISE] - portion * whole) * portion
+    )
+    white = np.zeros((size, size))
+    white[count:, count:] = each * rows * rows * np.eye(size - count)
+    if count:
+        root = solve_lower(spread.root[:count, :count], np.diag(np.sqrt(np.maximum(departure, 0.0))))
+        white[:count, :count] = matmul(root, root.T)
+    added = matmul(matmul(spread.root, white), spread.root.T)
+    return pulls, added + sampling * size / spread.draws * spread.covariance
+
+
+def _shape(noise: Noise, exact: Floats, spread: _Spread, free: Index, events: float) -> Floats:
+    """The mean of z z' for z = (1, centred basis), with patients counted by their scores' variance."""
+    size, even = len(free) + 1, _bordered(1.0, spread.covariance)
+    events = min(events, SHAPE_ROWS)
+    if exact[0, 0] <= 0 or draws(noise, SHAPE, size, events) < _DRAWS_FOR_SHAPE * size or size == 1:
+        return even
+    centre, columns = np.eye(size), np.r_[0, free]
+    centre[1:, 0] = -spread.exact_mean
+    moments = matmul(matmul(centre, exact[np.ix_(columns, columns)] / exact[0, 0]), centre.T)
+    drawn = sketch(noise, SHAPE, moments, events).covariance
+    return drawn / drawn[0, 0]
+
+
+def _regression(noise: Noise, exact: Floats, rows: float, free: Index) -> Floats:
+    """An arm's sum of z z', for z = (psi, Y)."""
+    moments, free = exact / max(exact[0, 0], 1.0), np.r_[free, len(exact) - 1]
+    spread = _spread(noise, (REGRESSIONS, REGRESSIONS), moments, free, rows, np.zeros(0))
+    mean = moments[0].copy()
+    mean[free] = spread.mean
+    return rows * _outer(mean, free, _bordered(1.0, spread.covariance))
+
+
+def _bordered(corner: float, matrix: Floats) -> Floats:
+    joint = np.pad(matrix, (1, 0))
+    joint[0, 0] = corner
+    return joint
+
+
+def _outer(mean: Floats, free: Index, centred: Floats) -> Floats:
+    """From products of (1, the free columns less their means) to products of all the columns."""
+    back = np.zeros((len(mean), len(centred)))
+    back[:, 0], back[free, np.arange(1, len(centred))] = mean, 1.0
+    return matmul(matmul(back, (centred + centred.T) / 2), back.T)

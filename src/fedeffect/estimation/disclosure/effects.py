@@ -1,0 +1,306 @@
+"""Noise on the effects: the headline first, and then each other one as a departure from it.
+
+A patient moves many effects together. So another effect takes `slope` times the headline's noise, and its
+own noise need only hide what that leaves. Means are sent, and not totals, so a noisy count cannot bias them.
+Squares are too noisy at a small site to give a variance. They are drawn towards what the noisy means imply.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
+from fedeffect.estimation.disclosure.scales import Scales
+from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
+from fedeffect.estimation.score import summary as at
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+HEADLINE, PROGNOSIS = Share(0.44, reads_outcome=True), Share(0.03, reads_outcome=True)
+SUBGROUPS, TIMES = Share(0.18, reads_outcome=True), Share(0.1, reads_outcome=True)
+POPULATIONS, CONTROLS = Share(0.04, reads_outcome=True), Share(0.1)
+SQUARES, OTHER_SQUARES = Share(0.045, reads_outcome=True), Share(0.015, reads_outcome=True)
+BIAS, GLANCE = Share(0.005, reads_outcome=True), Share(0.01, reads_outcome=True)
+SUBGROUP_ROWS = Share(0.02)
+
+BIAS_REACH = 0.007
+"""A bias term is a product of two fitted errors, which one patient moves by about this share of an event."""
+_BARRED_REACH = 0.5
+_DOUBT = 0.7  # how far off, as a fraction, a variance may be that is worked out from the means
+_GAP = 0.2  # and how far from the one that the models expect
+
+
+@dataclass(frozen=True)
+class Site:
+    """What is known, with noise, once the headline is."""
+
+    scales: Scales
+    headline: Floats  # its row of the summary
+    error: Floats  # the noise in each arm's total
+
+
+@dataclass(frozen=True)
+class Relation:
+    """How an effect follows the headline. Sizes are multiples of what a patient adds to the headline."""
+
+    slope: Floats
+    rest: Floats  # the square of the most that a patient adds beyond `slope`
+    size: Floats | float = 1.0  # the square of what a usual patient adds in all
+
+
+def _nested(site: Site, usual: float, share: Share, count: int, noise: Noise) -> Relation:
+    """Each patient adds all or nothing. A slope of a half leaves least to hide, but at a large site, where
+    the headline's noise follows its sampling error, the `usual` fraction passes on less of it."""
+    own = noise.variance(share, np.sqrt(count * site.scales.influence / 4))
+    slope = abs(usual) + (0.5 - abs(usual)) * own / np.maximum(own + site.headline[at.NOISE_BY_ARM], 1e-300)
+    return Relation(np.copysign(slope, usual), np.square(np.maximum(slope, 1 - slope)))
+
+
+def _population(site: Site, name: str) -> Relation:
+    """From the regression, within each arm, of the population's weights on the headline's."""
+    scales = site.scales
+    share, effective = scales.rows / scales.total, np.minimum(scales.effective, 0.98)
+    tilt = 1 - share if name == "overlap" else 1.0
+    slope = share * effective * tilt
+    if name == "treated":
+        slope[0] = 1 - slope[0]
+    rest = (1 - effective) * effective * np.square(share * tilt)
+    return Relation(slope, rest, slope * slope + rest)
+
+
+Relate = Callable[[Site, str, float, int, Noise], Relation]
+"""From the site, an effect's name, its share of the rows, and how many effects there are of its kind."""
+
+
+def _subgroup(site: Site, name: str, portion: float, count: int, noise: Noise) -> Relation:
+    return _nested(site, portion, SUBGROUPS, count, noise)
+
+
+def _time(site: Site, name: str, portion: float, count: int, noise: Noise) -> Relation:
+    usual = {"restricted mean": -0.5, "time lost": 0.5}.get(name)
+    return _nested(site, usual or (int(name.split()[1]) + 1) / CURVE_POINTS, TIMES, count, noise)
+
+
+def _control(site: Site, name: str, portion: float, count: int, noise: Noise) -> Relation:
+    """Each is another fact about the patient, hidden as well as if it were the only one."""
+    return Relation(np.zeros(2), np.full(2, 1 / count))
+
+
+EFFECTS: Sequence[tuple[tuple[str, ...], Share, Relate]] = (
+    (("subgroup",), SUBGROUPS, _subgroup),
+    (("treated", "overlap"), POPULATIONS, lambda site, name, *_: _population(site, name)),
+    (("curve", "restricted mean", "time lost"), TIMES, _time),
+    (("control",), CONTROLS, _control),
+)
+"""Each kind of effect, by how its names begin. One that is not listed here is never sent."""
+
+
+def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales, limits: Limits) -> Floats:
+    sums = dict(zip(request.effects, exact.arrays["effects"], strict=True))
+    site = _headline(noise, sums["everyone"], scales)
+    rows = float(sums["everyone"][at.ROWS])
+    same = ["everyone", f"curve {CURVE_POINTS - 1}"]  # the headline under another name is sent once
+    same += [name for name, row in sums.items() if name.startswith("subgroup") and row[at.ROWS] == rows]
+    others = {name: row for name, row in sums.items() if name not in same and row[at.ROWS]}
+    sent = {"everyone": site.headline}
+    portions = _portions(noise, others, rows, scales, limits)
+    relations: dict[str, Relation] = {}
+    for prefixes, share, relate in EFFECTS:
+        names = [name for name in others if name.startswith(prefixes)]
+        kind = {name: relate(site, name, portions[name], len(names), noise) for name in names}
+        sent |= _means(noise, share, site, others, kind, portions) if kind else {}
+        relations |= kind
+    if relations:
+        _other_squares(noise, site, others, relations, sent)
+    _add_bias(noise, sums, sent, barred=bool(exact.arrays["barred"].any()))
+    sent |= {name: site.headline for name in same if name in sums and sums[name][at.ROWS]}
+    return np.array([sent.get(name, np.zeros_like(site.headline)) for name in sums])
+
+
+def _row(rows: float, weight: float, scales: Scales, width: int) -> Floats:
+    row = np.zeros(width)
+    row[at.ROWS], row[at.WEIGHT] = rows, weight
+    row[at.SQUARED_WEIGHT] = weight * max(scales.total / float(total(scales.patients)), 1.0) * weight / rows
+    return row
+
+
+def _headline(noise: Noise, exact: Floats, scales: Scales) -> Site:
+    """A continuous outcome's arms share some more noise, which hides what the covariates foretell of it."""
+    rows = scales.total
+    row, means = _row(rows, rows, scales, len(exact)), exact[at.MEANS]
+    if scales.residual is None:  # a first look, for the sampling variance of a site that has many events
+        glance = noise.add(GLANCE, means * rows, np.sqrt(scales.weight), scales.weight * scales.patients / 50)
+        sampling = _implied(scales, (glance.values - 2 * np.sqrt(glance.variance)) / rows, risk=True)
+    else:
+        sampling = _implied(scales, means, risk=False)
+    totals = noise.add(HEADLINE, means * rows, np.sqrt(scales.influence), sampling)
+    row[at.MEANS], row[at.NOISE_BY_ARM] = totals.values / rows, totals.variance
+    if scales.residual is not None:
+        shared = noise.add(PROGNOSIS, 0.0, 1.0, rows * _foretold(scales))
+        row[at.MEANS] += shared.values / rows
+        row[at.COMMON_NOISE] = shared.variance
+    row[at.SHARED_NOISE] = total(totals.variance)
+    risk = scales.residual is None
+    prior = _prior(scales, _implied(scales, row[at.MEANS], risk=risk), rows * _foretold(scales))
+    bound = _square_bound(scales, scales.influence, _foretold(scales))
+    squares = noise.add(SQUARES, _squares(exact, rows), bound, bound * prior / 3)
+    _fill_squares(row, _best(squares, prior, bound), scales, 1.0, risk=risk)
+    return Site(scales, row, totals.values - means * rows)
+
+
+def _portions(
+    noise: Noise, sums: dict[str, Floats], rows: float, scales: Scales, limits: Limits
+) -> dict[str, float]:
+    """Each effect's total weight, as a share of the site's rows."""
+    names = [name for name in sums if name.startswith("subgroup")]
+    beyond_half = np.array([sums[name][at.ROWS] - rows / 2 for name in names])
+    counts = np.rint(noise.add(SUBGROUP_ROWS, beyond_half, np.sqrt(len(names)) / 2).values + scales.total / 2)
+    counts = np.clip(counts, limits.min_cell, scales.total - limits.min_cell)
+    known = {"treated": float(scales.rows[1] / scales.total), "overlap": min(max(scales.tilt, 1e-6), 1.0)}
+    return dict.fromkeys(sums, 1.0) | known | dict(zip(names, (counts / scales.total).tolist(), strict=True))
+
+
+def _means(
+    noise: Noise,
+    share: Share,
+    site: Site,
+    sums: dict[str, Floats],
+    relations: dict[str, Relation],
+    portions: dict[str, float],
+) -> dict[str, Floats]:
+    scales, headline, own_outcome = site.scales, site.headline, share is CONTROLS
+    weights = np.array([[portions[name] * scales.total] for name in relations])
+    slopes = np.array([relation.slope for relation in relations.values()])
+    rests = np.array([relation.rest for relation in relations.values()])
+    influence = scales.weight if own_outcome else scales.influence
+    # Sampling noise is already in the slope's part, and only what departs from it needs more.
+    portion = weights / scales.total
+    departs = rests if share is POPULATIONS else portion * (1 - portion) * (share is SUBGROUPS)
+    if share is TIMES:
+        departs = np.abs(slopes) * (1 - np.abs(slopes)) / 2
+    exact = np.array([sums[name][at.MEANS] for name in relations]) * weights + slopes * site.error
+    bound = np.sqrt(len(rests) * rests * influence)
+    sampling = _implied(scales, headline[at.MEANS], risk=scales.residual is None)
+    totals = noise.add(share, exact, bound, departs * np.minimum(sampling, headline[at.EXPECTED]))
+    common = np.zeros((2, len(relations)))
+    if scales.residual is not None and not own_outcome:
+        shared = noise.add(PROGNOSIS, common[0], np.sqrt(total(rests[:, 0] * _foretold(scales))))
+        common[:] = shared.values, shared.variance
+    found = {}
+    for index, name in enumerate(relations):
+        weight, slope = float(weights[index, 0]), slopes[index]
+        rows = round(weight) if share is SUBGROUPS else scales.total
+        found[name] = row = _row(rows, weight, scales, len(headline))
+        row[at.MEANS] = (totals.values[index] + common[0, index]) / weight
+        row[at.NOISE_BY_ARM] = slope * slope * headline[at.NOISE_BY_ARM] + totals.variance[index]
+        row[at.SHARED_NOISE], row[at.COMMON_NOISE] = (
+            total(slope * headline[at.NOISE_BY_ARM]),
+            common[1, index],
+        )
+    return found
+
+
+def _other_squares(
+    noise: Noise, site: Site, sums: dict[str, Floats], relations: dict[str, Relation], sent: dict[str, Floats]
+) -> None:
+    """The prior is corrected by how far the headline's own squares came out from theirs."""
+    scales, headline, risk = site.scales, site.headline, site.scales.residual is None
+    foretold, one = _foretold(scales), _prior(scales, scales.influence, 0.0)
+    usual = _prior(scales, _implied(scales, headline[at.MEANS], risk=risk), scales.total * foretold)
+    correction = (_squares(headline, scales.total) + one) / (usual + one)
+    priors, bounds = [], []
+    for name, relation in relations.items():
+        row, control = sent[name], name.startswith("control")
+        size = relation.size * row[at.ROWS] / scales.total
+        implied = _implied(scales, row[at.MEANS], risk=risk or control) * size
+        implied *= _of_time_lost(name, row[at.MEANS], headline[at.MEANS])
+        spread = 0.0 if control else foretold * float(row[at.WEIGHT] * row[at.WEIGHT] / row[at.ROWS])
+        priors.append(_prior(scales, implied, spread) * (1.0 if control or name == "overlap" else correction))
+        influence = (scales.weight if control else scales.influence) * relation.size
+        bounds.append(_square_bound(scales, influence, spread / row[at.ROWS]))
+    prior, bound = np.array(priors), np.array(bounds)
+    exact = np.array([_squares(sums[name], float(sent[name][at.WEIGHT])) for name in relations])
+    noisy = noise.add(OTHER_SQUARES, exact, bound * np.sqrt(len(relations)), bound * prior / 3)
+    for index, (name, relation) in enumerate(relations.items()):
+        squares = _best(Noisy(noisy.values[index], noisy.variance[index]), prior[index], bound[index])
+        _fill_squares(sent[name], squares, scales, relation.size, risk=risk or name.startswith("control"))
+
+
+def _of_time_lost(name: str, means: Floats, risks: Floats) -> Floats | float:
+    """Its variance over that of an event with the same mean, if those with the event lose anything up to
+    twice their average. It is 1 for any other effect."""
+    if name not in ("restricted mean", "time lost"):
+        return 1.0
+    lost = np.clip(means if name == "time lost" else 1 - means, 1e-9, 0.99)
+    return np.clip((4 / 3 * lost / np.maximum(risks, lost) - lost) / (1 - lost), 0.1, 1.0)
+
+
+def _foretold(scales: Scales) -> float:
+    """The variance of a continuous outcome's predictions, given that the outcome's is about 1."""
+    return 0.0 if scales.residual is None else max(1 - float(total(scales.residual)) / 2, 0.0)
+
+
+def _implied(scales: Scales, means: Floats, *, risk: bool) -> Floats:
+    """Each arm's sum of squared weighted residuals, if they had nothing to do with the weights."""
+    chance = np.clip(means, 0.0, 1.0)
+    variance = chance * (1 - chance) if risk or scales.residual is None else scales.residual
+    return scales.patients * scales.weight * variance
+
+
+def _prior(scales: Scales, implied: Floats, spread: float) -> Floats:
+    """In the order of `_squares`. The predictions' spread is in each arm, but not in their difference."""
+    return np.r_[implied + spread, total(implied), implied]
+
+
+def _square_bound(scales: Scales, influence: Floats, foretold: float) -> Floats:
+    """A patient moves one arm's square, the difference's, and what the models expect of that arm."""
+    return np.sqrt(3) * np.r_[influence + foretold, influence.max(), influence]
+
+
+def _squares(row: Floats, weight: float) -> Floats:
+    """Scaled as if the rows were as many as their noisy count."""
+    return np.r_[row[at.SQUARES], row[at.EXPECTED]] * (weight / max(float(row[at.WEIGHT]), 1e-300))
+
+
+def _best(noisy: Noisy, prior: Floats, bound: Floats) -> Noisy:
+    """Observed squares are near the expected ones. An interval takes the larger, so noise in their gap would
+    only widen it."""
+
+    def expected(squares: Floats) -> Floats:
+        return np.r_[squares[3:], total(squares[3:])]
+
+    best = noisy.towards(prior, _DOUBT * prior + bound / 2)
+    gaps = Noisy(noisy.values[:3] - expected(noisy.values), noisy.variance[:3] + expected(noisy.variance))
+    gaps = gaps.towards(
+        prior[:3] - expected(prior), (_GAP * prior + np.sqrt(bound * (prior + bound)) / 2)[:3]
+    )
+    # Each arm's expected square is also told by its observed one, as far as their gap is noise.
+    level = best.values[3:] + (best.values[:2] - best.values[3:] - gaps.values[:2]) / 2
+    values = np.r_[np.r_[level, total(level)] + gaps.values, level]
+    return Noisy(values, np.r_[best.variance[:3] / 2 + gaps.variance, best.variance[3:]])
+
+
+def _fill_squares(row: Floats, best: Noisy, scales: Scales, size: Floats | float, *, risk: bool) -> None:
+    """The arms' squares are raised where they must be for the three to come from one covariance matrix."""
+    squares = np.maximum(best.values, 0.0)
+    arms, apart = np.sqrt(squares[:2]), np.sqrt(squares[2])
+    arms = np.maximum(arms, arms.max() - apart)
+    arms += max(apart - float(total(arms)), 0.0) / 2
+    row[at.SQUARES], row[at.EXPECTED] = np.r_[arms * arms, squares[2]], squares[3:]
+    event = size * (np.ones(2) if risk or scales.residual is None else scales.residual)
+    row[at.ONE_EVENT] = event * scales.weight
+    chance = np.clip(row[at.MEANS], 0.0, 1.0)
+    largest = event * scales.heavy * (1 - 3 * chance * (1 - chance) if risk else scales.kurtosis)
+    row[at.FOURTH] = total(largest * squares[3:]) + best.variance[2]
+
+
+def _add_bias(noise: Noise, sums: dict[str, Floats], sent: dict[str, Floats], *, barred: bool) -> None:
+    """Where patients lack an arm, the last term also holds a bound for each of them."""
+    exact, rows = np.array([sums[name] for name in sent]), np.array([*sent.values()])
+    bias = exact[:, at.BIAS] * (rows[:, at.WEIGHT] / np.maximum(exact[:, at.WEIGHT], 1e-300))[:, None]
+    reach = np.full(bias.shape, BIAS_REACH) * np.sqrt(total(rows[:, at.ONE_EVENT]) / 2)[:, None]
+    reach[:, -1] += _BARRED_REACH * barred * np.array([name != "overlap" for name in sent])
+    for row, noisy in zip(sent.values(), noise.add(BIAS, bias, reach).values, strict=True):
+        row[at.BIAS] = noisy

@@ -1,0 +1,135 @@
+"""Every number of a Score summary, with its noise. An array that is not made here is sent as zeros."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.estimation import layout
+from fedeffect.estimation.disclosure.basis import basis
+from fedeffect.estimation.disclosure.effects import effects
+from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
+from fedeffect.estimation.disclosure.scales import Scales, scales
+from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score import summary as at
+from fedeffect.estimation.score.checks import BALANCE_ROWS, THOUSAND, WITHHELD
+from fedeffect.estimation.score.off_basis import ROWS as GRIDDED_ROWS
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.message import Message
+
+EVENTS, OFF_BASIS = Share(0.03, reads_outcome=True), Share(0.03, reads_outcome=True)
+EXPLAINED, FOLLOWED = Share(0.01, reads_outcome=True), Share(0.02, reads_outcome=True)
+LOST, SUPPORT, HISTOGRAM = Share(0.03), Share(0.02), Share(0.01)
+BALANCE, PROXIES = Share(0.02), Share(0.01)
+
+VERDICTS = ("released", "levelled", "odd")
+"""Arrays that hold no sum: what the rule of 11 withheld, and which columns are coded unlike the network's."""
+
+_SURE = 2.5  # standard deviations of noise that a count must exceed to be shown
+_LEAST_EVENTS = 30  # or their worth, to measure anything off the basis
+
+
+def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: Limits) -> Message:
+    arrays, site = exact.arrays, scales(noise, exact, limits)
+    sent: dict[str, Any] = {name: arrays[name] for name in VERDICTS}
+    sent["rows"], sent["effects"] = site.rows, effects(noise, request, exact, site, limits)
+    sent |= basis(noise, request, exact, site, sent["effects"])
+    headline = sent["effects"][0]
+    worth = max(float(total(headline[at.EXPECTED] / site.influence)), 1.0)  # in events
+
+    sent["count_noise"] = np.zeros(2)
+    if request.question.outcome_type != "continuous":
+        events = noise.add(EVENTS, arrays["events"], 1.0, worth / 20)
+        sent["events"], sent["count_noise"][0] = np.rint(events.values), events.variance[0]
+    sent["attrition"], sent["unknown"], sent["reached"] = _losses(noise, request, exact, site, limits)
+    sent["histogram"] = _counts(noise, HISTOGRAM, arrays["histogram"], 1.0, limits)
+    sent["support"] = _support(noise, exact, site, limits)
+    sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
+    sent["explained"] = _explained(noise, arrays["explained"], site, worth)
+    sent["sensitivity"] = _sensitivity(site, headline, worth)
+    if "proxies" in arrays:
+        sent["proxies"] = noise.scale(PROXIES, arrays["proxies"], 2 / site.total)
+    if "off_basis" in arrays:
+        sent["off_basis"] = _off_basis(noise, arrays["off_basis"], worth * min(GRIDDED_ROWS / site.total, 1))
+
+    summary, withheld = layout.zeros(at.shapes(request)), np.array(at.parts(request))[arrays["released"] == 0]
+    for name in sent.keys() - set(withheld):
+        summary[name][:] = sent[name]
+    return Message({}, summary)
+
+
+def _counts(noise: Noise, share: Share, exact: ArrayLike, bound: float, limits: Limits) -> Floats:
+    return _shown(noise.add(share, exact, bound), exact, limits)
+
+
+def _shown(noisy: Noisy, exact: ArrayLike, limits: Limits) -> Floats:
+    """A count that noise could have made is shown as none, and none stays none."""
+    shown = (floats(exact) > 0) & (
+        noisy.values >= np.maximum(_SURE * np.sqrt(noisy.variance), limits.min_cell)
+    )
+    return np.rint(noisy.values) * shown
+
+
+def _losses(
+    noise: Noise, request: ScoreRequest, exact: Message, site: Scales, limits: Limits
+) -> tuple[Floats, Floats, Floats]:
+    """A patient is lost at one step at most. Who is followed to the horizon also tells who had no event."""
+    arrays = exact.arrays
+    noisy = noise.add(LOST, np.r_[arrays["lost"][:-1], arrays["unknown"]], 1.0)
+    values, variance = (np.r_[each, total(each[-2:])] for each in (noisy.values, noisy.variance))
+    lost = _shown(
+        Noisy(values, variance), np.r_[arrays["lost"][:-1], arrays["unknown"], arrays["lost"][-1]], limits
+    )
+    unknown, reached = np.minimum(lost[-3:-1], site.rows), np.zeros(2)
+    if request.times:
+        reached = np.minimum(_counts(noise, FOLLOWED, arrays["reached"], 1.0, limits), site.rows)
+    return np.r_[lost[:-3], min(lost[-1], site.total)], unknown, reached
+
+
+def _support(noise: Noise, exact: Message, site: Scales, limits: Limits) -> Floats:
+    """Patients who lack an arm are found only in numbers, so their count is never shown as none."""
+    groups, barred = exact.arrays["groups"], exact.arrays["barred"]
+    outside = np.r_[total(exact.arrays["rows"]) - groups[0], groups[1:], barred]
+    counts = np.minimum(_counts(noise, SUPPORT, outside, math.sqrt(2), limits), site.total)
+    barred = np.maximum(counts[4:], limits.min_cell) * (barred > 0)
+    effective, causes = np.rint(site.effective * site.rows), exact.arrays["barred by"] * (barred > 0)
+    return np.r_[site.total - counts[0], counts[1:4], effective, barred, causes]
+
+
+def _balance(noise: Noise, exact: Floats, site: Scales) -> tuple[NDArray[np.int16], float]:
+    """A patient moves every difference by about one part in the arm's rows. NaN is a withheld term."""
+    rows = site.rows * min(BALANCE_ROWS / site.total, 1.0)
+    bound = math.sqrt(exact.size / (rows[0] * rows[1]))
+    noisy = noise.add(BALANCE, np.nan_to_num(exact), bound)
+    shown = np.where(np.isnan(exact), WITHHELD, np.rint(THOUSAND * np.clip(noisy.values, -30.0, 30.0)))
+    return shown.astype(np.int16), float(noise.variance(BALANCE, bound))
+
+
+def _explained(noise: Noise, exact: Floats, site: Scales, worth: float) -> Floats:
+    """Drawn towards nothing, so that the noise alone does not make a model look worse than a constant."""
+    noisy = noise.add(EXPLAINED, exact, 0.5 / np.array([2 * site.patients.min(), worth]), 1 / site.total)
+    best = noisy.towards(0.0, 0.03 + 1 / math.sqrt(site.total)).values
+    return np.rint(THOUSAND * np.clip(best, -9.0, 1.0))
+
+
+def _sensitivity(site: Scales, headline: Floats, worth: float) -> Floats:
+    """sigma^2 and nu^2, and the variance of each. All follow from figures that have their noise."""
+    unit = float(total(site.residual * site.rows)) / site.total if site.residual is not None else None
+    sigma = total(headline[at.EXPECTED] / site.weight) / total(site.patients) if unit is None else unit
+    unsteady = max(float(total(site.heavy / site.weight)) / 2 - 1, 0.0) / float(total(site.patients))
+    spread = float(total(site.kurtosis)) / 2 / (worth if unit is None else site.total)
+    return np.array([sigma, site.riesz, sigma * sigma * spread, site.riesz * site.riesz * unsteady])
+
+
+def _off_basis(noise: Noise, exact: Floats, worth: float) -> Floats:
+    measured = exact[:, 1] > 0
+    found = np.zeros_like(exact)
+    if measured.any() and (worth >= _LEAST_EVENTS or noise.is_off):
+        error = noise.scale(OFF_BASIS, exact[measured, 1], 2 / worth, least=0.02)
+        missed = noise.add(
+            OFF_BASIS, exact[measured, 0], error * math.sqrt(2 * len(error) / worth), error * error
+        )
+        found[measured] = np.column_stack([missed.values, np.sqrt(error * error + missed.variance)])
+    return found
