@@ -85,6 +85,29 @@ async def refresh(strike: Strike[Node]) -> None:
     await asyncio.sleep(strike.seconds)
 
 
+async def damage(strike: Strike[Node]) -> None:
+    """Blocks of a running site's snapshots and working files turn to zeros, a few each second."""
+    for _ in range(1 + int(strike.seconds)):
+        for node in strike.victims:
+            await asyncio.to_thread(node.zero_blocks, strike.draw)
+        await asyncio.sleep(1)
+
+
+async def old_record(strike: Strike[Node]) -> None:
+    """A site comes back with the record that it had at the last such fault, or with none."""
+    await kill(strike, Node.swap_record)
+
+
+async def table_away(strike: Strike[Node]) -> None:
+    tables = [node.home / "table" for node in strike.victims]
+    away = [table.rename(table.with_suffix(".away")) for table in tables]
+    try:
+        await asyncio.sleep(strike.seconds)
+    finally:
+        for moved, table in zip(away, tables, strict=True):
+            moved.rename(table)
+
+
 async def power_loss(strike: Strike[Host], *, replaced: bool = False) -> None:
     async def lose(host: Host) -> None:
         async with host.unplugged():
@@ -187,8 +210,21 @@ ONLY_AT_SITES: dict[str, Fault] = {
     "kill-helper": kill_helper,
     "pause-helper": pause_helper,
     "refresh": refresh,
+    "damage": damage,
+    "old-record": old_record,
+    "table-away": table_away,
 }
 FAULTS = ON_HOSTS | ONLY_AT_SITES | {TOO_MUCH: old_disk}
-OF_SITES = ("kill", "pause", "empty-disk", "power-loss", "unplug", "packet-loss", "slow-disk", "full-disk")
-OF_BUSY_SITES = (*(kind for kind in OF_SITES if kind != "empty-disk"), "freeze", *ONLY_AT_SITES)
-"""No empty disk: a site that has neither the table that a study began on nor its copy must decline."""
+_OF_ANY_SITE = (
+    "kill",
+    "pause",
+    "power-loss",
+    "unplug",
+    "packet-loss",
+    "slow-disk",
+    "full-disk",
+    "table-away",
+)
+OF_SITES = (*_OF_ANY_SITE, "old-record", "empty-disk", "damage")
+OF_BUSY_SITES = (*_OF_ANY_SITE, "freeze", "kill-helper", "pause-helper", "refresh")
+"""No empty or damaged disk: a site that has neither a study's table nor a sound copy of it must decline."""

@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import os
+import random
 import shutil
 import signal
 import struct
@@ -67,6 +68,24 @@ class Node:
         _run("sync", fresh)
         fresh.replace(path)
         _run("sync", path.parent)
+
+    def zero_blocks(self, draw: random.Random) -> None:
+        """One block in each of three files of the data folder."""
+        files = [Path(folder, name) for folder, _, names in os.walk(self.home / "data") for name in names]
+        for path in draw.sample(sorted(files), min(len(files), 3)):
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                size = file.seek(0, os.SEEK_END)
+                at = file.seek(draw.randint(0, size // 4096) * 4096)
+                file.write(bytes(min(4096, size - at)))
+
+    def swap_record(self) -> None:
+        record, older, newer = (self.home / f"record{suffix}" for suffix in ("", ".older", ".newer"))
+        with suppress(FileNotFoundError):
+            record.rename(newer)
+            if older.exists():
+                older.rename(record)
+            newer.rename(older)
+        self.sync()
 
     def kill(self) -> None:
         if self._process is not None:

@@ -88,7 +88,8 @@ class Node:
             return self._responder.registration(self._home.policy())
         except PASSING_FAULTS as error:
             trouble = self._troubles["tidying"] = trouble_of(error)
-            if not self._gate.log.head.size or (trouble == "table" and self._responder.table_is_there()):
+            has_run = self._gate.log.head.size or any(self._home.snapshots_folder.glob("*.state"))
+            if not has_run or (trouble == "table" and self._responder.table_is_there()):
                 raise
             self._events.log("trouble", doing="starting", cause=cause(error))
             return None
