@@ -20,6 +20,15 @@ def write(*arguments):
     return real(*arguments)
 {place} = write
 """
+HANGS_WHILE_TOLD = """
+import time, fedeffect.site.tables.snapshots as snapshots
+real, snapshots.HUNG_S = snapshots.signature, 0.5
+def signature(source):
+    while pathlib.Path(sys.argv[1], "hung").exists():
+        time.sleep(0.05)
+    return real(source)
+snapshots.signature = signature
+"""
 
 
 @pytest.fixture
@@ -105,6 +114,16 @@ async def test_a_table_that_is_away_is_reported_and_waited_for(site, restarts):
     away.rename(site.home.path / "table.parquet")
     assert (await site.script.answer("t")).route == "summary"
     await until(lambda: last_trouble(site) is None)
+
+
+async def test_a_share_that_hangs_is_reported_too(site):
+    site.start(HANGS_WHILE_TOLD)
+    await site.script.ask("s", first_step(question()))
+    (site.home.path / "hung").touch()
+    site.script.post("t", first_step(question(seed=1)))
+    await until(lambda: last_trouble(site) == "table")
+    (site.home.path / "hung").unlink()
+    assert (await site.script.answer("t")).route == "summary"
 
 
 @pytest.mark.parametrize("place", ["checked.write", "snapshots.ingest", "log.ReleaseLog._write"])

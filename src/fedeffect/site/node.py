@@ -167,7 +167,9 @@ class Node:
             activity=self._scheduler.activity(),
             pinned=resting[: api.MAX_PENDING_STUDIES],
             protocol=api.PROTOCOL,
-            trouble=next(filter(None, troubles), self._scheduler.trouble),
+            trouble="table"
+            if self._responder.table_hangs
+            else next(filter(None, troubles), self._scheduler.trouble),
         )
 
     async def _account(self) -> None:

@@ -76,6 +76,11 @@ class Responder:
             give_back()  # a new table has been read
         return replace(self._offers[key], extract_date=table.extract_date.isoformat())
 
+    @property
+    def table_hangs(self) -> bool:
+        """Unlike the rest, safe to ask without the turn."""
+        return self._snapshots.source_hangs
+
     def table_is_there(self) -> bool:
         try:
             return bool(signature(self._home.source()))

@@ -1,6 +1,7 @@
 """Private, unchanging copies of a hospital's table, so that a study sees one version from start to end."""
 
 import datetime
+import math
 import shutil
 import tempfile
 import threading
@@ -32,6 +33,8 @@ from fedeffect.study.table import Flagged, Kind, Values, fold
 _MANIFEST = "manifest.json"
 _ATTEMPTS = 3
 QUERY_EVERY_S = 3600.0
+HUNG_S = 5.0
+"""A file's size and times come in milliseconds, unless the share that holds it has stopped answering."""
 
 
 def _read_manifest(folder: Path) -> Manifest:
@@ -98,6 +101,7 @@ class Snapshots:
         self._checked: dict[str, Snapshot] = {}
         self._latest: tuple[str, str] | None = None
         self._checked_at = 0.0
+        self._looking_since = math.inf
         self._building = threading.Lock()
         folder.mkdir(parents=True, exist_ok=True, mode=0o700)
 
@@ -150,11 +154,18 @@ class Snapshots:
         finally:
             self._building.release()
 
+    @property
+    def source_hangs(self) -> bool:
+        return not self._source.postgres and time.monotonic() > self._looking_since + HUNG_S
+
     def _state(self) -> str:
+        self._looking_since = time.monotonic()
         try:
             return sha256(canonical_json([LAYOUT, self._source, signature(self._source)]))
         except OSError as error:
             raise TableError(f"Cannot read {self._source.path}: {error.strerror}.") from None
+        finally:
+            self._looking_since = math.inf
 
     def _recorded(self, state: str) -> str | None:
         record = self._folder / f"{state}.state"
