@@ -31,6 +31,8 @@ Each asks for the mark of a coding, since a rule of "far from the others" refuse
 - **A reversed flag.** I expected the rate to show it. With events in 57% of patients it does not. The shared outcome
   model does, without its arm terms: the site's outcomes run against it. The rate's rule stays for rare events, which
   covariates predict too weakly.
+- **Swapped arms.** The same test on the treatment's model cannot tell them from an opposite policy. Where discord can
+  replace a site, that is the gentler remedy, so the test applies only among three or four sites.
 
 My first rule for numbered codes refused 2 of 766 sites of the catheter data. A coma score runs to 100, but those
 small sites could name only 0 and 9. The rule now needs the column itself to stop at 9.

@@ -28,7 +28,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
             return profile.answer(header.question, table, limits, workspace)
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
-                direction.check(header.question, request, cohort)
+                direction.check(request, cohort)
                 return scoring.answer(ScoreRequest.read(request), cohort, limits, workspace)
             if header.step == "bridge":
                 return bridge_round.answer(request, cohort, limits)

@@ -26,6 +26,7 @@ def hospital(rows, seed=0):
             "age": random.normal(65, 12, rows).round(),
             "lab": with_blanks(random.lognormal(0, 0.5, rows).round(2)),
             "large": random.integers(0, 10**10, rows),
+            "admitted": np.datetime64("2020-01-01T00:00") + random.integers(0, 2_000_000, rows),
             "stage": random.binomial(4, 0.3, rows),
             "flag": (random.random(rows) < 0.02) + 2 * (np.arange(rows) < seed % 2),
             "sparse": np.where(np.arange(rows) < 15, random.normal(0, 1, rows), np.nan),
@@ -52,10 +53,14 @@ def any_condition(table, random, depth):
     if depth and random.random() < 0.7:
         left, right = (any_condition(table, random, depth - 1) for _ in range(2))
         return f"{random.choice(['', 'NOT '])}({left} {random.choice(['AND', 'OR'])} {right})"
-    column = random.choice(["age", "age", "lab", "large", "stage", "flag", "sparse", "payer", "code"])
+    column = random.choice(
+        ["age", "age", "lab", "large", "stage", "flag", "sparse", "payer", "code", "admitted"]
+    )
     values = table.read(column, 0, table.rows)
 
     def constant():
+        if column == "admitted":
+            return f"'{np.datetime64('2020-01-01') + random.integers(-10, 1400)}'"
         if table.kinds[column] == "text":
             level = random.choice([*values.levels, "000"])
             return f"'{level}'" if column == "payer" or random.random() < 0.7 else str(int(level))
@@ -93,6 +98,7 @@ def test_the_bound_is_never_below_the_cohort(rows):
         ("age BETWEEN 40 AND 50 AND age <> 200", 1000),
         ("age > 200", 100),
         ("lab > 3", 22),
+        ("admitted < '2020-03-01'", 3200),
         ("lab IS NULL", 11),
         ("stage = 4 OR stage = 0", 44),
         ("flag = 1", 44),

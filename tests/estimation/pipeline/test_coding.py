@@ -70,6 +70,7 @@ MISCODED = {
     "arms coded 1 and 2": ("treated", lambda x: x + 1, {"treatment": "treated = 1"}),
     "events coded 1 and 2": ("died", lambda x: x + 1, BINARY | {"outcome": "died = 1"}),
     "a cohort coded 1 and 2": ("hospice", lambda x: x + 1, {"cohort": "hospice = 1"}),
+    "arms swapped": ("treated", lambda x: 1 - x, {}),
     "a rare event reversed": ("rare", lambda x: 1 - x, BINARY | {"outcome": "rare"}),
     "a common event reversed": ("died", lambda x: 1 - x, BINARY),
     "censoring for the event": ("event", lambda x: 1 - x, SURVIVAL),
@@ -130,7 +131,6 @@ DIFFERENT = {
     "stays twice as long": ("days", lambda c: c["days"] + 11, {}),
     "follow-up three times as long": ("time", lambda c: 3 * c["time"], SURVIVAL),
     "treats nearly everyone": ("treated", lambda c: draw(np.full(1500, 0.95)), {"treatment": "treated = 1"}),
-    "treats the least sick": ("treated", lambda c: draw(expit(-c["risk"])), {}),
     "has no such payer": (
         "payer",
         lambda c: renamed("c", "a")(c["payer"]),
@@ -154,6 +154,12 @@ def test_a_hospital_that_truly_differs_stays_in(difference):
             columns["days"] -= 11 * (columns is not sites["site_1"])
     sites["site_1"][column] = make(sites["site_1"])
     assert not refused(run(sites, **study).estimate)
+
+
+def test_among_five_sites_one_may_treat_the_least_sick():
+    sites = network(5)
+    sites["site_1"]["treated"] = draw(expit(-sites["site_1"]["risk"]))
+    assert not refused(run(sites).estimate)
 
 
 def test_a_ward_that_only_one_site_has_is_an_empty_cohort_elsewhere():
@@ -194,6 +200,8 @@ MISLEADING = {
     "one 9999": ("days", coded("days", 9999, 1500), {}, "unknown"),
     "99.9": ("days", coded("days", 99.9), {}, "unknown"),
     "-9": ("urea", coded("urea", -9), {"outcome": "urea"}, "unknown"),
+    "-1": ("urea", coded("urea", -1), {"outcome": "urea"}, "unknown"),
+    "9 in a flag": ("died", coded("died", 9), BINARY | {"outcome": "died = 1"}, "unknown"),
     "an odd code": ("days", coded("days", 32767), {}, "unknown"),
     "999 in a threshold": ("urea", coded("urea", 999), BINARY | {"outcome": "urea > 6"}, "unknown"),
     "999 in a cohort": ("age", coded("age", 999), {"cohort": "age >= 75"}, "unknown"),

@@ -13,6 +13,7 @@ import numpy as np
 from fedeffect.estimation.cohort.description import Kind
 from fedeffect.estimation.cohort.standing import ColumnProfile, StandingProfile, Tally
 from fedeffect.study.conditions import All, Condition, Mask, Not
+from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, to_precision
@@ -83,15 +84,18 @@ def _up(tally: Tally, steps: int) -> int:
 
 def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
     """The cuts part the line into cells: below the first, at it, between it and the next, and so on."""
-    tests = list(condition.tests())
+    tests, temporal = list(condition.tests()), TEMPORAL.get(tally.temporal or "")
     if any(test.operator == "flag" for test in tests):  # any other value makes the site refuse
         values = np.array([0.0, 1.0])
     else:
-        constants = to_precision([float(constant) for test in tests for constant in test.constants])
-        points = np.unique([0.0, *tally.cuts, *constants.tolist()])
+        written = [constant for test in tests for constant in test.constants]
+        constants = (
+            [temporal.parse(str(c)) for c in written] if temporal else to_precision([*map(float, written)])
+        )
+        points = np.unique([0.0, *tally.cuts, *map(float, constants)])
         values = np.r_[np.nextafter(points, -np.inf), points, np.nextafter(points, np.inf)]
     cells = np.searchsorted(tally.cuts, values, "left") + np.searchsorted(tally.cuts, values, "right")
-    truth = condition.evaluate({column: np.append(values, np.nan)})
+    truth = condition.evaluate({column: np.append(values, np.nan).view(temporal or np.ndarray)})
     least_before = np.array([0, *tally.running]) * tally.step
     filled = _up(tally, tally.rows) - tally.blank * tally.step
     most_through = np.array([*(_up(tally, steps) for steps in tally.running), filled])

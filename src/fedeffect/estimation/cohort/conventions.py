@@ -18,6 +18,7 @@ from fedeffect.estimation.cohort.encoding import Typical
 from fedeffect.estimation.cohort.standing import Descriptions
 from fedeffect.estimation.disclosure import coarse
 from fedeffect.study.conditions import Test
+from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import Role, conditions, measures
 from fedeffect.study.spelling import some_of
@@ -28,6 +29,7 @@ Voters = Mapping[str, Description]
 _MOST_VOTERS = 101
 _LEAST_PATIENTS = 20
 _LEAST_TIME_FACTOR = 5.0  # weeks are 7 days, and one site may well follow its patients for 4 times as long
+_TOO_FEW_FOR_DISCORD = (3, 4)
 _NAMEABLE = 33  # a level that so many patients are expected to have is named, under the usual limits
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
 _EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
@@ -113,13 +115,25 @@ class Majority(Struct, frozen=True, tag=True):
         return reversed_flag(self.column) if own.share(self.value) < min(3 * (1 - self.share), 0.25) else None
 
 
-Convention = Units | Codes | Majority
+class Prescribing(Struct, frozen=True, tag=True):
+    """No site treats the opposite patients to the rest, as it would seem to if its arms were swapped.
+
+    That could be its policy, so it is asked only of a network too small for a site to be found discordant.
+    """
+
+    column: str
+
+    def fault(self, own: Description) -> None:
+        """Only the shared models can tell, so `direction` checks it."""
+
+
+Convention = Units | Codes | Majority | Prescribing
 
 
 def reversed_flag(column: str) -> str:
     return (
-        f"Column {column!r} seems to be the other way round here than at other sites, as when 1 stands for "
-        "no event. Recode it in the site's mapping."
+        f"Column {column!r} seems to be the other way round here than at other sites, as when 0 and 1 are "
+        "swapped. Recode it in the site's mapping."
     )
 
 
@@ -139,6 +153,8 @@ def agree_conventions(question: Question, sites: Mapping[str, Descriptions]) -> 
         found += _numbered(column, voters, tests[column])
         if any(role in _EVENTS for role, _ in tests[column]):
             found += _majority(column, voters)
+    if len(sites) in _TOO_FEW_FOR_DISCORD:
+        found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)
 
 

@@ -1,45 +1,55 @@
-"""Finds an outcome that is recorded the other way round, where its rate alone would not show it.
+"""Finds a flag that is recorded the other way round, where its rate alone would not show it.
 
-The patients whom the network takes for the sickest then seem to fare best, in both arms. The treatment's
-effect plays no part in the test, so a hospital where the treatment truly does harm passes it.
+The site's labels then run against the network's model: those whom it takes for the sickest seem to fare best,
+in both arms. The treatment's effect plays no part, so a hospital where it truly does harm passes.
 """
 
 import numpy as np
 
-from fedeffect.estimation.cohort.conventions import reversed_flag
+from fedeffect.estimation.cohort.conventions import Prescribing, reversed_flag
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Linear
 from fedeffect.estimation.nuisance.sample import with_arm
 from fedeffect.estimation.protocol import NotEstimable
-from fedeffect.exact.maths import total
+from fedeffect.estimation.request import header_of
+from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
-from fedeffect.study.model import Question
+from fedeffect.study.conditions import Mask
 from fedeffect.study.roles import uses
 
 _ROWS = 8192
-_LEAST_Z = 3.5  # an outcome that nothing predicts then fails at 1 site in 4,000, and others far less often
+_LEAST_Z = 3.5  # a label that nothing predicts then fails at 1 site in 4,000, and others far less often
 _LEAST_CORRELATION = 0.05
-_OUTCOME = 1  # its place among the models
+_TREATMENT, _OUTCOME = 0, 1  # their places among the models
 
 
-def check(question: Question, request: Message, cohort: Cohort) -> None:
-    design = Design.of(request)
+def check(request: Message, cohort: Cohort) -> None:
+    header, design = header_of(request), Design.of(request)
     if not design.candidates.size:
         return
     rows = cohort.read(0, min(_ROWS, cohort.rows))
-    kept = np.flatnonzero(rows.first & rows.known[_OUTCOME])
-    coefficients = design.spread(design.candidates[0, 0])[_OUTCOME, : design.width]
     used = [at for at, term in enumerate(design.terms[: design.width]) if design.columns.arm not in term]
     fmap = design.columns.compile([design.terms[at] for at in used])
-    risk = Linear(coefficients[None, used]).of_codes(fmap, with_arm(rows, kept, True))[0]
-    pairs = np.array([risk, rows.labels[_OUTCOME, kept]])
-    for arm in (rows.treated[kept], ~rows.treated[kept]):
-        pairs[:, arm] -= total(pairs[:, arm])[:, None] / max(int(arm.sum()), 1)
-    products = pairs[0] * pairs[1]
-    chance = _LEAST_Z * np.sqrt(total(products * products))
-    slight = _LEAST_CORRELATION * np.sqrt(total(pairs[0] * pairs[0]) * total(pairs[1] * pairs[1]))
-    if -total(products) > max(chance, slight):
+    models = Linear(design.spread(design.candidates[0, 0])[: _OUTCOME + 1, used])
+    expected = models.of_codes(fmap, with_arm(rows, np.arange(len(rows.first)), True))
+    counted = rows.first & rows.known[_OUTCOME]
+    if _runs_against(
+        expected[_OUTCOME], rows.labels[_OUTCOME], counted & rows.treated, counted & ~rows.treated
+    ):
         raise NotEstimable(
-            reversed_flag(next(column for role, column in uses(question) if role == "outcome"))
+            reversed_flag(next(name for role, name in uses(header.question) if role == "outcome"))
         )
+    for each in header.conventions:
+        if isinstance(each, Prescribing) and _runs_against(
+            expected[_TREATMENT], rows.labels[_TREATMENT], rows.first
+        ):
+            raise NotEstimable(reversed_flag(each.column))
+
+
+def _runs_against(expected: Floats, found: Floats, *groups: Mask) -> bool:
+    """Whether the two are surely and materially opposed within the groups."""
+    parts = [np.array([expected[group], found[group]]) for group in groups]
+    x, y = np.hstack([part - total(part)[:, None] / max(part.shape[1], 1) for part in parts])
+    chance = _LEAST_Z * np.sqrt(total(x * y * x * y))
+    return bool(-total(x * y) > max(chance, _LEAST_CORRELATION * np.sqrt(total(x * x) * total(y * y))))

@@ -1,12 +1,14 @@
 """Finds numbers such as 999 that stand for "unknown", where a study would take them for measurements."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from fedeffect.estimation.cohort.sample import PATIENTS, in_order
 from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME, numbers, truth
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.maths import Floats
-from fedeffect.study.conditions import Condition, Mask
+from fedeffect.study.conditions import Condition, Constant, Mask
 from fedeffect.study.model import Question
 from fedeffect.study.roles import Role, conditions
 from fedeffect.study.table import Table, read_columns, spans, to_precision
@@ -20,6 +22,7 @@ _USUAL = [
 _CODES = to_precision(np.array([*_USUAL, *(-code for code in _USUAL), -9, -8, -7, -1])).astype(np.float64)
 
 _LEAST_VALUES = 20
+_MOST_UNANSWERED = 0.01
 _MOST_MISREAD = 0.005  # of the rows for which a condition holds; fewer cannot move an estimate noticeably
 
 
@@ -48,8 +51,8 @@ def codes_among(values: Floats) -> Floats:
         return distinct[:0]
     low, high = rest[0], rest[-1]
     beyond = np.maximum(low - distinct, distinct - high) / (high - low)
-    apart = (beyond > 3) | ((beyond > 0.3) & (counts >= 3)) | ((distinct <= -7) & (low >= 0) & (counts >= 3))
-    apart &= (np.abs(distinct) > 1) | (len(rest) > 12)  # a score may well run from -1
+    apart = (beyond > 3) | ((beyond > 0.3) & (counts >= 3)) | ((distinct < 0) & (low >= 0) & (counts >= 3))
+    apart &= (np.abs(distinct) > 1) | (len(rest) > 31)  # days free of support in a month are -1 for a death
     found = usual & apart
     for at in np.flatnonzero(usual & (np.abs(distinct) > 900) & (counts >= 11)):
         around = np.r_[counts[max(at - 10, 0) : at], counts[at + 1 : at + 11]]
@@ -59,6 +62,14 @@ def codes_among(values: Floats) -> Floats:
             far = abs(distinct[end] - distinct[inner]) > 5 * abs(distinct[inner] - distinct[other])
             found[end] |= far and counts[end] >= 11 and distinct[end] != 0
     return distinct[found]
+
+
+def _third_answer(values: Floats, named: Sequence[Constant]) -> Floats:
+    """A 9 beside 0 and 1, which `died = 1` would count as a survivor."""
+    distinct, counts = np.unique(in_order(values), return_counts=True)
+    usual = (np.isin(distinct, _CODES) | (distinct == 9)) & ~np.isin(distinct, list(map(float, named)))
+    is_flag = distinct[~usual].tolist() in ([0, 1], [1, 2])
+    return distinct[usual & is_flag & (counts >= max(11, _MOST_UNANSWERED * len(values)))]
 
 
 def _in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
@@ -85,9 +96,16 @@ def _check_outcome(question: Question, table: Table, stop: int) -> None:
 def _check_condition(question: Question, role: Role, condition: Condition, table: Table, stop: int) -> None:
     """A code matters only where a blank in its place would change the answer."""
     ordered = {test.column for test in condition.tests() if test.operator in ("<", "<=", ">", ">=")}
-    for column in sorted(name for name in ordered if table.kinds[name] == "number"):
+    tested = ordered if role in ("cohort", "subgroup") else set(condition.columns())
+    for column in sorted(name for name in tested if table.kinds[name] == "number"):
         values = numbers(table, column, 0, stop)
-        if not len(codes := codes_among(values)):
+        named = [
+            constant for test in condition.tests() if test.column == column for constant in test.constants
+        ]
+        if not named:  # a bare flag with other values is refused where it is read
+            continue
+        codes = codes_among(values) if column in ordered else _third_answer(values, named)
+        if not len(codes):
             continue
         columns = read_columns(table, condition.columns(), 0, stop)
         read = condition.evaluate(columns)

@@ -5,7 +5,7 @@ The descriptions tell the planner how the network codes a column. The tallies bo
 
 from collections.abc import Iterable, Mapping
 from itertools import count, pairwise
-from typing import Annotated
+from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -43,6 +43,7 @@ class Tally(Struct, frozen=True, omit_defaults=True):
     levels: dict[Level, Count] = {}
     rarer: Count = 0
     """The most rows that any level has which is not named."""
+    temporal: Literal["date", "time"] | None = None
 
     def __post_init__(self) -> None:
         if len(self.running) != 2 * len(self.cuts) or list(self.running) != sorted(self.running):
@@ -86,7 +87,9 @@ def _column_profile(sample: Sample, column: str, min_cell: int) -> ColumnProfile
     cuts = {float(level) for level in description.levels}
     if description.kind == Kind.NUMBER and not cuts:
         cuts = _round_cuts(in_order(values), max(min_cell, 3))
-    held = np.unique(to_precision(np.array(sorted(cuts)))).astype(np.float64)
+    held = np.array(sorted(cuts), float)
+    if table.kinds[column] == "number":
+        held = np.unique(to_precision(held)).astype(np.float64)
     return ColumnProfile(description, _tally_numbers(table, column, held, min_cell))
 
 
@@ -117,8 +120,9 @@ def _tally_numbers(table: Table, column: str, cuts: Floats, step: int) -> Tally:
         assert not isinstance(values, Labels)
         blank += int(np.count_nonzero(is_blank(values)))
         running += _running(values, cuts, single=table.kinds[column] == "number")
+    temporal = kind if (kind := table.kinds[column]) in ("date", "time") else None
     steps = tuple((running.ravel() // step).tolist())
-    return Tally(step, table.rows // step, blank // step, tuple(cuts.tolist()), steps)
+    return Tally(step, table.rows // step, blank // step, tuple(cuts.tolist()), steps, temporal=temporal)
 
 
 def _running(values: Floats, cuts: Floats, single: bool) -> NDArray[np.int64]:
