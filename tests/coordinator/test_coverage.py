@@ -8,6 +8,7 @@ from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.patience import GRACE_S
 from fedeffect.wire import api
 from fedeffect.wire.pki import Identity
+from tests.coordinator.toy import SET_ASIDE_ROWS
 from tests.simulation.loop import now
 
 FIVE = {name: {"rows": 1000} for name in ("s1", "s2", "s3", "s4", "s5")}
@@ -47,6 +48,21 @@ def test_a_strict_study_waits_for_a_silent_site_and_names_it(simulated):
         net.sites["s3"].start()
         await net.analyst.until(study)
         assert await net.analyst.result(study) == await net.analyst.result(undisturbed)
+
+
+def test_a_site_that_the_combiner_sets_aside_counts_against_the_rule(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE | {name: {"rows": SET_ASIDE_ROWS} for name in ("s1", "s2")})
+        strict = await net.analyst.until(await net.analyst.submit("strict"))
+        assert strict.state == "failed" and "s1, s2: No x." in strict.reason
+        net.sites["s3"].stop()
+        study = await net.analyst.submit("lenient", coverage=LENIENT)
+        await asyncio.sleep(100)
+        status = await net.analyst.status(study)
+        assert (status.state, status.waiting_for) == ("pending", ("s3",))
+        net.sites["s3"].start()
+        assert (await net.analyst.until(study)).state == "published"
 
 
 def test_a_lenient_study_waits_wait_s_then_a_late_site_makes_version_two(simulated):

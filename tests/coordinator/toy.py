@@ -24,6 +24,7 @@ STEPS = ("profile", "map", "fit", "score")
 STUDY = {"treatment": "a", "outcome": "y", "outcome_type": "binary", "covariates": ["x"]}
 COLUMNS = tuple(api.Column(name=name, kind="number") for name in "axy")
 SUMMARY_BYTES = 200
+SET_ASIDE_ROWS = 999
 
 
 def summary_of(site, request, rows):
@@ -53,7 +54,12 @@ class ToyCompute:
         read = await self._read(summaries)
         if any(summary["rows"] == 666 for summary in read.values()):
             raise ComputeError("singular")
-        return canonical_json({"round": round.request, "summaries": summaries, "bystanders": bystanders})
+        estimate = {"round": round.request, "summaries": summaries, "bystanders": bystanders}
+        if aside := [site for site, summary in read.items() if summary["rows"] == SET_ASIDE_ROWS]:
+            estimate["sites"] = [
+                {"site": site, "status": "not_estimable", "reason": "No x."} for site in aside
+            ]
+        return canonical_json(estimate)
 
     async def attrition(self, summaries):
         return {site: [["table", summary["rows"]]] for site, summary in (await self._read(summaries)).items()}

@@ -55,6 +55,10 @@ class Live:
             self._verdict = case, rounds.decide(self.rule, self.stage.round, self.seats, answers, age_s)
         return self._verdict[1]
 
+    def wait_for_more(self) -> None:
+        """The answers so far seemed to meet the rule, but too few of them could be used."""
+        self._verdict = self._verdict[0], rounds.WAIT
+
     def hear(self, entry: Entry, now: float) -> None:
         """Follow the board. What a published version has counted never changes."""
         site = entry.site

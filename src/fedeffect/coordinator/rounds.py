@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
+import msgspec
 from msgspec.structs import replace
 
 from fedeffect.coordinator.records import Answer, Round, Seat, Seats
@@ -111,6 +112,27 @@ def bystanders(seats: Seats, outdated: Collection[str] = ()) -> list[Bystander]:
         elif (refusal := seat.answer.refusal) is not None:
             listed.append(Bystander(site=site, status=refusal.status, reason=refusal.reason, rows=seat.rows))
     return listed
+
+
+class _Entry(msgspec.Struct, gc=False):
+    site: str
+    status: str
+    reason: str | None
+
+
+class _Entries(msgspec.Struct):
+    sites: tuple[_Entry, ...] = ()
+
+
+def set_aside(answers: Mapping[str, Answer], estimate: bytes) -> dict[str, Answer]:
+    """The sites whose summaries the estimate could not use, as the refusals that they amount to."""
+    return {
+        entry.site: replace(
+            answer, summary=None, refusal=Refusal(status="not_estimable", reason=entry.reason)
+        )
+        for entry in msgspec.json.decode(estimate, type=_Entries).sites
+        if entry.status == "not_estimable" and entry.reason and (answer := answers[entry.site]).summary
+    }
 
 
 def _rows(seats: Seats, answers: Mapping[str, Answer]) -> dict[str, int]:

@@ -6,6 +6,7 @@ keeps one.
 
 import asyncio
 import logging
+import math
 from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
@@ -122,9 +123,23 @@ class Stages:
     async def _publish(self, live: Live, round: Round, seats: Seats, outdated: Collection[str]) -> None:
         summaries = rounds.summaries(seats)
         estimate = await self._compute.combine(round, summaries, rounds.bystanders(seats, outdated))
+        if not await self._meets_rule(live, round, seats, estimate):
+            return
         complete = all(seat.answer is not None for seat in seats.values())
         stage = await self._published(live, seats, estimate, closed=complete)
         await self.write(live.id, live.number, replace(stage, version=live.stage.version + 1), summaries)
+
+    async def _meets_rule(self, live: Live, round: Round, seats: Seats, estimate: bytes) -> bool:
+        """Sites that the combiner set aside count against the rule. If it is then unmet, wait or end."""
+        answers = {site: seat.answer for site, seat in seats.items() if seat.answer is not None}
+        if not (unused := rounds.set_aside(answers, estimate)):
+            return True
+        verdict = rounds.decide(live.rule, round, seats, answers | unused, math.inf)
+        if verdict.action == "wait" and not live.published:
+            live.wait_for_more()
+        elif verdict.action != "close":
+            await self.end(live, None if live.published else verdict.reason)
+        return verdict.action == "close"
 
     async def _count(self, live: Live, seats: Seats, outdated: Collection[str]) -> None:
         attrition = await self._compute.attrition(rounds.summaries(seats))

@@ -34,6 +34,8 @@ OMISSIONS = Change(3)
 """Every part of the result lists the sites that it leaves out, and compares or calibrates like with like."""
 SPANS_CALIBRATED = Change(3)
 """When the negative controls fail, the headline's interval spans the calibrated one."""
+LACKING_COLUMNS = Change(3)
+"""A site that lacks a covariate is corrected by what the others measure, or is set aside."""
 UNSEEN_PROFILES = Change(3)
 """A profile unlike any patient in the study gets no effect."""
 FEWER_WARNINGS = Change(3)

@@ -13,6 +13,7 @@ from fedeffect.estimation.cohort.conventions import agree_conventions
 from fedeffect.estimation.cohort.encoded import problem
 from fedeffect.estimation.cohort.profile import read_profile
 from fedeffect.estimation.cohort.standing import Descriptions
+from fedeffect.estimation.gaps import gaps_to_measure
 from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.protocol import Step
 from fedeffect.estimation.proximal import bridge_round
@@ -45,6 +46,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     header = replace(
         header, encoding=encoding, basis=plan_basis(header.question, encoding, list(sizes.values()))
     )
+    header = replace(header, gaps=gaps_to_measure(list(profiles.values()), len(header.question.covariates)))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return _step(header, nuisance.begin(problem(header.question, encoding), sizes))
 

@@ -8,6 +8,7 @@ import msgspec
 
 from fedeffect.estimation.cohort.conventions import Convention
 from fedeffect.estimation.cohort.encoding import Encoding
+from fedeffect.estimation.gaps import Gap
 from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.score.basis import Basis
 from fedeffect.estimation.score.basis_plan import BasisPlan
@@ -27,6 +28,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     basis: BasisPlan | None = None
     features: int = 0
     bridge_kinds: int = 0
+    gaps: tuple[Gap, ...] = ()
+    """Sets of covariates that some sites lack, for the others to measure what leaving them out does."""
     method: int = 1
     """Fixed when the Score round opens, so that a study's versions differ only in who answered."""
 
@@ -55,7 +58,13 @@ def essence(request: Message) -> str | None:
     if header.step not in ("profile", "map", "fit"):
         return None
     question = msgspec.structs.replace(header.question, subgroups={}, modifiers=())
-    meta = {**request.meta, "question": msgspec.to_builtins(question), "basis": None, "conventions": None}
+    meta = {
+        **request.meta,
+        "question": msgspec.to_builtins(question),
+        "basis": None,
+        "gaps": None,
+        "conventions": None,
+    }
     return sha256(Message(meta, request.arrays).encode())
 
 
@@ -66,6 +75,7 @@ class ScoreRequest:
     encoding: Encoding
     basis: Basis
     features: int
+    gaps: tuple[Gap, ...]
     method: int
     """The newest that both the request and this release know. An estimate records the one that made it."""
 
@@ -77,7 +87,9 @@ class ScoreRequest:
             raise ValueError("This is not the request of a Score round.")
         basis = Basis(header.basis, header.question, header.encoding)
         method = min(header.method, METHOD)
-        return ScoreRequest(message, header.question, header.encoding, basis, header.features, method)
+        return ScoreRequest(
+            message, header.question, header.encoding, basis, header.features, header.gaps, method
+        )
 
     @property
     def times(self) -> tuple[float, ...]:

@@ -112,6 +112,7 @@ def test_a_covariate_in_other_units_costs_a_site_only_the_subgroups_on_it():
     assert not refused(estimate)
     high = sum(np.count_nonzero(sites[site]["lab"] > 142) for site in ("site_0", "site_2", "site_3"))
     assert estimate.subgroups["high"].rows == pytest.approx(high, abs=50)
+    assert estimate.subgroups["high"].omitted == ("site_1",) and not estimate.subgroups["old"].omitted
     assert any("'lab' at 'site_1'" in warning for warning in estimate.warnings)
 
 

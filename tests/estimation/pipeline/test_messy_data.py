@@ -106,7 +106,7 @@ def test_a_lab_may_be_blank_in_some_rows_at_a_whole_site_and_in_a_profile():
     blank = run(sites, modifiers=["age", "lab"])
     del sites["site_1"]["lab"]
     assert run(sites, modifiers=["age", "lab"]).estimate.digest() == blank.estimate.digest()
-    assert {site.status for site in blank.estimate.sites} == {"included"}
+    assert [site.status for site in blank.estimate.sites] == ["included", "not_estimable", "included"]
     (effect,) = blank.predict(MemoryTable.of({"age": [65.0], "lab": [np.nan]}))
     assert effect.low < effect.estimate < effect.high
     assert "lab is blank" in [each.covariate for each in blank.estimate.balance]
@@ -212,5 +212,5 @@ def test_text_with_many_levels_or_hardly_any_values_is_adjusted_for():
 def test_a_study_with_no_covariates_is_a_difference_in_means():
     columns = ward(2000, 0)
     days, treated = columns["days"], columns["treated"] == 1
-    estimate = run({"only": columns}, covariates=[]).estimate
+    estimate = run({"only": columns}, EXACT, covariates=[]).estimate
     assert estimate.effect.estimate == pytest.approx(days[treated].mean() - days[~treated].mean(), abs=0.03)

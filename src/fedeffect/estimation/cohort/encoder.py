@@ -12,7 +12,10 @@ from fedeffect.estimation.protocol import Limits, NotEstimable
 from fedeffect.exact.maths import Floats
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
-from fedeffect.study.table import Labels, Values, is_blank
+from fedeffect.study.table import Kind, Labels, Values, is_blank
+
+FEW = 1e-9
+"""Stands for the share filled, where the table has values of a column but the cohort too few to tell."""
 
 _ODD_SHARE = 0.05
 _MOST_MERGED = 0.2
@@ -46,7 +49,7 @@ class Encoder:
         moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample)
         for index, column in enumerate(encoding.described):
             values = sample.read(column.name)
-            filled[column.name] = _filled(values, limits)
+            filled[column.name] = _filled(values, sample.table.kinds[column.name], limits)
             leaks.check(column.name, values)
             strange = column.name in miscoded
             if isinstance(column, Category):
@@ -65,7 +68,7 @@ class Encoder:
             odd |= {index} if strange else set()
         for role, name in uses(question):
             if role in ("subgroup", "negative_control") and name not in filled:
-                filled[name] = _filled(sample.read(name), limits)
+                filled[name] = _filled(sample.read(name), sample.table.kinds[name], limits)
         return cls(encoding, moves, tuple(sorted(odd)), fence, filled, miscoded)
 
     def encode(self, index: int, values: Values) -> Codes:
@@ -79,9 +82,9 @@ class Encoder:
         return column.encode(values)
 
 
-def _filled(values: Values, limits: Limits) -> float:
+def _filled(values: Values, kind: Kind, limits: Limits) -> float:
     patients = np.count_nonzero(~is_blank(values))
-    return float(patients / len(values)) if patients >= limits.min_cell else 0.0
+    return float(patients / len(values)) if patients >= limits.min_cell else FEW * (kind != "blank")
 
 
 def _check_named(column: Category, values: Values) -> None:

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure.basis import basis
 from fedeffect.estimation.disclosure.effects import effects
+from fedeffect.estimation.disclosure.knockouts import knockouts
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales, scales
 from fedeffect.estimation.protocol import Limits
@@ -24,8 +25,8 @@ EXPLAINED, FOLLOWED = Share(0.01, reads_outcome=True), Share(0.02, reads_outcome
 LOST, SUPPORT, HISTOGRAM = Share(0.03), Share(0.02), Share(0.01)
 BALANCE, PROXIES = Share(0.02), Share(0.01)
 
-VERDICTS = ("released", "levelled", "odd")
-"""Arrays that hold no sum: what the rule of 11 withheld, and which columns are coded unlike the network's."""
+VERDICTS = ("released", "levelled", "odd", "filled")
+"""Arrays that hold no sum: what the rule of 11 withheld, and which columns are miscoded or mostly blank."""
 
 _SURE = 2.5  # standard deviations of noise that a count must exceed to be shown
 _LEAST_EVENTS = 30  # or their worth, to measure anything off the basis
@@ -49,6 +50,8 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)
     sent["sensitivity"] = _sensitivity(site, headline, worth)
+    groups = np.split(arrays["knockouts"], [len(request.gaps)])
+    sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups])
     if "proxies" in arrays:
         sent["proxies"] = noise.scale(PROXIES, arrays["proxies"], 2 / site.total)
     if "off_basis" in arrays:

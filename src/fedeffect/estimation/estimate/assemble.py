@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from msgspec import UNSET
 
+from fedeffect.estimation.estimate import lacking
 from fedeffect.estimation.estimate.absence import whole_network
 from fedeffect.estimation.estimate.attrition import attrition
 from fedeffect.estimation.estimate.diagnostics import network_diagnostics
@@ -20,11 +21,12 @@ from fedeffect.estimation.estimate.tables import balance, overlap
 from fedeffect.estimation.estimate.types import Estimate, Interval
 from fedeffect.estimation.estimate.unseen import unseen
 from fedeffect.estimation.estimate.warnings import warnings
-from fedeffect.estimation.methods import OMISSIONS, SPANS_CALIBRATED, UNSEEN_PROFILES
+from fedeffect.estimation.methods import LACKING_COLUMNS, OMISSIONS, SPANS_CALIBRATED, UNSEEN_PROFILES
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.reading import read_summary
 from fedeffect.exact.message import Message, sha256
+from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Table
 
@@ -41,12 +43,14 @@ def combine(
 ) -> Estimate:
     """The estimate from one summary a contributing site. The order of the sites is immaterial.
 
+    A site that lacks a confounder may be listed as not estimable although it sent a summary.
     To repeat a published estimate, give its `method`: a coordinator of an older release may have made it.
     """
     listed = [*summaries, *(site.site for site in bystanders)]
     if not summaries or len(set(listed)) < len(listed):
         raise ValueError("An estimate needs at least one summary, and each site listed once.")
-    network, files = _read(request, summaries, method)
+    network, files, set_aside = _read(request, summaries, method)
+    bystanders = [*bystanders, *set_aside]
     headline, consensus = _headline(network)
     profiles, weights = Profiles.of(network, headline), network.borrowing.weights()
     sites = site_entries(network, weights, files, bystanders)
@@ -107,13 +111,13 @@ def effects_or_causes(
     request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None, method: int | None
 ) -> list[Interval | str]:
     """As `predict`, but a row that the study cannot speak for gets a sentence that says why."""
-    if site is not None and site not in summaries:
-        raise PredictionError(unknown("contributing site", site, summaries))
     try:
         psi = ScoreRequest.read(request).basis.evaluate(profiles)
     except ValueError as error:
         raise PredictionError(str(error)) from error
-    network, _ = _read(request, summaries, method)
+    network, *_ = _read(request, summaries, method)
+    if site is not None and site not in network.names:
+        raise PredictionError(unknown("contributing site", site, network.names))
     function = Profiles.of(network, _headline(network)[0])
     if function is None:
         return ["No site was large enough to say how the effect varies with the modifiers."] * len(psi)
@@ -130,8 +134,11 @@ def intervals_of(answers: Sequence[Interval | str]) -> list[Interval | None]:
 
 def _read(
     request: Message, summaries: Mapping[str, Message], method: int | None
-) -> tuple[Network, dict[str, tuple[str, int]]]:
-    """The network, and each summary's hash and size. Summaries may load lazily, so each is taken once."""
+) -> tuple[Network, dict[str, tuple[str, int]], list[Bystander]]:
+    """The network, each summary's hash and size, and the sites that are set aside.
+
+    Summaries may load lazily, so each is taken once.
+    """
     asked, sums, files = ScoreRequest.read(request), {}, {}
     if method is not None:
         if not 1 <= method <= asked.method:
@@ -140,7 +147,14 @@ def _read(
     for name, summary in summaries.items():
         encoded = summary.encode()
         sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))
-    return Network.of(asked, sums), files
+    kept, reasons = lacking.screen(asked, sums) if LACKING_COLUMNS.applies(asked.method) else (sums, {})
+    if not kept:
+        raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")
+    set_aside = [
+        Bystander(site=name, status="not_estimable", reason=reason, rows=sums[name].rows)
+        for name, reason in reasons.items()
+    ]
+    return Network.of(asked, kept), files, set_aside
 
 
 def _headline(network: Network) -> tuple[Interval, Interval]:

@@ -11,10 +11,11 @@ from functools import cache
 
 import numpy as np
 
+from fedeffect.estimation.estimate import lacking
 from fedeffect.estimation.estimate.intervals import reach
 from fedeffect.estimation.estimate.tables import standardised_differences
 from fedeffect.estimation.estimate.types import Diagnostic
-from fedeffect.estimation.methods import BOUNDED_OVERLAP
+from fedeffect.estimation.methods import BOUNDED_OVERLAP, LACKING_COLUMNS
 from fedeffect.estimation.proximal.diagnostics import proxy_diagnostics
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.barred import FURTHEST
@@ -41,14 +42,14 @@ Sites = Sequence[SiteSums]
 
 def site_diagnostics(request: ScoreRequest, site: SiteSums) -> tuple[Diagnostic, ...]:
     odd = some_of([repr(column) for column in site.checks.odd_columns], _MOST_NAMED)
-    return (*_shared(request, [site]), _coding(len(site.checks.odd_columns), f"column {odd}"))
+    return (*_shared(request, [site]), _coding(request, len(site.checks.odd_columns), f"column {odd}"))
 
 
 def network_diagnostics(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> tuple[Diagnostic, ...]:
     odd = [
         f"column {column!r} at {name!r}" for name, site in sites.items() for column in site.checks.odd_columns
     ]
-    return (*_shared(request, list(sites.values())), _coding(len(odd), some_of(odd, _MOST_NAMED)))
+    return (*_shared(request, list(sites.values())), _coding(request, len(odd), some_of(odd, _MOST_NAMED)))
 
 
 def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
@@ -59,6 +60,7 @@ def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
         _bias(request, sites),
         _loss(request, sites),
     ]
+    checks += lacking.diagnostic(sites)
     checks += [_follow_up(sites)] if request.times else []
     checks += proxy_diagnostics(sites) if request.question.proxies else []
     return checks + [_controls(request, sites)] * bool(request.question.negative_controls)
@@ -256,11 +258,14 @@ def _controls(request: ScoreRequest, sites: Sites) -> Diagnostic:
     )
 
 
-def _coding(count: int, where: str) -> Diagnostic:
+def _coding(request: ScoreRequest, count: int, where: str) -> Diagnostic:
     if not count:
         return Diagnostic(
             "coding", 0.0, "pass", "No column seems to be in other units or codes than the network's."
         )
+    sentence = f"There are other units or codes than the network's in {where}. Check the mapping."
+    if LACKING_COLUMNS.applies(request.method):
+        return Diagnostic("coding", float(count), "fail", sentence)
     sentence = (
         f"There are no values, or other units or codes than the network's, in {where}. Check the mapping: "
         "a covariate with no values is not adjusted for."

@@ -55,10 +55,12 @@ def _describes(request: ScoreRequest, modifier: str) -> Has:
     """Whether the site says how the effect varies with the modifier."""
     index = request.question.covariates.index(modifier)
     terms = enumerate(request.basis.terms, 1)
-    columns = {column for column, term in terms if term.kind != "subgroup" and term.source == index}
+    columns = {column for column, term in terms if term.kind in ("number", "level") and term.source == index}
 
     def has(site: SiteSums) -> bool:
         basis = site.basis
-        return basis is not None and basis.gram is not None and columns.isdisjoint(basis.levelled)
+        if basis is None or basis.gram is None or (site.lack and modifier in site.lack.columns):
+            return False
+        return not (columns and columns.issubset(basis.levelled))
 
     return has

@@ -55,7 +55,7 @@ def fit_overlooked(
     """From a sample of the cohort. At a large site the probe takes over, but a broad map keeps a floor."""
     linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
     terms = [*linear, *design.ladders, *design.learned, *design.own][:_MOST_TERMS]
-    fmap, index, fixed = design.columns.compile(terms), _selection(means), len(linear) + len(design.ladders)
+    fmap, index, fixed = design.columns.compile(terms), selection(means), len(linear) + len(design.ladders)
     factor, coefficients, whole = _decompose(fmap, rows, np.array([index, reading.prognosis]), reading.slope)
     information, removed = _information(design, means, reading), coefficients[0] * coefficients[1]
     squares, unit = (
@@ -84,7 +84,7 @@ def _information(design: Design, means: Mapping[str, Floats], reading: Reading) 
     return max(design.reach, _LEAST_REACH) * np.array([spread / slope, slope / max(reading.noise, 1e-12)])
 
 
-def _selection(means: Mapping[str, Floats]) -> Floats:
+def selection(means: Mapping[str, Floats]) -> Floats:
     """To first order, the log of e p1 / ((1 - e) p0), with p each arm's chance of a known outcome."""
     index = log_odds(means["treatment"])
     for name, usual in (("observed", 1), ("censored", 0)):

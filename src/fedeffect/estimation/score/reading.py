@@ -6,6 +6,7 @@ import numpy as np
 
 from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure import MASKED
+from fedeffect.estimation.gaps import shares_of
 from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
 from fedeffect.estimation.score import legacy
 from fedeffect.estimation.score import summary as at
@@ -51,7 +52,8 @@ def _sensitivity(figures: Floats, everyone: Effect, scale: float) -> Moments:
 
 def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     arrays, question, outcome = summary.arrays, request.question, request.encoding.outcome
-    released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=True))
+    # An older method can read a newer summary, and has no use for the parts at its end.
+    released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=False))
     effects: dict[str, Effect | None] = {}
     noisy = "count_noise" in arrays
     for name, sums in zip(request.effects, arrays["effects"], strict=True):
@@ -79,6 +81,10 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         curve=curve if len(curve) == CURVE_POINTS else None,
         basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
         checks=_checks(request, summary, released),
+        filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
+        knockouts=arrays["knockouts"] * [outcome.scale, 1, outcome.scale]
+        if released.get("knockouts")
+        else None,
     )
     if not released["sensitivity"]:
         return sums

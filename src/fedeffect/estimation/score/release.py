@@ -11,10 +11,11 @@ from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.cohort.selection import Census
 from fedeffect.estimation.disclosure import fits
+from fedeffect.estimation.gaps import halvings
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import checks, off_basis, summary
+from fedeffect.estimation.score import checks, knockout, off_basis, summary
 from fedeffect.estimation.score.basis import UNIT
 from fedeffect.estimation.score.estimands import BIAS, EXPECTED, PRODUCTS, ROWS, TOTALS
 from fedeffect.estimation.score.fixed import ONE
@@ -36,6 +37,7 @@ _AS_SUMMED = (
     "regressions",
     "off_basis",
     "proxies",
+    "knockouts",
 )
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
 """An effect is a vector of totals, and a matrix of their products and expected products."""
@@ -78,6 +80,8 @@ def _offers(
                 for arm, n in enumerate(census.rows)
             ],
         )
+    sets = len(request.gaps) + len(question.covariates)
+    yield ["knockouts"], [Part("knockouts", knockout.FIGURES * sets, values)]
     if question.proxies:  # the other three would assume that there is no hidden confounder
         yield ["proxies"], [Part("proxies", checks.PROXY_FIGURES, rows)]
     else:
@@ -135,6 +139,7 @@ def draft(
         "released": np.array([name in released for name in summary.parts(request)], np.uint8),
         "levelled": levelled,
         "odd": odd,
+        "filled": halvings([cohort.filled[name] for name in request.question.covariates]),
         "effects": effects,
         "weights": checks.weights(sums, census),
         "gram": sums["gram"] / (UNIT * UNIT),

@@ -7,7 +7,7 @@ from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
 from fedeffect.estimation.proximal.score import ProximalScorer
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import barred, checks, estimands, off_basis, release
+from fedeffect.estimation.score import barred, checks, estimands, knockout, off_basis, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
@@ -47,6 +47,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     if gridded:
         parts = [first_rows[start] for start in sorted(first_rows)]
         sums["off_basis"] = off_basis.measure(request, parts, survey.levelled)
+    sums["knockouts"] = knockout.measure(request, cohort, predictor)
     if proximal:
         sums["proxies"] = proximal.evidence
     return release.draft(request, cohort, survey, sums, limits)

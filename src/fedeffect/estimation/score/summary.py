@@ -8,10 +8,10 @@ import numpy as np
 from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
-from fedeffect.estimation.methods import NOISE
+from fedeffect.estimation.methods import LACKING_COLUMNS, NOISE
 from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import legacy, off_basis
+from fedeffect.estimation.score import knockout, legacy, off_basis
 from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
@@ -40,7 +40,7 @@ _LARGEST = 1e100
 
 def parts(request: ScoreRequest) -> tuple[str, ...]:
     """What each entry of `released` stands for."""
-    return (*request.effects, *OTHER_PARTS)
+    return (*request.effects, *OTHER_PARTS, *["knockouts"] * LACKING_COLUMNS.applies(request.method))
 
 
 def shapes(request: ScoreRequest) -> layout.Shapes:
@@ -51,7 +51,13 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "crossed": ("float64", (2, len(request.question.subgroups), size)),  # as in `BasisSums`
         "count_noise": ("float64", (2,)),  # its variance in an arm's events, and in a standardised difference
     }
+    covariates = len(request.question.covariates)
+    lacking: layout.Shapes = {
+        "filled": ("uint8", (covariates,)),  # as `gaps.halvings` gives it
+        "knockouts": ("float64", (len(request.gaps) + covariates, knockout.FIGURES)),
+    }
     return {
+        **(lacking if LACKING_COLUMNS.applies(request.method) else {}),
         **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects))),
         **({"off_basis": ("float64", (grids, 2))} if grids else {}),
         "released": ("uint8", (len(parts(request)),)),
@@ -91,6 +97,8 @@ def check(request: ScoreRequest, summary: Message) -> None:
         ("explained", -9 * THOUSAND, THOUSAND),
     ]:
         layout.check_range(summary, name, low, high)
+    if "knockouts" in arrays:
+        layout.check_range(summary, "knockouts", -1e6, 1e6)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
     layout.require((arrays["support"][8:] < len(arrays["odd"])).all(), "it names a column that is not there")

@@ -7,9 +7,11 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.encoded import EncodedCohort
+from fedeffect.estimation.cohort.encoder import FEW
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.study.conditions import Mask
+from fedeffect.study.grammar import parse_condition
 
 Counts = NDArray[np.int64]
 
@@ -52,6 +54,9 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
     enough, nobody = patients >= limits.min_cell, rows == 0
     inside = enough[:, :groups, 0].all(0) | nobody[:, :groups, 0].all(0)
     subgroups = inside & (enough | nobody)[:, :groups, 1].all(0)
+    subgroups &= np.array(
+        [_can_form(question.subgroups[name], cohort) for name in sorted(question.subgroups)], bool
+    )
     varies = (patients[:, :flags].sum(0) >= limits.min_cell).all(1)
     varies[:groups] &= subgroups
     levelled = {
@@ -67,6 +72,12 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
     }
     known = np.maximum(rows[:, flags:, 0], 1) / np.array(cohort.census.rows)[:, None]
     return Survey(tuple(subgroups.tolist()), tuple(map(bool, np.ravel(controls))), known, levelled, cells)
+
+
+def _can_form(condition: str, cohort: EncodedCohort) -> bool:
+    """Without one of its columns a subgroup would seem empty or smaller, when its members are unknown."""
+    columns = parse_condition(condition).columns()
+    return all(cohort.filled[name] > FEW and name not in cohort.miscoded for name in columns)
 
 
 def _sides(flags: list[Mask] | Mask, rows: Mask) -> list[tuple[int, int]]:

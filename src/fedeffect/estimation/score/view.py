@@ -65,6 +65,15 @@ class Checks:
 
 
 @dataclass(frozen=True)
+class Lack:
+    """Covariates that a site lacks, and the bias of leaving them out, as other sites measure it."""
+
+    columns: tuple[str, ...]
+    bias: float
+    allowance: float  # infinite if nobody could measure it
+
+
+@dataclass(frozen=True)
 class SiteSums:
     """What one site's patients say about the effect. Pairs run (control, treated)."""
 
@@ -82,3 +91,6 @@ class SiteSums:
     basis: BasisSums | None
     time_lost: Effect | None = None  # survival: time after the event, which is the area under `curve`
     checks: Checks = Checks()
+    filled: Floats | None = None  # the rough share of patients who have each covariate
+    knockouts: Floats | None = None  # see `knockout.measure`
+    lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

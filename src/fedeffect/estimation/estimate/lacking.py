@@ -1,0 +1,152 @@
+"""Sites that lack a covariate.
+
+The sites that have it measure the bias of leaving it out. Whoever chose the treatment at a site that lacks
+it may have known it or not, so the bias there may be anything from none of that to twice as much. The
+site's sums are corrected by the measured bias, and its intervals allow as much again either way. Where that
+would cost the headline more than the site adds to it, the site is set aside.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.estimate.correction import corrected
+from fedeffect.estimation.estimate.discord import MARGIN
+from fedeffect.estimation.estimate.intervals import with_bias
+from fedeffect.estimation.estimate.types import Diagnostic
+from fedeffect.estimation.gaps import Gap, gaps_of
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.view import Lack, SiteSums
+from fedeffect.estimation.transfer.evidence import median
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Z_95, Floats, total
+from fedeffect.study.spelling import some_of
+
+_WORTH_KEEPING = 1.25
+"""A site stays unless the headline is this many times wider for it, as without it the answer is for fewer."""
+_MOST_NAMED = 5
+
+
+def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[str, SiteSums], dict[str, str]]:
+    """The sites that stay, corrected; and those that are set aside, with the reason.
+
+    What stays would all stay if it were screened alone, so an audit needs no summary that was set aside.
+    """
+    kept, aside = dict(sorted(sums.items())), dict[str, str]()
+    while kept and any(lacks := _lacks(request, list(kept.values()))):
+        names = list(kept)
+        if not (leaving := _leaving(list(kept.values()), lacks)):
+            return dict(zip(names, map(_corrected, kept.values(), lacks), strict=True)), aside
+        for at in leaving:
+            aside[names[at]] = _reason(lacks[at])
+            del kept[names[at]]
+    return kept, aside
+
+
+def diagnostic(sites: Sequence[SiteSums]) -> list[Diagnostic]:
+    """For one site or the network. It never fails, since the interval allows for what it reports."""
+    lacking = [(site.rows, site.lack) for site in sites if site.lack]
+    if not lacking:
+        return []
+    rows = sum(site.rows for site in sites)
+    columns = dict.fromkeys(column for _, lack in lacking for column in lack.columns)
+    bias, allowance = total([(n / rows * lack.bias, n / rows * lack.allowance) for n, lack in lacking], 0)
+    where = f" at {len(lacking)} of {len(sites)} sites" * (len(sites) > 1)
+    sentence = (
+        f"There are next to no values of {some_of(map(repr, columns), _MOST_NAMED)}{where}. By what leaving "
+        f"that out does at other sites, the estimate is moved by {0.0 - bias:.2g}, and its interval allows "
+        f"{allowance:.2g} either way."
+    )
+    return [Diagnostic("lacking_columns", float(allowance), "pass", sentence)]
+
+
+@dataclass(frozen=True)
+class _Donors:
+    """Each site's measures, for a reader who wants those of the sites that have some covariates."""
+
+    weights: Floats
+    variance: Floats
+    has: Floats  # (site, covariate): 1 if the site has it and released its measures
+    measures: Floats  # (site, set of covariates, figure)
+
+    def measure(self, place: int, columns: Gap) -> Floats | None:
+        """The bias, its allowance, and the covariates' two standard deviations."""
+        weights = self.weights * np.min(self.has[:, columns], axis=1)
+        if not weights.any():
+            return None
+        weights, figures = weights / total(weights), self.measures[:, place]
+        bias, treatment, outcome = matvec(figures.T, weights)
+        # Chance moves a site's measure by less than its standard error. More scatter than that is real.
+        between = max(float(dot(weights, np.square(figures[:, 0] - bias) - self.variance)), 0.0)
+        return np.array([bias, math.sqrt(bias * bias + 4 * between), abs(treatment), abs(outcome)])
+
+
+def _lacks(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Lack | None]:
+    filled = np.array([site.filled for site in sites])
+    gaps = gaps_of(filled)
+    if not any(gaps):
+        return [None] * len(sites)
+    has, nothing = np.ones(filled.shape), np.zeros((len(request.gaps) + filled.shape[1], 3))
+    for row, site, gap in zip(has, sites, gaps, strict=True):
+        row[slice(None) if site.knockouts is None else list(gap)] = 0.0
+    variance = np.array([site.everyone.variance for site in sites])
+    measures = np.array([nothing if site.knockouts is None else site.knockouts for site in sites])
+    # At a site that lacks a confounder, other covariates stand in for it, and seem to confound too.
+    precision = has / variance[:, None]
+    alone = total(precision * measures[:, len(request.gaps) :, 0], 0) / np.maximum(
+        total(precision, 0), 1e-300
+    )
+    own = matvec(1 - has, np.abs(alone))
+    donors = _Donors(1 / (variance + own * own), variance, has, measures)
+    found = {gap: _lack(request, donors, gap) for gap in set(gaps) if gap}
+    return [found.get(gap) for gap in gaps]
+
+
+def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
+    """From the gap's own measure, or else from those of its covariates one by one."""
+    names = tuple(request.question.covariates[index] for index in gap)
+    if gap in request.gaps and (whole := donors.measure(request.gaps.index(gap), gap)) is not None:
+        return Lack(names, float(whole[0]), float(whole[1]))
+    singles = [donors.measure(len(request.gaps) + index, (index,)) for index in gap]
+    if unmeasured := tuple(name for name, single in zip(names, singles, strict=True) if single is None):
+        return Lack(unmeasured, 0.0, math.inf)
+    biases, allowances, treatment, outcome = np.array(singles).T
+    # One covariate may sway the treatment and another the outcome. This bounds what they do together.
+    crossed = max(float(total(treatment) * total(outcome) - dot(treatment, outcome)), 0.0)
+    return Lack(names, float(total(biases)), float(total(allowances)) + crossed)
+
+
+def _leaving(sites: Sequence[SiteSums], lacks: Sequence[Lack | None]) -> list[int]:
+    """The fewest sites, from the largest allowance down, without which the rest are all worth keeping."""
+    allowances = np.array([lack.allowance if lack else 0.0 for lack in lacks])
+    if np.isinf(allowances).any():
+        return np.flatnonzero(np.isinf(allowances)).tolist()
+    rows, variance = np.array([(site.rows, site.everyone.variance) for site in sites]).T
+    limits = np.unique(allowances)[::-1]
+    kept = (allowances <= limits[:, None]) * rows
+    shares = kept / total(kept)[:, None]
+    allowed = matvec(shares, allowances)
+    reach = with_bias(Z_95, np.sqrt(matvec(shares * shares, variance)), allowed)
+    immaterial = allowed <= MARGIN * math.sqrt(median(rows * variance))
+    limit = limits[np.argmax(immaterial | (reach <= _WORTH_KEEPING * np.min(reach)))]
+    return np.flatnonzero(allowances > limit).tolist()
+
+
+def _reason(lack: Lack | None) -> str:
+    assert lack is not None
+    head = f"It has next to no values of {some_of(map(repr, lack.columns), _MOST_NAMED)}"
+    if math.isinf(lack.allowance):
+        return (
+            f"{head}, and no site that answered could measure what leaving that out does. "
+            "Map the column, or take it out of the study's covariates."
+        )
+    return (
+        f"{head}. By the sites that have them, leaving that out biases the effect by {lack.bias:+.2g}, give "
+        f"or take {lack.allowance:.2g}, which is too much to correct. Map the column at this site."
+    )
+
+
+def _corrected(site: SiteSums, lack: Lack | None) -> SiteSums:
+    return corrected(replace(site, lack=lack), *((lack.bias, lack.allowance) if lack else (0.0, 0.0)))

@@ -1,0 +1,43 @@
+"""Which covariates each site lacks. A site's *gap* is the set of them."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.estimation.cohort.profile import Profile
+from fedeffect.exact.maths import Floats, floats
+
+Gap = tuple[int, ...]
+
+MOST_GAPS = 64
+_NONE = 255
+_SCARCE = 16
+"""A column is as good as absent where it is filled this many times less often than at the best site."""
+
+
+def gaps_of(filled: Floats) -> list[Gap]:
+    """`filled` is (site, covariate): the share of the site's patients who have a value."""
+    lacking = _SCARCE * filled <= np.max(filled, axis=0, initial=0.0)
+    return [tuple(np.flatnonzero(row).tolist()) for row in lacking]
+
+
+def gaps_to_measure(profiles: Sequence[Profile], covariates: int) -> tuple[Gap, ...]:
+    """The distinct gaps, with those that affect the most patients first."""
+    shares = [[1 - c.blanks / max(c.patients, 1) for c in site.covariates[:covariates]] for site in profiles]
+    filled = shares_of(halvings(shares)).reshape(len(profiles), covariates)
+    patients = Counter[Gap]()
+    for gap, site in zip(gaps_of(filled), profiles, strict=True):
+        patients[gap] += site.rows
+    return tuple(sorted(filter(None, patients), key=lambda gap: (-patients[gap], gap))[:MOST_GAPS])
+
+
+def halvings(shares: ArrayLike) -> NDArray[np.uint8]:
+    """How often a column is filled, as a site tells it: 0 from a half up, 1 from a quarter, and so on."""
+    values = np.minimum(floats(shares), 0.5)
+    return np.where(values > 0, -np.frexp(values)[1], _NONE).astype(np.uint8)
+
+
+def shares_of(counts: NDArray[np.uint8]) -> Floats:
+    return np.ldexp(1.0 * (counts < _NONE), -counts.astype(np.int32))

@@ -1,0 +1,118 @@
+"""Sites that lack a covariate, a subgroup's column or a modifier."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.estimation.bundle import audit, write_bundle
+from fedeffect.study.model import StudyError
+from tests.estimation.pipeline.wards import BINARY, check, covers, entry, run
+
+COVARIATES = ["age", "creatinine", "sodium", "urea"]
+
+
+def hospital(seed, rows=8000, treats_by="creatinine", dies_by="creatinine", strength=0.8):
+    """The treatment does nothing. Urea follows creatinine closely, and sodium is noise."""
+    rng = np.random.default_rng(seed)
+    age, creatinine, sodium, rest = rng.normal(size=(4, rows))
+    scores = {"creatinine": creatinine, "urea": 0.8 * creatinine + 0.6 * rest, "sodium": sodium, None: 0.0}
+    return {
+        "age": 65 + 12 * age,
+        "creatinine": np.exp(0.35 * creatinine),
+        "urea": 30 + 5 * scores["urea"],
+        "sodium": 140 + 4 * sodium,
+        "treated": 1.0 * (rng.random(rows) < expit(0.3 * age + strength * scores[treats_by])),
+        "died": 1.0 * (rng.random(rows) < expit(0.4 * age + strength * scores[dies_by] - 1.5)),
+    }
+
+
+def network(gaps, count=8, **law):
+    """`gaps` gives the first sites' missing columns."""
+    sites = {f"site_{at}": hospital(at, **law) for at in range(count)}
+    for columns, gap in zip(sites.values(), gaps, strict=False):
+        for name in gap:
+            del columns[name]
+    return sites
+
+
+def study(sites, late=(), **changes):
+    return run(sites, {"late": late}, **BINARY | {"covariates": COVARIATES} | changes)
+
+
+def width(interval):
+    return interval.high - interval.low
+
+
+def set_aside(estimate):
+    return [site.site for site in estimate.sites if site.status == "not_estimable"]
+
+
+@pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])
+@pytest.mark.parametrize("lacking", [2, 7])
+def test_sites_that_lack_a_confounder_are_set_aside_by_name(lacking, late):
+    names = [f"site_{at}" for at in range(lacking)]
+    estimate = study(network([["creatinine"]] * lacking), names if late else ()).estimate
+    assert set_aside(estimate) == names and "'creatinine'" in entry(estimate, "site_0").reason
+    assert covers(estimate.effect, 0.0) and estimate.rows == pytest.approx(8000 * (8 - lacking), rel=0.01)
+
+
+def test_a_column_of_blanks_or_nearly_so_is_lacking_too():
+    sites = network([], count=5)
+    sites["site_0"]["creatinine"][:] = sites["site_1"]["creatinine"][100:] = np.nan
+    assert set_aside(study(sites).estimate) == ["site_0", "site_1"]
+
+
+@pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])
+@pytest.mark.parametrize("law", [{}, {"dies_by": "sodium", "strength": 0.3}], ids=["noise", "prognostic"])
+def test_a_lab_that_confounds_nothing_costs_nothing(law, late):
+    whole = study(network([], **law)).estimate
+    estimate = study(network([["sodium"]] * 4, **law), ["site_0", "site_1"] if late else ()).estimate
+    assert not set_aside(estimate) and not estimate.warnings
+    assert width(estimate.effect) < 1.08 * width(whole.effect)
+    assert "'sodium' at 4 of 8 sites" in check(estimate, "lacking_columns").sentence
+
+
+def test_each_site_is_judged_by_the_columns_that_it_lacks():
+    estimate = study(network([["creatinine"], ["sodium"], ["urea"], ["sodium", "creatinine"]])).estimate
+    assert set_aside(estimate) == ["site_0", "site_3"] and covers(estimate.effect, 0.0)
+
+
+@pytest.mark.parametrize("late", [(), ("site_0", "site_1")], ids=["in time", "only for Score"])
+def test_two_columns_that_confound_only_together_are_found_out(late):
+    sites = network([["creatinine", "urea"]] * 2 + [["urea"]], dies_by="urea")
+    assert set_aside(study(sites, late).estimate) == ["site_0", "site_1"]
+
+
+def test_a_small_site_is_corrected_and_its_interval_holds_whether_or_not_its_doctors_knew_the_value():
+    for treats_by in ("creatinine", None):
+        sites = network([], count=3, rows=60_000) | {"small": hospital(9, 5000, treats_by)}
+        del sites["small"]["creatinine"], sites["small"]["urea"]
+        estimate = study(sites).estimate
+        small = entry(estimate, "small")
+        assert small.status == "included" and covers(small.own, 0.0) and covers(estimate.effect, 0.0)
+        assert (abs(small.own.estimate) < 0.03) == (treats_by is not None)
+
+
+def test_a_covariate_that_nobody_has_fails_the_study():
+    sites = network([], count=3, rows=500)
+    for columns in sites.values():
+        columns["creatinine"][:] = np.nan
+    with pytest.raises(StudyError, match="'creatinine'"):
+        _ = study(sites).estimate
+
+
+def test_an_estimate_with_sites_set_aside_passes_its_audit(tmp_path):
+    finished = study(network([["creatinine", "urea"], ["sodium"]], count=4))
+    summaries = {site: summary.encode() for site, summary in finished.summaries.items()}
+    estimate, request = finished.estimate.encode(), finished.request.encode()
+    write_bundle(tmp_path / "bundle", estimate, request, summaries, study="a", version=1)
+    assert set_aside(audit(tmp_path / "bundle").estimate) == ["site_0"]
+
+
+@pytest.mark.parametrize("condition", ["sodium > 140", "sodium > 140 OR age > 70", "sodium IS NULL"])
+def test_a_subgroup_or_a_curve_lists_the_sites_that_lack_its_column(condition):
+    sites = network([["sodium"]], count=3, rows=2000)
+    estimate = study(sites, subgroups={"some": condition}, modifiers=["age", "sodium"]).estimate
+    omissions = {omission.part: omission.sites for omission in estimate.omissions}
+    assert estimate.subgroups["some"].omitted == omissions["modifiers.sodium"] == ("site_0",)
+    assert "modifiers.age" not in omissions
