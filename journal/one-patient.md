@@ -1,5 +1,7 @@
 # Hiding one extreme cost, one blank, and one rare pair of traits
 
+[Noise](noise.md) supersedes the blur, and the rule for blanks.
+
 Each was on the threat model's list with a warning. The tests in `test_one_patient.py`, `test_losses.py` and `test_pairs.py`
 first read the patient's value with the guard off, and then fail to with the defaults. Padding is in
 [differencing](differencing.md).

@@ -1,5 +1,7 @@
 # What a site may say in its Score summary
 
+[Noise](noise.md) supersedes the tests of leverage, of pairs of flags and of numbers, and the layout of an effect.
+
 ## The problem
 
 The summary must have one size at every site, and hold no sum over fewer than 11 patients, directly or by

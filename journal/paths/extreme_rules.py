@@ -6,19 +6,23 @@ python journal/paths/extreme_rules.py
 import numpy as np
 
 from fedeffect.estimation.extremes import Fence
-from fedeffect.estimation.protocol import Limits
 
 ROWS, DRAWS, GIANT = 400, 20_000, 1000.0
 
 
 def fence_of(values):
+    """Release 0.2.0's: 11 times the 11th largest distance from the median."""
     median = np.sort(values)[len(values) // 2]
-    return Fence.of(median, np.abs(values - median), Limits())
+    return Fence(median, 11 * np.sort(np.abs(values - median))[-11])
 
 
 def clipped(values, keys):
-    fence = fence_of(values)
-    return np.minimum(values, fence.median + fence.reach)
+    return fence_of(values).top_coded(values)
+
+
+def lone(values, keys):
+    median = np.sort(values)[len(values) // 2]
+    return Fence.of(median, np.abs(values - median)).top_coded(values)
 
 
 def averaged(values, keys):
@@ -30,13 +34,15 @@ def averaged(values, keys):
 
 
 def blurred(values, keys):
-    return fence_of(values).blur(values, keys)
+    fence = fence_of(values)
+    distances = np.abs(values - fence.median)
+    return values + (distances > fence.reach) * distances * (keys / 2**63 - 0.5)
 
 
 def main():
     for name, rule in {
         "as it is": lambda v, _: v,
-        **{f.__name__: f for f in (clipped, averaged, blurred)},
+        **{f.__name__: f for f in (clipped, averaged, blurred, lone)},
     }.items():
         random, figures = np.random.default_rng(0), []
         for _ in range(DRAWS):
