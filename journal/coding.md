@@ -35,7 +35,8 @@ Each asks for the mark of a coding, since a rule of "far from the others" refuse
   replace a site, that is the gentler remedy, so the test applies only among three or four sites.
 
 My first rule for numbered codes refused 2 of 766 sites of the catheter data. A coma score runs to 100, but those
-small sites could name only 0 and 9. The rule now needs the column itself to stop at 9.
+small sites could name only 0 and 9. The stroke trial's outcome codes tripped it too. Codes must now be
+consecutive, and where there are over two, the site's must be the network's shifted by one.
 
 ## Many levels
 

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort.consensus import agree
+from fedeffect.estimation.cohort.consensus import agree, without_fillers
 from fedeffect.estimation.cohort.conventions import agree_conventions
 from fedeffect.estimation.cohort.encoded import problem
 from fedeffect.estimation.cohort.profile import read_profile
@@ -40,7 +40,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
         return _score(header, bridge_round.pooled(step.request, summaries))
     if header.encoding is not None:
         return _step(header, nuisance.advance(step.request, step.memo, summaries))
-    profiles = {site: read_profile(summaries[site]) for site in sorted(summaries)}
+    profiles = without_fillers({site: read_profile(summaries[site]) for site in sorted(summaries)})
     sizes = {site: profile.rows for site, profile in profiles.items()}
     encoding = agree(header.question, sorted(profiles.values(), key=lambda profile: -profile.rows))
     header = replace(

@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.study.model import StudyError
-from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
+from tests.estimation.pipeline.wards import BINARY, EXACT, covers, entry, run, wards
 
 SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 90}}
 
@@ -203,6 +203,7 @@ MISLEADING = {
     "-9": ("urea", coded("urea", -9), {"outcome": "urea"}, "unknown"),
     "-1": ("urea", coded("urea", -1), {"outcome": "urea"}, "unknown"),
     "9 in a flag": ("died", coded("died", 9), BINARY | {"outcome": "died = 1"}, "unknown"),
+    "9 above a threshold": ("died", coded("died", 9), BINARY | {"outcome": "died >= 1"}, "unknown"),
     "an odd code": ("days", coded("days", 32767), {}, "unknown"),
     "999 in a threshold": ("urea", coded("urea", 999), BINARY | {"outcome": "urea > 6"}, "unknown"),
     "999 in a cohort": ("age", coded("age", 999), {"cohort": "age >= 75"}, "unknown"),
@@ -276,6 +277,26 @@ def test_thousands_of_codes_are_adjusted_for(codes):
         0, abs=0.012
     )  # by the commonest 200 alone, 0.03 and 0.06
     assert estimate.effect.high - estimate.effect.low < 0.04
+
+
+def test_numbers_that_are_codes_are_refused_with_the_remedy():
+    columns = diagnosed(200, 8000, 0)
+    columns["diagnosis"] = np.array([float(code[1:]) for code in columns["diagnosis"]])
+    (site,) = run({"only": columns}, **BINARY, covariates=["diagnosis"]).bystanders
+    assert "'diagnosis' seems to hold codes" in site.reason
+
+
+@pytest.mark.parametrize(("filler", "count"), [(0, 3), (-1, 2), (999, 1)])
+def test_a_measurement_that_is_one_value_at_a_site_counts_as_blank_there(filler, count):
+    def estimate(value):
+        sites = network()
+        for site in list(sites)[:count]:
+            sites[site]["lab"][:] = value
+        return run(sites, EXACT).estimate
+
+    filled, blank = estimate(filler), estimate(np.nan)
+    assert [site.status for site in filled.sites] == [site.status for site in blank.sites]
+    assert filled.effect.estimate == pytest.approx(blank.effect.estimate, abs=0.03)
 
 
 def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():

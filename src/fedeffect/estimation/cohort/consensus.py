@@ -2,7 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from statistics import median_low
 
 import numpy as np
@@ -61,6 +62,24 @@ def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
         if site.kind == Kind.TEXT and unnamed > most:
             return True
     return len(column.levels) > _MOST_UNCROWDED
+
+
+def without_fillers(profiles: Mapping[str, Profile]) -> dict[str, Profile]:
+    """A site that has one value for a measurement that varies elsewhere has filled its blanks with that."""
+    columns = zip(*(profile.covariates for profile in profiles.values()), strict=True)
+    measured = [any(site.width for site in sites) for sites in columns]
+
+    def blanked(site: Description, is_measured: bool) -> Description:
+        return (
+            Description(Kind.BLANK, site.patients, site.patients)
+            if is_measured and site.is_constant
+            else site
+        )
+
+    return {
+        site: replace(profile, covariates=tuple(map(blanked, profile.covariates, measured)))
+        for site, profile in profiles.items()
+    }
 
 
 def _column(name: str, sites: Sequence[Description]) -> Number | Category:

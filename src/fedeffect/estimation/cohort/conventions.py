@@ -63,7 +63,7 @@ class Units(Struct, frozen=True, tag=True):
         ):
             return False
         if narrow == 0:
-            return high >= _LEAST_TIME_FACTOR * low and wide <= high / 2
+            return high >= _LEAST_TIME_FACTOR * low and wide <= high / 10
         stretch = (high_spread / low_spread) / (high / low)
         alike = 1 / 1.7 < stretch < 1.7 and high_spread > 1.5 * low_spread
         return (alike and high - low > 3 * low_spread) or high - low > 20 * wide  # the last is Fahrenheit
@@ -94,6 +94,10 @@ class Codes(Struct, frozen=True, tag=True):
 
     def _replaced(self, own: Description, value: str, usual: float, known: float) -> bool:
         share, strange = own.share(value), 1 - known
+        if not self.text and len(self.known) > 2:  # among several codes, only a shift by one is a sure sign
+            common = {float(level) for level in own.levels if own.share(level) > 0.01}
+            if not any(common <= {float(code) + shift for code in self.known} for shift in (-1, 1)):
+                return False
         if self.covered < 0.9:  # of many codes, such as diagnoses, a site may lack any, but not nearly all
             return share == 0 and known < self.covered / 10 and self.covered * own.filled >= _NAMEABLE
         strange -= 1 - self.covered
@@ -205,10 +209,7 @@ def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
     sites = {
         name: site
         for name, site in sites.items()
-        if site.numeric
-        and 2 <= len(_used(site)) <= 5
-        and _used(site) <= _SMALL_CODES
-        and site.quantiles[-5] <= 9
+        if site.numeric and 2 <= len(_used(site)) <= 5 and _used(site) <= _SMALL_CODES
     }
     if not (wanted := set(map(level_of, _numbers(tests)))) or not sites:
         return
@@ -216,7 +217,8 @@ def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
     users = list(voters.values())
     if len(known := _in_general_use(users, ties=False)) < 2:
         raise _split(column, voters, [name for name in voters if _used(voters[name]) != _used(users[0])])
-    yield _codes(column, users, known, known, text=False)
+    if max(map(float, known)) - min(map(float, known)) < len(known):
+        yield _codes(column, users, known, known, text=False)
 
 
 def _majority(column: str, sites: Voters) -> Iterator[Convention]:

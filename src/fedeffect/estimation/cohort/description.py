@@ -60,6 +60,11 @@ class Description(Struct, frozen=True, omit_defaults=True):
     def filled(self) -> int:
         return max(self.patients - self.blanks, sum(self.levels.values()), 1)
 
+    @property
+    def is_constant(self) -> bool:
+        """Among enough patients that a measurement would have varied."""
+        return self.numeric and self.filled >= 100 and self.quantiles[0] == self.quantiles[-1]
+
     def share(self, level: str) -> float:
         """Of the patients who have a value."""
         return self.levels.get(level, 0) / self.filled

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.cohort import numerals
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number, Typical
 from fedeffect.estimation.cohort.leaks import Leaks
 from fedeffect.estimation.cohort.sample import Sample, in_order, rough_spread
@@ -19,6 +20,9 @@ FEW = 1e-9
 
 _ODD_SHARE = 0.05
 _MOST_MERGED = 0.2
+_NUMBERS_ELSEWHERE = (
+    "numbers at other sites. Recode it here; or if they are codes, list it under `text` there"
+)
 _UNSEEN = "no site that answered in time had any. Submit the study again"
 
 
@@ -30,7 +34,7 @@ class Encoder:
     """
 
     encoding: Encoding
-    moves: dict[int, tuple[float, float]]  # column to (gain, shift)
+    moves: dict[int, tuple[float, float]]  # column to (gain, shift). A gain of NaN blanks it
     odd: tuple[int, ...]  # columns coded unlike the network's
     fence: Fence  # of a continuous outcome
     filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
@@ -48,8 +52,10 @@ class Encoder:
     ) -> "Encoder":
         moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample)
         for index, column in enumerate(encoding.described):
-            values = sample.read(column.name)
-            filled[column.name] = _filled(values, sample.table.kinds[column.name], limits)
+            values, kind = sample.read(column.name), sample.table.kinds[column.name]
+            if _is_filler(column, values):
+                values, kind, moves[index] = np.full(len(values), np.nan), "blank", (np.nan, 0.0)
+            filled[column.name] = _filled(values, kind, limits)
             leaks.check(column.name, values)
             strange = column.name in miscoded
             if isinstance(column, Category):
@@ -58,13 +64,15 @@ class Encoder:
                 # Its own levels adjust a site as well as the network's would, but mean nothing to others.
                 strange |= column.name in question.modifiers and _has_odd_levels(column, values, limits)
             elif isinstance(values, Labels):
-                others = "numbers at other sites. Recode it" if column.typical else _UNSEEN
+                others = _NUMBERS_ELSEWHERE if column.typical else _UNSEEN
                 raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
             elif (column.continuous or not column.typical) and (
                 move := _move(column.typical, values, limits)
             ):
                 moves[index] = move
                 strange |= column.typical is not None
+            if isinstance(column, Number) and isinstance(values, np.ndarray) and kind == "number":
+                numerals.check(column.name, values, sample)
             odd |= {index} if strange else set()
         for role, name in uses(question):
             if role in ("subgroup", "negative_control") and name not in filled:
@@ -80,6 +88,17 @@ class Encoder:
             gain, shift = self.moves[index]
             values = values * gain + shift
         return column.encode(values)
+
+
+def _is_filler(column: Number | Category, values: Values) -> bool:
+    """One value for everyone, in a measurement that varies at other sites. It stands for a blank."""
+    if (
+        isinstance(column, Category)
+        or isinstance(values, Labels)
+        or not (column.typical and column.typical.spread)
+    ):
+        return False
+    return bool(np.fmin.reduce(values) == np.fmax.reduce(values)) and int((~np.isnan(values)).sum()) >= 100
 
 
 def _filled(values: Values, kind: Kind, limits: Limits) -> float:

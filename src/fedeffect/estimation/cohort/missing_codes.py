@@ -104,7 +104,7 @@ def _check_condition(question: Question, role: Role, condition: Condition, table
         ]
         if not named:  # a bare flag with other values is refused where it is read
             continue
-        codes = codes_among(values) if column in ordered else _third_answer(values, named)
+        codes = np.union1d(codes_among(values) if column in ordered else [], _third_answer(values, named))
         if not len(codes):
             continue
         columns = read_columns(table, condition.columns(), 0, stop)

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.cohort.selection import first_rows, select
 from fedeffect.estimation.disclosure import coarse
 from fedeffect.exact.maths import Floats, total
+from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Table, Values, spans
 
@@ -21,31 +22,33 @@ class Sample:
     table: Table
     picks: tuple[tuple[int, int, NDArray[np.intp]], ...]  # (start, stop, rows within that range)
     outcome: Floats
+    treated: Mask
 
     @classmethod
     def of(cls, question: Question, table: Table) -> "Sample":
-        picks, outcomes, wanted = [], [], PATIENTS
+        picks, outcomes, arms, wanted = [], [], [], PATIENTS
         for start, stop in spans(table):
             selection = select(question, table, start, stop)
             rows = np.flatnonzero(selection.kept)
             rows = rows[first_rows(table.keys(start, stop)[rows])][:wanted]
             picks.append((start, stop, rows))
             outcomes.append(selection.outcome[rows])
+            arms.append(selection.treated[rows])
             wanted -= len(rows)
             if wanted == 0:
                 break
-        return cls(table, tuple(picks), np.concatenate(outcomes))
+        return cls(table, tuple(picks), np.concatenate(outcomes), np.concatenate(arms))
 
     @classmethod
     def of_table(cls, table: Table) -> "Sample":
-        """Of all its patients, whatever the cohort. It has no outcome."""
+        """Of all its patients, whatever the cohort. It has no outcome or arms."""
         picks, wanted = [], PATIENTS
         for start, stop in spans(table):
             picks.append((start, stop, np.flatnonzero(first_rows(table.keys(start, stop)))[:wanted]))
             wanted -= len(picks[-1][2])
             if wanted == 0:
                 break
-        return cls(table, tuple(picks or [(0, 0, np.zeros(0, np.intp))]), np.zeros(0))
+        return cls(table, tuple(picks or [(0, 0, np.zeros(0, np.intp))]), np.zeros(0), np.zeros(0, bool))
 
     def read(self, column: str) -> Values:
         numbers, codes, levels = [], [], None
