@@ -36,6 +36,8 @@ SPANS_CALIBRATED = Change(3)
 """When the negative controls fail, the headline's interval spans the calibrated one."""
 LACKING_COLUMNS = Change(3)
 """A site that lacks a covariate is corrected by what the others measure, or is set aside."""
+SIGNED_BIAS = Change(3)
+"""The bias that each site expects of its models is taken out, and intervals allow for its error."""
 UNSEEN_PROFILES = Change(3)
 """A profile unlike any patient in the study gets no effect."""
 FEWER_WARNINGS = Change(3)

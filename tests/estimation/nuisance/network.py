@@ -105,11 +105,8 @@ def predictions(shared, site):
     return nuisance.correct(shared.message, site).predict(site.all_rows)
 
 
-def gauged(request, site):
-    """The site's gauge, and what it says of each row."""
-    predictor = nuisance.correct(request, site)
-    gauge = nuisance.gauge(site, predictor)
-    return gauge, gauge.remainder(site.all_rows, predictor.predict(site.all_rows).means)
+def allowance(request, site):
+    return nuisance.remaining_bias(site, nuisance.correct(request, site))[1]
 
 
 def outcome_error(shared, site):

@@ -11,7 +11,7 @@ from fedeffect.estimation.nuisance.terms import directions_of
 from fedeffect.estimation.protocol import Limits
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
-    gauged,
+    allowance,
     make_site,
     make_sites,
     outcome_error,
@@ -52,17 +52,6 @@ def test_a_threshold_on_a_points_score_is_learned_by_the_second_layer(monkeypatc
     assert outcome_error(shared, sites["site 0"]) < 0.7 * outcome_error(shallow, sites["site 0"])
 
 
-def test_the_nonlinear_part_measures_the_bias_that_it_removed():
-    sites = make_sites([20_000], network.rule)
-    site = sites["site 0"]
-    shared, plain = (share(problem(features=count), sites) for count in (None, 1))
-    fitted, additive = predictions(shared, site), predictions(plain, site)
-    removed = network.remainder(additive.means, site) - network.remainder(fitted.means, site)
-    curved = gauged(shared.message, site)[0].overlooked.found
-    assert removed > 0.01
-    assert curved == pytest.approx(removed, rel=0.3)
-
-
 def test_a_few_strong_terms_call_for_little_allowance_and_a_crowd_of_faint_ones_for_much():
     def strong(x):
         return network.linear(x) + 0.4 * x[2] * x[3]
@@ -71,18 +60,17 @@ def test_a_few_strong_terms_call_for_little_allowance_and_a_crowd_of_faint_ones_
         return network.linear(x) + 0.06 * (np.triu(np.ones((6, 6)), 1) @ x[:6] * x[:6]).sum(axis=0)
 
     few, many = (
-        gauged(share(problem(), sites).message, sites["site 0"])[1].overlooked.mean() * np.sqrt(40_000)
+        allowance(share(problem(), sites).message, sites["site 0"]) * np.sqrt(40_000)
         for sites in (make_sites([10_000] * 4, severity) for severity in (strong, crowd))
     )
-    assert abs(few) < 0.5
-    assert many > 1
+    assert abs(few) < 0.25
+    assert many > 0.5
 
 
 def test_the_allowance_is_slight_where_confounding_is_linear():
     sites = make_sites([6000, 6000])
-    left = gauged(share(problem(), sites, limits=Limits(mu=np.inf)).message, sites["site 0"])[1]
-    assert not left.error.any()
-    assert abs(left.overlooked.mean()) < 0.3 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
+    left = allowance(share(problem(), sites, limits=Limits(mu=np.inf)).message, sites["site 0"])
+    assert abs(left) < 0.15 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
 
 
 @pytest.mark.parametrize(("floor", "low", "high"), [(0.03, 0.012, 0.05), (0.0, 0.0, 0.006)])
@@ -169,4 +157,4 @@ def test_degenerate_rows_give_finite_predictions(link, rows):
         shared = share(problem(link), {"a": odd, "b": odd})
         fitted = predictions(shared, odd)
         assert all(np.isfinite(values).all() for values in fitted.means.values())
-        assert all(np.isfinite(values).all() for values in vars(gauged(shared.message, odd)[1]).values())
+        assert np.isfinite(allowance(shared.message, odd))

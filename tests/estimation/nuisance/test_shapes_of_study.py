@@ -63,5 +63,5 @@ def test_the_allowance_widens_if_the_search_went_unanswered():
     shared = share(problem(features=19), sites, silent=lambda number, name: number == 0)
     assert Design.of(shared.message).reach == 0
     searched = replace(Design.of(shared.message), reach=30_000).message()
-    blind, seeing = (network.gauged(m, sites["site 0"])[1].overlooked for m in (shared.message, searched))
-    assert blind.mean() > 5 * seeing.mean() > 0
+    blind, seeing = (network.allowance(m, sites["site 0"]) for m in (shared.message, searched))
+    assert blind > 5 * seeing > 0

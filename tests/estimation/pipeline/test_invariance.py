@@ -108,7 +108,8 @@ def test_sums_are_exact_whatever_the_sizes(pairs):
     assert product(left[None], right[None], 2048)[0, 0] == expected
 
 
-def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
+def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedeffect.estimation.nuisance.plan.FIT_ROWS", 100_000)  # a fit keeps its rows
     request, peaks = run(wards(3000), **RICH | {"features": 4}).request, []
     for rows in (150_000, 600_000):
         columns = ward(rows, 0)

@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure.basis import basis
-from fedeffect.estimation.disclosure.effects import effects
+from fedeffect.estimation.disclosure.effects import BIAS, effects
 from fedeffect.estimation.disclosure.knockouts import knockouts
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales, scales
@@ -28,6 +28,7 @@ BALANCE, PROXIES = Share(0.02), Share(0.01)
 VERDICTS = ("released", "levelled", "odd", "filled")
 """Arrays that hold no sum: what the rule of 11 withheld, and which columns are miscoded or mostly blank."""
 
+_BIAS_REACH = 0.07  # of an event: how far one patient moves the sums of products of faint coefficients
 _SURE = 2.5  # standard deviations of noise that a count must exceed to be shown
 _LEAST_EVENTS = 30  # or their worth, to measure anything off the basis
 
@@ -50,6 +51,8 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)
     sent["sensitivity"] = _sensitivity(site, headline, worth)
+    reach = _BIAS_REACH * math.sqrt(site.influence.max()) / site.total
+    sent["bias"] = noise.add(BIAS, arrays["bias"], reach).values
     groups = np.split(arrays["knockouts"], [len(request.gaps)])
     sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups])
     if "proxies" in arrays:

@@ -8,6 +8,7 @@ from msgspec import UNSET
 from fedeffect.estimation.estimate import lacking
 from fedeffect.estimation.estimate.absence import whole_network
 from fedeffect.estimation.estimate.attrition import attrition
+from fedeffect.estimation.estimate.correction import corrected
 from fedeffect.estimation.estimate.diagnostics import network_diagnostics
 from fedeffect.estimation.estimate.estimands import arms, estimands, everyone, survival
 from fedeffect.estimation.estimate.intervals import interval, spanning
@@ -21,7 +22,13 @@ from fedeffect.estimation.estimate.tables import balance, overlap
 from fedeffect.estimation.estimate.types import Estimate, Interval
 from fedeffect.estimation.estimate.unseen import unseen
 from fedeffect.estimation.estimate.warnings import warnings
-from fedeffect.estimation.methods import LACKING_COLUMNS, OMISSIONS, SPANS_CALIBRATED, UNSEEN_PROFILES
+from fedeffect.estimation.methods import (
+    LACKING_COLUMNS,
+    OMISSIONS,
+    SIGNED_BIAS,
+    SPANS_CALIBRATED,
+    UNSEEN_PROFILES,
+)
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.reading import read_summary
@@ -147,6 +154,8 @@ def _read(
     for name, summary in summaries.items():
         encoded = summary.encode()
         sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))
+    if SIGNED_BIAS.applies(asked.method):
+        sums = {name: corrected(site, *site.bias) for name, site in sums.items()}
     kept, reasons = lacking.screen(asked, sums) if LACKING_COLUMNS.applies(asked.method) else (sums, {})
     if not kept:
         raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")

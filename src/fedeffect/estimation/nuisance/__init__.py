@@ -1,15 +1,13 @@
 """The nuisance models: a learned shared map, a pooled fit, a local correction."""
 
-from fedeffect.estimation.nuisance.bias import BIAS_TERMS, Remainder, gauge
+from fedeffect.estimation.nuisance.bias import remaining_bias
 from fedeffect.estimation.nuisance.correction import Predictions, Predictor, correct
 from fedeffect.estimation.nuisance.rounds import Round, Shared, advance, begin
 from fedeffect.estimation.nuisance.summaries import answer, check, shapes
 
 __all__ = [
-    "BIAS_TERMS",
     "Predictions",
     "Predictor",
-    "Remainder",
     "Round",
     "Shared",
     "advance",
@@ -17,6 +15,6 @@ __all__ = [
     "begin",
     "check",
     "correct",
-    "gauge",
+    "remaining_bias",
     "shapes",
 ]

@@ -1,95 +1,105 @@
-"""Row by row, what is known of the bias that the fitted models leave in the doubly robust score.
+"""The bias that the fitted models leave in the doubly robust score, judged by the faint confounding found.
 
-That bias is the product of the weights' error and the outcome model's. A large site measures part of it with
-a probe. A small study can only judge by what its search found. Neither gives a bound.
+That bias is the confounding in the terms that the search missed. Take the map's terms in order, each less
+its regression on those before it. If the two fitted predictors have coefficients a and b on such a term, of
+unit variance, then it removed a bias of a b. A strong term says nothing of others. A faint one is one of a
+crowd, most of which the search missed, so it counts several times over. This is an estimate, not a bound.
 """
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+import math
+from collections.abc import Mapping
 
 import numpy as np
 
-from fedeffect.estimation.nuisance import probe
+from fedeffect.estimation.nuisance.basis import SPARSE, linear_terms, prior_of
 from fedeffect.estimation.nuisance.correction import Predictor
-from fedeffect.estimation.nuisance.inputs import LOTS, Cohort, Rows
-from fedeffect.estimation.nuisance.likelihood import Index
-from fedeffect.estimation.nuisance.overlooked import Overlooked, fit_overlooked
-from fedeffect.estimation.nuisance.plan import fit_rows
-from fedeffect.estimation.nuisance.reading import Reading, read
-from fedeffect.exact.features import take
-from fedeffect.exact.maths import Floats
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.inputs import Cohort, Rows
+from fedeffect.estimation.nuisance.likelihood import Gram
+from fedeffect.estimation.nuisance.newton import factorise
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, with_arm
+from fedeffect.estimation.nuisance.terms import Map
+from fedeffect.exact import linalg
+from fedeffect.exact.features import FULL_SCALE, accumulate
+from fedeffect.exact.maths import Floats, logit, total
 
-BIAS_TERMS = 2
+# Fitted to simulated networks of 5,000 to 60M rows: journal/sharp-intervals.md.
+_FAINT = 8.0
+"""The chi-square, in both models together, at which a term counts half."""
+_CROWD = 120.0
+"""The faintest terms count this many times, over the fourth root of the rows searched: 9 at 30,000."""
+_ERROR = 1.3
+"""The bias is from about -0.3 to 2.3 times what is expected."""
+_FIXED_SHARE = 0.2
+"""Fixed terms are shrunk rather than missed. Faint ones only hint at a crowd, so they move no estimate."""
+_NOISE, _NOISE_PER_TERM = 300, 20
+"""What chance adds to the variance of the log odds of treatment, times the rows fitted."""
 
-_SAMPLE_ROWS = 8192
-_PROBED_ROWS, _JUDGED_ROWS = 1_000_000, 100_000  # about the most that the probe and the prior read
-_LEAST_HARSHNESS, _NARROW_GAIN = 0.1, 0.7
-_USUAL_SHARE, _MOST_GAIN = 0.014, 2.5
-
-
-@dataclass(frozen=True)
-class Remainder:
-    """For each row, in the outcome's standardised units."""
-
-    error: Floats  # of the outcome model, as far as the probe sees
-    overlooked: Floats  # a signed allowance for the effect's score
-
-
-@dataclass(frozen=True)
-class Gauge:
-    predictor: Predictor
-    probe: probe.Probe | None
-    overlooked: Overlooked
-    rows: int  # the site's
-
-    @property
-    def gain(self) -> float:
-        """The probe is made of what the search found. Where that was little, it is faded, as mostly noise.
-        Where that was a few terms, it sees nearly all of the bias, and needs less enlarging.
-
-        Where it sees more than a usual share of all that a network removed, the network was learning slowly.
-        Then the probe is slow too, and sees less of what is left.
-        """
-        share = self.probe.sure / self.overlooked.found if self.probe and self.predictor.design.deep else 0.0
-        fading = self.overlooked.harshness * (_NARROW_GAIN + (1 - _NARROW_GAIN) * self.overlooked.breadth)
-        return fading * min(max(share / _USUAL_SHARE, 1.0), _MOST_GAIN)
-
-    def remainder(self, rows: Rows, means: Mapping[str, Floats]) -> Remainder:
-        overlooked = self._sampled(self.overlooked.bias, _JUDGED_ROWS, rows, means)
-        if self.probe is None:
-            return Remainder(np.zeros_like(overlooked), overlooked)
-        return Remainder(self._sampled(self.probe.error, _PROBED_ROWS, rows, means) * self.gain, overlooked)
-
-    def _sampled(
-        self, measure: Callable[[Rows, Reading], Floats], wanted: int, rows: Rows, means: Mapping[str, Floats]
-    ) -> Floats:
-        """In as many lots as hold the rows wanted, enlarged to stand for the rest, where it is zero."""
-        lots, values = min(-(-LOTS * wanted // self.rows), LOTS), np.zeros(len(rows.lots))
-        members = np.flatnonzero(rows.lots < lots)
-        if len(members) < len(rows.lots):
-            rows, means = _some(rows, members), {name: mean.take(members, -1) for name, mean in means.items()}
-        values[members] = measure(rows, read(self.predictor.models, means, rows)) * (LOTS / lots)
-        return values
+_SAMPLE_ROWS, _LEAST_REACH, _MOST_TERMS, _RIDGE = 8192, 1000, 1600, 0.01
+_LOGIT_UNIT, _LARGEST, _EDGE = 2048, 15.0, 1e-6
 
 
-def gauge(cohort: Cohort, predictor: Predictor) -> Gauge:
+def remaining_bias(cohort: Cohort, predictor: Predictor) -> Floats:
+    """The bias to expect, and a signed allowance for its error, in the outcome's standardised units."""
     design, rows = predictor.design, cohort.read(0, _SAMPLE_ROWS)
     means = predictor.predict(rows).means
-    reading = read(predictor.models, means, rows)
-    overlooked = fit_overlooked(design, rows, means, reading, cohort.rows)
-    rows_worth = min(cohort.rows, fit_rows(design.plan.problem)) * reading.worth
-    worthwhile = rows_worth >= probe.LEAST_ROWS and overlooked.harshness >= _LEAST_HARSHNESS
-    fitted = probe.fit_probe(cohort, predictor, rows, reading) if worthwhile else None
-    return Gauge(predictor, fitted, overlooked, cohort.rows)
+    index, (control, treated) = selection(means), means[predictor.models[1].name]
+    if not (confounded := _confounded(design, index)):
+        return np.zeros(2)
+    prognosis, slope = (control + treated) / 2, np.ones(len(index))
+    if predictor.models[1].link == "logistic":
+        prognosis, slope = _log_odds(prognosis), prognosis * (1 - prognosis)
+    linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
+    terms = [*linear, *design.ladders, *design.learned, *design.own][:_MOST_TERMS]
+    coefficients = _decompose(design.columns.compile(terms), rows, np.array([index, prognosis]), slope)
+
+    reach, propensity = max(design.reach, _LEAST_REACH), means["treatment"]
+    errors = (rows.labels[1] - np.where(rows.treated, treated, control))[rows.known[1]]
+    spread, weight, noise = map(_mean, (propensity * (1 - propensity), slope, errors * errors))
+    squares = reach * linalg.matvec(np.square(coefficients).T, [spread / weight, weight / noise])
+    counts = _CROWD / math.sqrt(math.sqrt(reach)) / (1 + np.square(squares / _FAINT))
+    # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
+    counts[: len(linear)] *= prior_of(design.columns, linear).group == SPARSE
+    missed = confounded * counts * coefficients[0] * coefficients[1]
+    fixed, learned = map(total, np.split(missed, [len(linear) + len(design.ladders)]))
+    return np.array([learned, _ERROR * learned + _FIXED_SHARE * fixed])
 
 
-def _some(rows: Rows, members: Index) -> Rows:
-    labels, known = rows.labels.take(members, 1), rows.known.take(members, 1)
-    return Rows(
-        take(rows.codes, members),
-        rows.treated[members],
-        labels,
-        known,
-        rows.lots[members],
-        rows.first[members],
-    )
+def selection(means: Mapping[str, Floats]) -> Floats:
+    """To first order, the log of e p1 / ((1 - e) p0), with p each arm's chance of a known outcome."""
+    index = _log_odds(means["treatment"])
+    for name, usual in (("observed", 1), ("censored", 0)):
+        if name in means:
+            control, treated = (usual - total(means[name]) / len(index))[:, None] * _log_odds(means[name])
+            index = index + treated - control
+    return index
+
+
+def _decompose(fmap: Map, rows: Rows, predictors: Floats, weight: Floats) -> Floats:
+    """Two predictors' coefficients on the features, each made orthonormal in turn under `weight`."""
+    count, top = len(weight), max(float(weight.max()), 1e-12)
+    centred = predictors - linalg.matvec(predictors, weight)[:, None] / max(float(total(weight)), 1e-12)
+    whole = np.rint(centred.clip(-_LARGEST, _LARGEST) * (weight * (_LOGIT_UNIT / top))).astype(np.int16)
+    gram, sums = Gram(len(fmap)), np.zeros((2, len(fmap)), np.int64)
+    for start in range(0, count, BLOCK_ROWS):
+        members = np.arange(start, min(start + BLOCK_ROWS, count))
+        features = fmap.features(with_arm(rows, members, True))
+        gram.add(features, weight[members] / top)
+        sums += accumulate(features, whole[:, members])
+    factor = factorise(gram.matrix(1.0, count), np.full(len(fmap), _RIDGE)) * math.sqrt(top / count)
+    return linalg.solve_lower(factor, sums.T * (top / (count * _LOGIT_UNIT * FULL_SCALE))).T
+
+
+def _confounded(design: Design, index: Floats) -> float:
+    """0 if the weights vary no more than noise would make them, as in a trial; 1 from twice that."""
+    variance = _mean(np.square(index - total(index) / len(index)))
+    excess = variance * design.plan.rows / (_NOISE + _NOISE_PER_TERM * len(design.learned)) - 1
+    return min(max(excess, 0.0), 1.0)
+
+
+def _mean(positive: Floats) -> float:
+    return max(float(total(positive)) / max(len(positive), 1), 1e-12)
+
+
+def _log_odds(chance: Floats) -> Floats:
+    return logit(chance.clip(_EDGE, 1 - _EDGE))

@@ -18,10 +18,8 @@ from fedeffect.estimation.proximal.moments import FOLDS
 from fedeffect.estimation.proximal.pooling import Pool
 from fedeffect.estimation.proximal.terms import Expansion, Rows
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.scores import Remedy, Scores, in_own_arm
+from fedeffect.estimation.score.scores import Scores, in_own_arm
 from fedeffect.exact.maths import Floats, total
-
-_PRIOR_SHARE = 0.8  # of the plain models' prior, since the bridges add an allowance of their own
 
 
 class ProximalScorer:
@@ -31,10 +29,8 @@ class ProximalScorer:
         self, request: ScoreRequest, cohort: EncodedCohort, predictor: nuisance.Predictor, limits: Limits
     ) -> None:
         self._layout = layout_of(request.message)
-        self._models = cohort.models
         self._expansion = Expansion(self._layout, predictor, cohort)
         self._fit = fit_bridges(self._expansion, cohort, Pool.of(request.message), limits)
-        self._gauge = nuisance.gauge(cohort, predictor)
         self.evidence = self._fit.evidence
 
     def __call__(self, block: Block) -> Scores:
@@ -48,17 +44,13 @@ class ProximalScorer:
         tilts += fit.faint[:, None] * linear * np.where(treated, 1.0, -1.0)
         errors = -in_own_arm(shifts, treated)  # Y - h, split by the value that each part of it needs
         errors[0] = plain.residual
-        remainder = self._gauge.remainder(block.labelled(self._models), rows.means)
-        # The plain models' bias is not quite the bridges', so none is removed.
-        bias = Remedy.of(remainder, rows.inverse, treated, rows.weights[0])(plain, removing=False).bias
-        bias[0] += _PRIOR_SHARE * bias[-1]  # the last term is given over to the bridges' own allowance
-        bias[-1] = scale * (fit.doubt[0] * rows.propensity + fit.doubt[1] * (1 - rows.propensity))
+        doubt = scale * (fit.doubt[0] * rows.propensity + fit.doubt[1] * (1 - rows.propensity))
         outcome = replace(
             plain,
             means=plain.means + total(shifts, 1),
             residual=total(errors, 0) + self._product(tilts, errors, block) / inverse,
             variance=plain.variance * fit.noise[:, None],
-            bias=bias,
+            bias=doubt[None],
         )
         standing = rows.weights[0] * np.abs(1 + total(tilts, 0) / inverse)
         return Scores(rows.propensity, rows.inverse, outcome, {}, standing, plain)

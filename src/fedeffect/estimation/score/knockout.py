@@ -15,8 +15,8 @@ from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.gaps import Gap
 from fedeffect.estimation.nuisance import Predictor
 from fedeffect.estimation.nuisance.basis import linear_terms
+from fedeffect.estimation.nuisance.bias import selection
 from fedeffect.estimation.nuisance.inputs import Rows
-from fedeffect.estimation.nuisance.overlooked import selection
 from fedeffect.estimation.nuisance.sample import with_arm
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.exact import linalg

@@ -16,8 +16,12 @@ _TOTALS, _PRODUCTS, _FOURTH = slice(0, 3), slice(3, 9), 9
 _EXPECTED, _SQUARED_WEIGHTS, _ARM_ROWS, _BIAS = slice(10, 12), slice(12, 14), slice(14, 16), slice(16, 18)
 
 
-def shapes(effects: int) -> layout.Shapes:
-    return {"effects": ("float64", (effects, _BIAS.stop)), "sensitivity": ("float64", (14,))}
+def shapes(effects: int, basis: int) -> layout.Shapes:
+    return {
+        "effects": ("float64", (effects, _BIAS.stop)),
+        "sensitivity": ("float64", (14,)),
+        "vectors": ("float64", (4, basis)),
+    }
 
 
 def _moments(totals: Floats, products: Floats, units: Floats) -> Moments:

@@ -81,6 +81,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         curve=curve if len(curve) == CURVE_POINTS else None,
         basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
         checks=_checks(request, summary, released),
+        bias=tuple((arrays.get("bias", np.zeros(2)) * outcome.scale).tolist()),
         filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
         knockouts=arrays["knockouts"] * [outcome.scale, 1, outcome.scale]
         if released.get("knockouts")

@@ -12,7 +12,6 @@ from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.cohort.selection import Census
 from fedeffect.estimation.disclosure import fits
 from fedeffect.estimation.gaps import halvings
-from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import checks, knockout, off_basis, summary
@@ -20,6 +19,7 @@ from fedeffect.estimation.score.basis import UNIT
 from fedeffect.estimation.score.estimands import BIAS, EXPECTED, PRODUCTS, ROWS, TOTALS
 from fedeffect.estimation.score.fixed import ONE
 from fedeffect.estimation.score.moments import Moments
+from fedeffect.estimation.score.scores import BIAS_TERMS
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
@@ -38,6 +38,7 @@ _AS_SUMMED = (
     "off_basis",
     "proxies",
     "knockouts",
+    "bias",
 )
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
 """An effect is a vector of totals, and a matrix of their products and expected products."""

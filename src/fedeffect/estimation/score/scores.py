@@ -6,7 +6,7 @@ Arm a's score is m_a(x) + 1{T = a} residual / e_a(x). An estimator is a way to g
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -17,6 +17,8 @@ from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats, log
 from fedeffect.exact.rows import choose
 from fedeffect.study.conditions import Mask
+
+BIAS_TERMS = 1
 
 
 @dataclass(frozen=True)
@@ -29,7 +31,9 @@ class Response:
         Floats  # (2, n): of the residual; for a continuous outcome, in units of the arm's mean `squared`
     )
     squared: Floats  # has mean E((Y - m_T)^2 | x, T)
-    bias: Floats  # (terms, n): signed allowances for the bias that the models leave in the effect's score
+    bias: (
+        Floats  # (terms, n): allowances for what the row cannot show: an arm that is closed, or weak proxies
+    )
 
 
 @dataclass(frozen=True)
@@ -43,41 +47,6 @@ class Scores:
 
 
 Scorer = Callable[[Block], Scores]
-
-REMOVED, ALLOWED = 2.0, 1.5
-"""The bias is usually from 1 to 3 times what the probe measures. So the score loses `REMOVED` times that, and
-the interval allows `ALLOWED` times it either way."""
-
-
-@dataclass(frozen=True)
-class Remedy:
-    """Takes the measured bias out of a response, and puts in what the interval must still allow for.
-
-    Adding the outcome model's estimated error to it lowers the effect's score by that error times the row's
-    weight, whose mean is the product of the two models' errors.
-    """
-
-    remainder: nuisance.Remainder
-    signed: Floats  # 1 / e for the treated, and -1 / (1 - e) for controls
-    standing: Floats  # how many patients a row stands for, once those whose outcome was lost count as none
-
-    @classmethod
-    def of(cls, remainder: nuisance.Remainder, inverse: Floats, treated: Mask, standing: Floats) -> "Remedy":
-        return cls(remainder, in_own_arm(inverse, treated) * (2 * treated - 1), standing)
-
-    def __call__(self, response: Response, share: Floats | float = 1.0, *, removing: bool = True) -> Response:
-        """`share` is the response's error as a multiple of the outcome model's."""
-        error, removed = self.remainder.error * share, REMOVED * removing
-        seen = error * self.standing
-        bias = np.array(
-            [(ALLOWED + REMOVED - removed) * self.signed * seen, self.remainder.overlooked * share]
-        )
-        return replace(
-            response,
-            means=response.means + removed * error,
-            residual=response.residual - removed * seen,
-            bias=bias,
-        )
 
 
 def in_own_arm(pair: Floats, treated: Mask) -> Floats:
@@ -100,7 +69,7 @@ def inverse_propensities(propensity: Floats, census: Census) -> Floats:
 
 
 def no_bias(rows: int) -> Floats:
-    return np.broadcast_to(0.0, (nuisance.BIAS_TERMS, rows))
+    return np.broadcast_to(0.0, (BIAS_TERMS, rows))
 
 
 def observed_response(
@@ -146,20 +115,15 @@ def plain_response(
 
 def plain_scorer(cohort: EncodedCohort, predictor: nuisance.Predictor, survey: Survey) -> Scorer:
     """For a binary or continuous outcome, with no hidden confounding."""
-    gauge = nuisance.gauge(cohort, predictor)
 
     def score(block: Block) -> Scores:
-        rows = block.labelled(cohort.models)
-        predictions = predictor.predict(rows)
+        predictions = predictor.predict(block.labelled(cohort.models))
         (plain, chance), propensity = (
             plain_response(block, predictions, cohort),
             predictions.means["treatment"],
         )
         inverse = inverse_propensities(propensity, cohort.census)
         standing = block.known / in_own_arm(chance, block.treated)
-        remedy = Remedy.of(gauge.remainder(rows, predictions.means), inverse, block.treated, standing)
-        return Scores(
-            propensity, inverse, remedy(plain), control_responses(block, predictions, survey), standing, plain
-        )
+        return Scores(propensity, inverse, plain, control_responses(block, predictions, survey), standing)
 
     return score

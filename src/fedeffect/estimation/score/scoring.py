@@ -47,6 +47,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     if gridded:
         parts = [first_rows[start] for start in sorted(first_rows)]
         sums["off_basis"] = off_basis.measure(request, parts, survey.levelled)
+    sums["bias"] = nuisance.remaining_bias(cohort, predictor)
     sums["knockouts"] = knockout.measure(request, cohort, predictor)
     if proximal:
         sums["proxies"] = proximal.evidence

@@ -9,10 +9,10 @@ from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.methods import LACKING_COLUMNS, NOISE
-from fedeffect.estimation.nuisance import BIAS_TERMS
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import knockout, legacy, off_basis
 from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
+from fedeffect.estimation.score.scores import BIAS_TERMS
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
@@ -47,6 +47,8 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     size, grids = request.basis.size, len(off_basis.grids(request))
     noisy: layout.Shapes = {
         "effects": ("float64", (len(request.effects), BIAS.stop)),
+        "bias": ("float64", (2,)),  # as `nuisance.remaining_bias` gives it
+        "vectors": ("float64", (2 + BIAS_TERMS, size)),  # psi times 1, G and each bias term
         "sensitivity": ("float64", (4,)),  # sigma^2 and nu^2, and the variance of each
         "crossed": ("float64", (2, len(request.question.subgroups), size)),  # as in `BasisSums`
         "count_noise": ("float64", (2,)),  # its variance in an arm's events, and in a standardised difference
@@ -58,7 +60,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     }
     return {
         **(lacking if LACKING_COLUMNS.applies(request.method) else {}),
-        **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects))),
+        **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects), size)),
         **({"off_basis": ("float64", (grids, 2))} if grids else {}),
         "released": ("uint8", (len(parts(request)),)),
         "rows": ("int64", (2,)),
@@ -67,7 +69,6 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "unknown": ("int64", (2,)),
         "reached": ("int64", (2,)),
         "odd": ("uint8", (len(request.encoding.described) + 1,)),
-        "vectors": ("float64", (2 + BIAS_TERMS, size)),  # psi times 1, G and each bias term
         "matrices": ("float64", (2, size * (size + 1) // 2)),  # upper triangles of A and C
         "regressions": ("float64", (2, (size + 1) * (size + 2) // 2 * request.basis.by_arm)),
         "levelled": ("uint8", (size,)),
@@ -99,6 +100,7 @@ def check(request: ScoreRequest, summary: Message) -> None:
         layout.check_range(summary, name, low, high)
     if "knockouts" in arrays:
         layout.check_range(summary, "knockouts", -1e6, 1e6)
+        layout.check_range(summary, "bias", -1e6, 1e6)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
     layout.require((arrays["support"][8:] < len(arrays["odd"])).all(), "it names a column that is not there")

@@ -21,7 +21,6 @@ from fedeffect.estimation.request import CURVE_POINTS
 from fedeffect.estimation.score import hazards
 from fedeffect.estimation.score.hazards import CELLS, Hazard
 from fedeffect.estimation.score.scores import (
-    Remedy,
     Response,
     Scorer,
     Scores,
@@ -44,19 +43,14 @@ Hazards = dict[Ending, Hazard]
 
 def survival_scorer(cohort: EncodedCohort, predictor: nuisance.Predictor, survey: Survey) -> Scorer:
     fitted, most_weight = _fit(predictor, cohort), 1 / least_chance(cohort.rows)
-    gauge = nuisance.gauge(cohort, predictor)
 
     def score(block: Block) -> Scores:
-        rows = block.labelled(cohort.models)
-        predictions = predictor.predict(rows)
+        predictions = predictor.predict(block.labelled(cohort.models))
         course = _course(block, _indices(predictions), fitted, most_weight)
         propensity = predictions.means["treatment"]
         inverse = inverse_propensities(propensity, cohort.census)
-        remedy = Remedy.of(gauge.remainder(rows, predictions.means), inverse, block.treated, course.standing)
-        plain, horizon = _responses(block, course), f"curve {CURVE_POINTS - 1}"
-        responses = {name: remedy(*pair) for name, pair in plain.items()}
-        others = responses | control_responses(block, predictions, survey)
-        return Scores(propensity, inverse, responses[horizon], others, course.standing, plain[horizon][0])
+        others = _responses(block, course) | control_responses(block, predictions, survey)
+        return Scores(propensity, inverse, others[f"curve {CURVE_POINTS - 1}"], others, course.standing)
 
     return score
 
@@ -153,24 +147,24 @@ def _course(block: Block, indices: Floats, fitted: list[Hazards], most_weight: f
     return _Course(events, exits, weight * (block.ending <= Ending.COMPETING), weight, earlier, during)
 
 
-def _responses(block: Block, course: _Course) -> dict[str, tuple[Response, Floats | float]]:
-    """Each with its error as a multiple of that in the risk by the horizon."""
+def _responses(block: Block, course: _Course) -> dict[str, Response]:
     had_event, cells = block.ending == Ending.EVENT, hazards.cells_of(block.outcome, block.known)
     risks = np.array([_running(arm) for arm in course.events])
     imputed = in_own_arm(course.events, block.treated) * (course.earlier + course.during / 2)
     pseudo = course.weight * (had_event & (cells <= _EDGES[1:, None])) + _running(imputed)
-    whole = np.maximum(total(risks[:, -1], 0), 1e-12)
-    responses: dict[str, tuple[Response, Floats | float]] = {}
+    responses = {}
     for point in range(CURVE_POINTS):
         means = risks[:, point]
         own = in_own_arm(means, block.treated)
         squared = pseudo[point] * (1 - 2 * own) + own * own
-        response = Response(means, pseudo[point] - own, means * (1 - means), squared, no_bias(len(own)))
-        responses[f"curve {point}"] = response, (means[0] + means[1]) / whole
+        residual = pseudo[point] - own
+        responses[f"curve {point}"] = Response(
+            means, residual, means * (1 - means), squared, no_bias(len(own))
+        )
     lost = _time_lost(block, course, course.events, had_event * course.weight)
     gone = _time_lost(block, course, course.exits, course.weight)
     free = Response(1 - gone.means, -gone.residual, gone.variance, gone.squared, gone.bias)
-    return responses | {"restricted mean": (free, -0.5), "time lost": (lost, 0.5)}
+    return responses | {"restricted mean": free, "time lost": lost}
 
 
 def _time_lost(block: Block, course: _Course, chances: Floats, weight: Floats) -> Response:
