@@ -108,10 +108,10 @@ def test_sums_are_exact_whatever_the_sizes(pairs):
     assert product(left[None], right[None], 2048)[0, 0] == expected
 
 
-def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedeffect.estimation.nuisance.plan.FIT_ROWS", 100_000)  # a fit keeps its rows
+def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
+    """Once it has as many as the models are fitted on."""
     request, peaks = run(wards(3000), **RICH | {"features": 4}).request, []
-    for rows in (150_000, 600_000):
+    for rows in (800_000, 2_400_000):
         columns = ward(rows, 0)
         table = MemoryTable.of(
             {name: columns[name] for name in ("age", "lab", "diabetes", "treated", "days")}
