@@ -279,6 +279,16 @@ def test_thousands_of_codes_are_adjusted_for(codes):
     assert estimate.effect.high - estimate.effect.low < 0.04
 
 
+def test_codes_with_leading_zeros_at_one_site_are_codes_at_all():
+    sites = {f"site_{at}": diagnosed(200, 8000, at) for at in range(3)}
+    for site, columns in sites.items():
+        codes = [int(code[1:]) for code in columns["diagnosis"]]
+        columns["diagnosis"] = np.array([f"{code:05}" for code in codes] if site == "site_2" else codes)
+    estimate = run(sites, **BINARY, covariates=["diagnosis"], features=None).estimate
+    assert not refused(estimate)
+    assert estimate.effect.estimate == pytest.approx(0, abs=0.02)
+
+
 def test_numbers_that_are_codes_are_refused_with_the_remedy():
     columns = diagnosed(200, 8000, 0)
     columns["diagnosis"] = np.array([float(code[1:]) for code in columns["diagnosis"]])

@@ -59,7 +59,7 @@ def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
     for place, site in enumerate(sites):
         unnamed = site.filled - sum(site.levels.get(level, 0) for level in column.levels)
         most = max(0.2 * site.patients, 100) if place else max(0.03 * site.patients, 33)
-        if site.kind == Kind.TEXT and unnamed > most:
+        if (site.kind == Kind.TEXT or len({*site.cuts}) > FEW_VALUES) and unnamed > most:
             return True
     return len(column.levels) > _MOST_UNCROWDED
 
@@ -86,7 +86,9 @@ def _column(name: str, sites: Sequence[Description]) -> Number | Category:
     votes = Counter(site.kind for site in sites)
     blanks = any(site.blanks for site in sites)
     worded = any(site.kind == Kind.TEXT and site.levels for site in sites) and not votes[Kind.NUMBER]
-    if worded or (votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]):
+    # A leading zero makes a code text at one site, and shows that it is no measurement at the others.
+    padded = any(level.isdigit() and level[0] == "0" != level for site in sites for level in site.levels)
+    if worded or padded or (votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]):
         return _text(name, [site for site in sites if site.levels], blanks)
     if votes[Kind.FLAG] > votes[Kind.NUMBER]:
         return Category(name, ("0", "1"), bool(votes[Kind.NUMBER] or votes[Kind.TEXT]), blanks, expected=2)
