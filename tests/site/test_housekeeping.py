@@ -22,7 +22,7 @@ def test_working_files_go_oldest_first(tmp_path):
     studies = ("middle", "../../old", "new")
     folders = [workspaces.lend(study, "v1", Resources(), lambda: True).folder for study in studies]
     for time, folder in zip((1, 0, 2), folders, strict=True):
-        assert folder.resolve().is_relative_to(tmp_path / "work" / "v1")
+        assert folder.resolve().is_relative_to(tmp_path / "work")
         (folder / "codes").write_bytes(bytes(1000))
         os.utime(folder, (time, time))
     workspaces.shrink(2500)

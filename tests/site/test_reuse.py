@@ -1,4 +1,4 @@
-"""Studies that differ only in subgroups or modifiers share every round but Score."""
+"""Studies that differ only in subgroups or modifiers share every round but Score, and its fitted models."""
 
 from fedeffect import estimation
 from tests.site.harness import Hospital, patients, question
@@ -10,6 +10,8 @@ def answer(request, *rest):
     print("computed", request.meta["step"], file=sys.stderr, flush=True)
     return real(request, *rest)
 e.answer = answer
+fit = e.nuisance.correct
+e.nuisance.correct = lambda *given: print("computed models", file=sys.stderr, flush=True) or fit(*given)
 """
 NEAR_REPEAT = question(subgroups={"old": "age > 60"}, modifiers=("lab",))
 
@@ -31,7 +33,7 @@ async def answers(folder, *questions):
 async def test_a_near_repeat_computes_only_its_scores_and_sends_the_same_bytes(tmp_path):
     cold, every_round = await answers(tmp_path / "cold", NEAR_REPEAT)
     warm, computed = await answers(tmp_path / "warm", question(), NEAR_REPEAT)
-    assert {"profile", "map", "fit", "score"} <= set(every_round)
+    assert {"profile", "map", "fit", "score", "models"} <= set(every_round)
     assert (warm, computed) == (cold, ["score"])
 
 

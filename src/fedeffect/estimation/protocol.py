@@ -8,6 +8,7 @@ from typing import Literal
 from msgspec import Struct
 from numpy.typing import ArrayLike
 
+from fedeffect.estimation.reuse import Memo
 from fedeffect.exact.message import Message
 
 
@@ -44,13 +45,15 @@ class Workspace:
     folder: Path
     """Kept between the rounds of one study on one snapshot, but may be found empty at any round.
 
-    Its files are not synced, so it must not be lent again after a restart.
+    Its files are not synced, so each must be written and read through `checked`.
     """
     threads: int = 1
     checkpoint: Callable[[], None] = lambda: None
     """Called between blocks of rows. It raises if the work is no longer wanted."""
     common: Path | None = None
     """Like `folder`, but for every study of the snapshot, and perhaps lent to two at once."""
+    memo: Memo = field(default_factory=Memo)
+    """For every study of the snapshot too, but in memory."""
 
 
 @dataclass(frozen=True)

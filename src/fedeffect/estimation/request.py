@@ -54,10 +54,12 @@ def essence(request: Message) -> str | None:
     Studies that differ only in those two share their Profile, Map and Fit answers. Conventions can only
     turn an answer into a refusal, and Score checks them again.
     """
-    header = header_of(request)
-    if header.step not in ("profile", "map", "fit"):
-        return None
-    question = msgspec.structs.replace(header.question, subgroups={}, modifiers=())
+    return core_of(request) if header_of(request).step in ("profile", "map", "fit") else None
+
+
+def core_of(request: Message) -> str:
+    """A hash of all in a request that the cohort's rows and the models depend on."""
+    question = msgspec.structs.replace(question_of(request), subgroups={}, modifiers=())
     meta = {
         **request.meta,
         "question": msgspec.to_builtins(question),

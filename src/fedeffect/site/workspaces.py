@@ -7,13 +7,18 @@ from, so they cannot be read for another version, and are deleted with it.
 import os
 import shutil
 import time
+from collections import defaultdict
 from collections.abc import Callable, Collection
+from importlib import metadata
 from pathlib import Path
 
 from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.reuse import Memo
 from fedeffect.exact.message import sha256
 from fedeffect.site.memory import MB, private_bytes
 from fedeffect.site.policy import Resources
+
+RELEASE = metadata.version("fedeffect")
 
 _COMMON = "common"
 _LOOK_EVERY_S = 0.005
@@ -35,11 +40,15 @@ def memory_share(resources: Resources) -> float:
 
 class Workspaces:
     def __init__(self, folder: Path) -> None:
-        """Working files are never synced, so those of an earlier run may have lost pages to a power cut."""
+        """Working files outlive a restart, as their checksums show any page that a power cut lost.
+
+        Another release may compute them otherwise, so each release has folders of its own.
+        """
         self._folder = folder
+        self._memos: defaultdict[str, Memo] = defaultdict(Memo)
         folder.mkdir(exist_ok=True)
-        for earlier in folder.glob("*/*"):
-            shutil.rmtree(earlier)
+        for unfinished in folder.glob("*/*/tmp*"):
+            shutil.rmtree(unfinished)
 
     def lend(self, study: str, version: str, resources: Resources, wanted: Callable[[], bool]) -> Workspace:
         due_at = 0.0
@@ -54,10 +63,15 @@ class Workspaces:
                 raise MemoryError
             due_at = now + _LOOK_EVERY_S
 
-        folder = self._folder / version / _name(study)
+        folder = self._folder / _of_release(version) / _name(study)
         folder.mkdir(parents=True, exist_ok=True)
         folder.touch()
-        return Workspace(folder, threads(resources), checkpoint, folder.with_name(_COMMON))
+        common = folder.with_name(_COMMON)
+        return Workspace(folder, threads(resources), checkpoint, common, self._memos[version])
+
+    def free_memory(self) -> None:
+        for memo in self._memos.values():
+            memo.clear()
 
     def drop(self, study: str) -> None:
         for folder in self._folder.glob(f"*/{_name(study)}"):
@@ -69,8 +83,10 @@ class Workspaces:
             shutil.rmtree(file.parent, ignore_errors=True)
 
     def keep_versions(self, versions: Collection[str]) -> None:
+        for version in self._memos.keys() - versions:
+            del self._memos[version]
         for folder in self._folder.iterdir():
-            if folder.name not in versions:
+            if folder.name not in map(_of_release, versions):
                 shutil.rmtree(folder)
 
     def shrink(self, limit_bytes: int, in_use: Collection[str] = ()) -> None:
@@ -89,6 +105,10 @@ class Workspaces:
                 return
             shutil.rmtree(folder)
             used -= sizes[folder]
+
+
+def _of_release(version: str) -> str:
+    return f"{version}-{RELEASE}"
 
 
 def _name(study: str) -> str:

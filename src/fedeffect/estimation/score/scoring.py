@@ -1,22 +1,33 @@
 """A site's part in the Score round: one pass in which every cohort row is scored and summed."""
 
+from collections.abc import Callable
+from typing import TypeVar
+
 import numpy as np
 
 from fedeffect.estimation import blocks, nuisance
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
 from fedeffect.estimation.proximal.score import ProximalScorer
-from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.request import ScoreRequest, core_of
 from fedeffect.estimation.score import barred, checks, estimands, knockout, off_basis, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
 from fedeffect.estimation.score.survival import survival_scorer
 
+T = TypeVar("T")
+
 
 def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
     survey, survival = take_survey(request, cohort, limits, workspace), bool(request.times)
-    predictor = nuisance.correct(request.message, cohort)
+    core = core_of(request.message), limits, cohort.miscoded
+
+    def recall(name: str, make: Callable[[], T]) -> T:
+        """For what depends on no subgroup or modifier."""
+        return workspace.memo.recall((name, core), make)
+
+    predictor = recall("models", lambda: nuisance.correct(request.message, cohort))
     proximal = ProximalScorer(request, cohort, predictor, limits) if request.question.proxies else None
     scorer = proximal or (survival_scorer if survival else plain_scorer)(cohort, predictor, survey)
     gridded, first_rows = bool(off_basis.grids(request)), dict[int, off_basis.Scored]()
@@ -47,8 +58,8 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     if gridded:
         parts = [first_rows[start] for start in sorted(first_rows)]
         sums["off_basis"] = off_basis.measure(request, parts, survey.levelled)
-    sums["bias"] = nuisance.remaining_bias(cohort, predictor)
-    sums["knockouts"] = knockout.measure(request, cohort, predictor)
+    sums["bias"] = recall("bias", lambda: nuisance.remaining_bias(cohort, predictor))
+    sums["knockouts"] = recall(f"gaps {request.gaps}", lambda: knockout.measure(request, cohort, predictor))
     if proximal:
         sums["proxies"] = proximal.evidence
     return release.draft(request, cohort, survey, sums, limits)
