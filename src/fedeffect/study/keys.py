@@ -1,14 +1,60 @@
 """The hashes that put a table's rows in their canonical order."""
 
-from collections.abc import Iterable
+import functools
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from fedeffect.exact.random import GOLDEN, Keys, hash64, mix
 from fedeffect.study.table import Labels, Values, fold
+
+_IN_CACHE = 1 << 15  # rows
+_POWERS = 10 ** np.arange(17)
+_KEPT_BYTES = np.array([(1 << 8 * n) - 1 for n in range(9)], np.uint64)
+
+
+def identifier_hashes(cells: Any) -> Keys:
+    """`text_hashes` of whole numbers or strings. Numbers are spelt here, three times as fast as by Arrow."""
+    numbers = cells.to_numpy() if pa.types.is_integer(cells.type) else np.zeros(0)
+    if len(numbers) and numbers.min() >= 0 and int(numbers.max()) < 10**16:
+        starts = range(0, len(numbers), _IN_CACHE)
+        return np.concatenate([_hashes(_spelt(numbers[at : at + _IN_CACHE])) for at in starts])
+    return text_hashes(cells.cast(pa.string()))
+
+
+@functools.cache
+def _four_digits() -> Keys:
+    digits = np.arange(10_000)[:, None] // _POWERS[3::-1] % 10 + ord("0")
+    return digits.astype(np.uint8).view("<u4").ravel().astype(np.uint64)
+
+
+def _spelt(numbers: NDArray[Any]) -> list[Keys]:
+    """Their decimal digits, eight to a word, padded with zero bytes."""
+    numbers = numbers.astype(np.int64, copy=False)
+    fewest, most = (len(str(end)) for end in (numbers.min(), numbers.max()))
+    lengths = fewest + sum((numbers >= power).view(np.int8) for power in _POWERS[fewest:most])
+    rest, words = numbers * _POWERS.take(16 - lengths), []
+    for start in range(0, most, 8):
+        halves = []
+        for power in _POWERS[12 - start], _POWERS[8 - start]:
+            halves.append(_four_digits().take(leading := rest // power, mode="wrap"))
+            rest -= leading * power
+        words.append(
+            (halves[0] | halves[1] << np.uint64(32)) & _KEPT_BYTES.take(lengths - start, mode="clip")
+        )
+    return words
+
+
+def _hashes(words: Sequence[Keys]) -> Keys:
+    hashes = np.zeros(len(words[0]), np.uint64)
+    for word in words:
+        mixed = mix(hashes ^ word, int(GOLDEN))
+        hashes = mixed if word.all() else np.where(word != 0, mixed, hashes)
+    return hashes
 
 
 def text_hashes(texts: Any) -> Keys:
@@ -17,10 +63,10 @@ def text_hashes(texts: Any) -> Keys:
         return np.zeros(0, np.uint64)
     width = 8 * (pc.max(pc.binary_length(texts)).as_py() // 8 + 1)
     padded = pc.ascii_rpad(texts, width, "\0").buffers()[2]
-    hashes = np.zeros(len(texts), np.uint64)
-    for word in np.frombuffer(padded, "<u8", len(texts) * width // 8).reshape(len(texts), -1).T:
-        hashes = np.where(word != 0, mix(hashes ^ word, int(GOLDEN)), hashes)
-    return hashes
+    words = np.frombuffer(padded, "<u8", len(texts) * width // 8).reshape(len(texts), -1)
+    return np.concatenate(
+        [_hashes(list(words[at : at + _IN_CACHE].T)) for at in range(0, len(texts), _IN_CACHE)]
+    )
 
 
 def fold_texts(texts: Any) -> Any:

@@ -60,10 +60,10 @@ def to_precision(numbers: ArrayLike) -> NDArray[np.floating]:
     """
     given = np.asarray(numbers)
     with np.errstate(over="ignore"):
-        single = given.astype(np.float32) + np.float32(0)
-    large = np.abs(single) >= 2**24
-    if not large.any():
+        single = given.astype(np.float32, copy=False) + np.float32(0)
+    if np.fmin.reduce(single, None, initial=0) > -(2**24) and np.fmax.reduce(single, None, initial=0) < 2**24:
         return single
+    large = np.abs(single) >= 2**24
     return np.where(np.isinf(given), np.nan, np.where(large, given.astype(np.float64), single))
 
 

@@ -1,9 +1,11 @@
 """Rows that repeat a person under any usual identifier are one patient's."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from fedeffect.site.tables.source import TableError
+from fedeffect.study.keys import identifier_hashes, text_hashes
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 ROWS = np.arange(300)
@@ -12,6 +14,15 @@ PEOPLE = ROWS // 3 + 1000
 
 def table_of(tmp_path, columns, **settings):
     return snapshot_of(write_parquet(tmp_path / "t.parquet", {"age": ROWS % 90} | columns), **settings)
+
+
+@pytest.mark.parametrize("fewest", [1, 8, 9, 16])
+@pytest.mark.parametrize("more", [0, 1, 15])
+def test_a_whole_number_is_the_patient_of_its_digits(fewest, more):
+    ends = 10 ** np.arange(fewest - 1, min(fewest + more, 18) + 1)
+    some = np.random.default_rng(0).integers(ends[:-1], ends[1:], (50, len(ends) - 1)).ravel()
+    for numbers in (np.r_[some, ends[:-1], ends[1:] - 1], np.r_[some, 0], -some, np.int8([0, 7, 127])):
+        assert np.array_equal(identifier_hashes(pa.array(numbers)), text_hashes(pa.array(map(str, numbers))))
 
 
 def patients(table):

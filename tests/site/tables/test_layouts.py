@@ -13,7 +13,7 @@ from fedeffect.estimation.cohort.flags import Flags
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.site.database import Database
 from fedeffect.site.pins import Pins, token
-from fedeffect.site.tables import ordering, readers, spill
+from fedeffect.site.tables import ordering, permutation, readers, spill
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tables.source import Source, TableError
 from fedeffect.study.memory import MemoryTable
@@ -77,6 +77,7 @@ def test_columns_that_outgrow_their_type_midway_keep_every_value(tmp_path, monke
     monkeypatch.setattr(readers, "_PIECE_ROWS_OF_TEXT", 37)
     monkeypatch.setattr(spill, "_BLOCK_ROWS", 64)
     monkeypatch.setattr(ordering, "RUN_ROWS", 300)
+    monkeypatch.setattr(permutation, "TILE_ROWS", 3)
     random, rows = np.random.default_rng(3), 1_003
     columns = {f"flag {index}": random.random(rows) < 0.05 for index in range(19)}
     for index, late in enumerate([np.nan, 2, 127, 128, -1, 0.5, 257, 2.0**40]):
@@ -92,7 +93,7 @@ def test_columns_that_outgrow_their_type_midway_keep_every_value(tmp_path, monke
 
 def test_keys_that_differ_only_in_their_last_bits_are_still_sorted():
     keys = np.uint64(2**63) + np.random.default_rng(0).integers(3000, size=1000).astype(np.uint64)
-    assert np.array_equal(ordering._ranking(keys), np.argsort(keys, kind="stable"))
+    assert np.array_equal(permutation.ranking(keys), np.argsort(keys, kind="stable"))
 
 
 def test_rows_with_no_value_are_dropped_from_every_column(tmp_path, monkeypatch):

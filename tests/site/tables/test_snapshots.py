@@ -9,7 +9,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from fedeffect.site.tables import ordering
+from fedeffect.site.tables import ordering, permutation
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tables.source import Source, TableError, find_sources
 from fedeffect.study.conditions import ColumnMismatch
@@ -54,6 +54,8 @@ def clean(tmp_path):
 @pytest.mark.parametrize("rows", [0, 1, 70_000])
 def test_the_order_on_disk_is_the_order_in_memory(tmp_path, monkeypatch, identifiers, rows):
     monkeypatch.setattr(ordering, "RUN_ROWS", 9000)
+    monkeypatch.setattr(ordering, "PART_ROWS", 30_000)
+    monkeypatch.setattr(permutation, "TILE_ROWS", 2000)
     columns = patients(rows, identifiers)
     shuffled = {name: values[np.random.default_rng(2).permutation(rows)] for name, values in columns.items()}
     snapshot = snapshot_of(write_parquet(tmp_path / "t.parquet", shuffled, row_group_size=5000))

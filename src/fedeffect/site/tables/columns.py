@@ -2,6 +2,7 @@
 
 import errno
 import os
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -47,7 +48,7 @@ def widen(numbers: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     return wide
 
 
-def write_at(path: Path, pieces: list[tuple[int, NDArray[Any]]]) -> None:
+def write_at(path: Path, pieces: Iterable[tuple[int, NDArray[Any]]]) -> None:
     """Write each array at its row."""
     with path.open("r+b", buffering=0) as file:
         for row, values in pieces:

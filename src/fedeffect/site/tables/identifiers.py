@@ -7,10 +7,9 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pyarrow as pa
 
 from fedeffect.site.tables.source import TableError
-from fedeffect.study.keys import text_hashes
+from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import IDENTIFIER
 
 _PERSON = "patient|pat|pt|person|subject|subj|participant|member|beneficiary|bene|individual"
@@ -57,7 +56,7 @@ class Candidate:
         if cells.null_count and self.first_blank is None:
             self.first_blank = self.rows + cells.is_null().index(True).as_py() + 1
         with self.path.open("ab") as file:
-            file.write(text_hashes(cells.drop_null().cast(pa.string())).data)
+            file.write(identifier_hashes(cells.drop_null()).data)
         self.rows += len(cells)
 
     def count(self) -> tuple[int, int]:

@@ -1,7 +1,6 @@
-"""Sorts spilled columns into the canonical row order, in memory that does not grow with the rows.
+"""Sorts spilled columns into the canonical row order, in bounded memory.
 
-Keys are uniform hashes, so their leading bits cut the table into buckets of about equal size. One pass
-deals rows into buckets, and a second sorts each bucket.
+A table that is too long to hold a column of is first dealt into parts, by its keys' leading bits.
 """
 
 import itertools
@@ -15,63 +14,58 @@ from numpy.typing import NDArray
 
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import Column, put_in_place, write_at
+from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking
 from fedeffect.study.keys import content_hashes, separate_twins
 
 KEYS = Column("keys", "uint64")
 RUN_ROWS = 1 << 19
+PART_ROWS = 1 << 23
+"""Sorting a part takes 14 bytes for each of its rows, or 22 with doubles: journal/cold-path.md."""
 _DEALT_BYTES = 32
 """Of each row at a time. Dealing makes copies, which then need little room and reuse the same memory."""
-
-Span = tuple[int, int]
-
-
-def _ranking(keys: Keys) -> NDArray[np.intp]:
-    """A stable argsort. Sorting values is much quicker, so each key carries its position in its last bits."""
-    last_bits = np.uint64((1 << len(keys).bit_length()) - 1)
-    tagged = keys & ~last_bits | np.arange(len(keys), dtype=np.uint64)
-    tagged.sort()
-    order = (tagged & last_bits).astype(np.intp)
-    ranked = keys.take(order)
-    if (ranked[1:] < ranked[:-1]).any():  # two keys differ only in those bits
-        return order.take(np.argsort(ranked, kind="stable"))
-    return order
 
 
 class Sorter:
     def __init__(self, folder: Path, columns: Mapping[str, Column], rows: int, pool: Executor) -> None:
         self.folder, self.rows, self.pool = folder, rows, pool
-        self._columns = columns
+        self._columns, self._parts = columns, -(-rows // PART_ROWS)
         self._stored = [*{column.file: column for column in columns.values()}.values(), KEYS]
 
     def sort_by_identifier(self) -> None:
-        list(self.pool.map(self._sort_bucket, self._deal()))
+        list(self.pool.map(self._order_ties, self._sort()))
 
     def sort_by_content(self) -> None:
         list(self.pool.map(self._store_content, self._runs()))
-        if any(list(self.pool.map(self._number_twins, self._deal()))):
+        if tied := self._sort():
+            list(self.pool.map(self._number_twins, tied))
             self.sort_by_identifier()
 
-    def _sort_bucket(self, span: Span) -> None:
-        keys = KEYS.load(self.folder, *span)
-        order = _ranking(keys)
-        ranked = keys.take(order)
-        if (repeats := ranked[1:] == ranked[:-1]).any():  # one patient's rows are ordered by their content
-            tied = np.flatnonzero(np.r_[repeats, False] | np.r_[False, repeats])
-            patient, rows = np.r_[0, np.cumsum(~repeats)][tied], order[tied]
-            by_content = _ranking(self._content(span, rows))
-            order[tied] = rows[by_content][_ranking(patient[by_content].astype(np.uint64) << 32)]
-        self._reorder(span, order)
+    def _sort(self) -> list[Span]:
+        """By key. Gives spans of about a run, which hold any rows that share a key, and part none of them."""
+        parts, tied = self._deal(), list[Span]()
+        for part in (part for part in parts if part[1] > part[0]):
+            permutation = Permutation(self.folder, KEYS, part, len(parts), self.pool)
+            permutation.apply(self._stored[:-1])
+            if permutation.has_ties:
+                runs = itertools.groupby(permutation.groups, lambda group: group[0] // RUN_ROWS)
+                tied += itertools.pairwise([*(next(groups)[0] for _, groups in runs), part[1]])
+        return tied
 
-    def _number_twins(self, span: Span) -> bool:
-        """Sort a bucket of content hashes, and say whether any had to be changed."""
-        self._reorder(span, _ranking(KEYS.load(self.folder, *span)))
-        ranked = KEYS.load(self.folder, *span)
-        separated = separate_twins(ranked)
-        write_at(self.folder / KEYS.file, [(span[0], separated)])
-        return not np.array_equal(ranked, separated)
+    def _order_ties(self, span: Span) -> None:
+        """One patient's rows are ordered by their content."""
+        keys = KEYS.load(self.folder, *span)
+        if (repeats := keys[1:] == keys[:-1]).any():
+            order, tied = np.arange(len(keys)), np.flatnonzero(np.r_[repeats, False] | np.r_[False, repeats])
+            patient, by_content = np.r_[0, np.cumsum(~repeats)][tied], ranking(self._content(span, tied))
+            order[tied] = tied[by_content][ranking(patient[by_content].astype(np.uint64) << 32)]
+            for column in self._stored[:-1]:
+                write_at(self.folder / column.file, [(span[0], column.load(self.folder, *span).take(order))])
+
+    def _number_twins(self, span: Span) -> None:
+        write_at(self.folder / KEYS.file, [(span[0], separate_twins(KEYS.load(self.folder, *span)))])
 
     def _runs(self) -> list[Span]:
-        return [(start, min(start + RUN_ROWS, self.rows)) for start in range(0, self.rows, RUN_ROWS)]
+        return pieces(0, self.rows, RUN_ROWS)
 
     @cached_property
     def _byte_hashes(self) -> dict[str, Keys]:
@@ -99,16 +93,15 @@ class Sorter:
     def _store_content(self, span: Span) -> None:
         write_at(self.folder / KEYS.file, [(span[0], self._content(span))])
 
-    def _buckets(self, span: Span) -> NDArray[np.uint16]:
-        leading = KEYS.load(self.folder, *span) >> np.uint64(32)
-        return (leading * np.uint64(len(self._runs())) >> np.uint64(32)).astype(np.uint16)
+    def _buckets(self, span: Span) -> NDArray[np.unsignedinteger]:
+        return bucket_of(KEYS.load(self.folder, *span), self._parts)
 
     def _deal(self) -> list[Span]:
-        """Move every row into its bucket, and return the buckets' spans."""
+        """Move every row into its part, and return the parts' spans."""
+        if self._parts <= 1:
+            return [(0, self.rows)]
         runs = self._runs()
-        if len(runs) <= 1:
-            return runs
-        counts = np.array([np.bincount(self._buckets(run), minlength=len(runs)) for run in runs])
+        counts = np.array([np.bincount(self._buckets(run), minlength=self._parts) for run in runs])
         edges = np.r_[0, counts.sum(0).cumsum()]
         targets = edges[:-1] + counts.cumsum(0) - counts
         turns = np.cumsum([np.dtype(column.dtype).itemsize for column in self._stored]) // _DEALT_BYTES
@@ -128,12 +121,7 @@ class Sorter:
         slices = [slice(*ends) for ends in itertools.pairwise([0, *sizes.cumsum().tolist()])]
         for column in columns:
             dealt = column.load(self.folder, *run).take(order)
-            pieces = [(row, dealt[piece]) for row, piece in zip(rows.tolist(), slices, strict=True)]
-            write_at(self._dealt(column), pieces)
+            write_at(self._dealt(column), zip(rows.tolist(), (dealt[each] for each in slices), strict=True))
 
     def _dealt(self, column: Column) -> Path:
         return self.folder / f"{column.file}.dealt"
-
-    def _reorder(self, span: Span, order: NDArray[np.intp]) -> None:
-        for column in self._stored:
-            write_at(self.folder / column.file, [(span[0], column.load(self.folder, *span).take(order))])

@@ -24,6 +24,7 @@ from fedeffect.study.table import fold
 _PART_BYTES = 32 << 20
 _PIECE_ROWS = 1 << 19
 _PIECE_ROWS_OF_TEXT = 1 << 16  # a cell may be a long note
+_FEW_VALUES = 4096
 _TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
 
 
@@ -144,8 +145,8 @@ class _ParquetFile:
                 yield pa.repeat(self._constants[name], min(_PIECE_ROWS, rows - start))
         else:
             length = _PIECE_ROWS if name in self._numbers else _PIECE_ROWS_OF_TEXT
-            for batch in self._reader().iter_batches(length, columns=[name], use_threads=False):
-                yield batch.column(batch.schema.names.index(name))
+            batches = self._reader().iter_batches(length, columns=[name], use_threads=False)
+            yield from _joined(batch.column(batch.schema.names.index(name)) for batch in batches)
 
     def _reader(self) -> Any:
         """A reader serves one thread. By default it would hold about the whole file in memory."""
@@ -159,6 +160,25 @@ class _ParquetFile:
                 page_checksum_verification=True,
             )
         return self._threads.reader
+
+
+def _joined(pieces: Iterable[Any]) -> Iterator[Any]:
+    """Text is read in short pieces, and each has a fixed cost. Those with few values are put together."""
+    waiting: list[Any] = []
+    for piece in pieces:
+        waiting.append(piece)
+        is_small = pa.types.is_dictionary(piece.type) and len(piece.dictionary) <= _FEW_VALUES
+        if not is_small or sum(map(len, waiting)) >= _PIECE_ROWS:
+            yield from _as_one(waiting)
+            waiting = []
+    yield from _as_one(waiting)
+
+
+def _as_one(pieces: list[Any]) -> list[Any]:
+    """Each row group has its own dictionary, and together they could overflow narrow indices."""
+    return (
+        [pa.concat_arrays(pieces)] if len(pieces) > 1 and pieces[0].type.index_type == pa.int32() else pieces
+    )
 
 
 def _delta_encoded(metadata: Any, names: set[str]) -> set[str]:

@@ -91,6 +91,9 @@ class ColumnWriter:
             cells = cells.cast(pa.string()).cast(pa.float64())
         elif pa.types.is_boolean(cells.type) or pa.types.is_null(cells.type):
             cells = cells.cast(pa.int8())
+        if cells.null_count:  # Arrow would fill them in more slowly, and make doubles of small integers
+            is_single = cells.type.bit_width <= (32 if pa.types.is_floating(cells.type) else 16)
+            cells = cells.cast(pa.float32() if is_single else pa.float64(), safe=False).fill_null(np.nan)
         given = cells.to_numpy(zero_copy_only=False)
         if given.dtype.kind in "iu" and given.min() >= 0 and given.max() <= 127:
             return _narrowest(given.astype(np.int8, copy=False))
@@ -104,24 +107,25 @@ class ColumnWriter:
         return _narrowest(small)
 
     def _coded(self, cells: Any) -> NDArray[Any]:
+        """A dictionary's values that no row has must be null."""
         cells = cells.dictionary_encode()
-        indices = cells.indices.cast(pa.int32()).fill_null(len(cells.dictionary)).to_numpy()
-        used = np.flatnonzero(np.bincount(indices, minlength=len(cells.dictionary) + 1)[:-1])
-        codes = np.full(len(cells.dictionary) + 1, -1)
-        codes[used] = [
+        codes = [
             -1 if level is None else self._codes.setdefault(level, len(self._codes))
-            for level in cells.dictionary.take(used).to_pylist()
+            for level in cells.dictionary.to_pylist()
         ]
         if len(self._codes) > MAX_LEVELS:
             self.problem = f"has more than {MAX_LEVELS:,} different text values"
             self._codes.clear()
-        return codes.astype(np.int8 if len(self._codes) <= 127 else np.int16).take(indices)
+        table = np.array(codes, np.int64).astype(np.int8 if len(self._codes) <= 127 else np.int16)
+        return pa.array(table).take(cells.indices).fill_null(-1).to_numpy()
 
     def _rewrite(self, dtype: np.dtype[Any], recoding: NDArray[Any] | None = None) -> None:
         if self._rows:
             with (new := self._path.with_suffix(".new")).open("wb") as file:
                 for block in self.blocks():
-                    file.write((widen(block, dtype) if recoding is None else recoding.take(block)).data)
+                    file.write(
+                        (widen(block, dtype) if recoding is None else recoding.take(block, mode="wrap")).data
+                    )
             put_in_place(new, self._path)
         self._dtype = dtype
 
