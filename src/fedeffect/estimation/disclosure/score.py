@@ -46,7 +46,7 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
         events = noise.add(EVENTS, arrays["events"], 1.0, worth / 20)
         sent["events"], sent["count_noise"][0] = np.rint(events.values), events.variance[0]
     sent["attrition"], sent["unknown"], sent["reached"] = _losses(noise, request, exact, site, limits)
-    sent["histogram"] = _counts(noise, HISTOGRAM, arrays["histogram"], 1.0, limits)
+    sent["histogram"] = np.minimum(_counts(noise, HISTOGRAM, arrays["histogram"], 1.0, limits), site.total)
     sent["support"] = _support(noise, exact, site, limits)
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)

@@ -28,6 +28,23 @@ typedef struct {
     Size down, across;
 } Strided;
 
+/* The steps of program.py, in its order. */
+enum {
+    LOAD_NUMBER, LOAD_SHORT, LOAD_BYTE, ADD, SUBTRACT, MULTIPLY, DIVIDE, MULTIPLY_ADD, LESSER, GREATER, LESS, EQUAL,
+    SELECT, ROOT, POWER, EXPONENT, LOOK_UP, RUN_TOTAL, SUM, KEEP, KEEP_SHORT, OPS
+};
+
+typedef struct {
+    Size length, registers, constant_count, rows, sums;
+    const int32_t (*steps)[6];
+    const double *constants, *tables, *numbers;
+    const int16_t *shorts;
+    const uint8_t *bytes;
+    double *kept;
+    int16_t *kept_shorts;
+    int64_t *halves; /* (2, sums): each sum is 2**32 times the first, plus the second */
+} Program;
+
 typedef struct {
     Status (*features)(const FeatureMap *, const int16_t *codes, Size rows, int8_t *block);
     Status (*predict_codes)(const FeatureMap *, const int16_t *codes, Size rows, const int16_t *coefficients,
@@ -63,6 +80,7 @@ typedef struct {
     void (*layer_backward)(const float *weights, Size units, Size inputs, const float *errors, Size rows,
                            const float *mix, const float *sums, float *passed, float *pushes);
     void (*layer_products)(const float *left, Size lefts, const float *right, Size rights, Size rows, double *sums);
+    Status (*run_program)(const Program *, Size *too_large);
 } Kernels;
 
 extern const Kernels avx512_kernels, avx2_kernels, portable_kernels;

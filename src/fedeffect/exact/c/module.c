@@ -6,7 +6,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 6, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 7, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -186,6 +186,33 @@ FUNCTION(layer_products, "fur fkr duk!") {
     return DONE;
 }
 
+/* Whether a step is one that there is, and reads and writes only what there is. No program needs more registers
+ * than it has steps. */
+static int step_fits(const Call *call, const Program *program, const int32_t step[6]) {
+    const int32_t op = step[0], place = step[5];
+    if (op < 0 || op >= OPS || place < 0 || step[1] < 0 || step[1] >= program->length) return 0;
+    for (int k = 2; k < 5; k++)
+        if (step[k] < -program->constant_count || step[k] >= program->length) return 0;
+    if (op == LOOK_UP) {
+        const double size = step[3] < 0 ? program->constants[-1 - step[3]] : 0;
+        return size >= 1 && size <= SIZE('t') - place;
+    }
+    static const char axes[OPS] = {[LOAD_NUMBER] = 'n', [LOAD_SHORT] = 'h', [LOAD_BYTE] = 'b',
+                                   [SUM] = 's',         [KEEP] = 'k',       [KEEP_SHORT] = 'j'};
+    return !axes[op] || place < SIZE((int)axes[op]);
+}
+
+FUNCTION(run_program, "il6 dc dt dnr hhr Bbr dkr! hjr! q2s!") {
+    Program program = {SIZE('l'), 1,        SIZE('c'), SIZE('r'), SIZE('s'), ARRAY(0), ARRAY(1),
+                       ARRAY(2),  ARRAY(3), ARRAY(4),  ARRAY(5),  ARRAY(6),  ARRAY(7), ARRAY(8)};
+    for (Size s = 0; s < program.length; s++) {
+        if (!step_fits(call, &program, program.steps[s])) return OUT_OF_RANGE;
+        for (int k = 1; k < 5; k++)
+            if (program.steps[s][k] >= program.registers) program.registers = program.steps[s][k] + 1;
+    }
+    return kernels->run_program(&program, &call->result);
+}
+
 /* One matrix of a stack. */
 static double *layer(const Py_buffer *stack, Size at) { return (void *)((char *)stack->buf + at * stack->strides[0]); }
 
@@ -270,7 +297,7 @@ static PyMethodDef methods[] = {
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
     METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logistic_errors),
-    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), {NULL},
+    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(run_program), {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -8,6 +8,7 @@
 #include "layers.h"
 #include "linalg.h"
 #include "maths.h"
+#include "program.h"
 #include "rows.h"
 #include "whole.h"
 
@@ -15,5 +16,5 @@ const Kernels KERNELS = {
     features, predict_codes, predict, accumulate, curvature, weigh, histogram,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logistic_errors, encode,
     take, look_up, choose, rounded_sums, short_product, short_gram,
-    layer_forward, layer_backward, layer_products,
+    layer_forward, layer_backward, layer_products, run_program,
 };

@@ -2,9 +2,6 @@
 
 enum { STRETCH = 256 }; /* rows at a time */
 
-/* A double of this size has steps of 2**-26. So adding it rounds to those, and leaves their count in the low bits. */
-#define ROUNDER 0x1.8p26
-
 INLINE int64_t bits_of(double x) {
     int64_t bits;
     memcpy(&bits, &x, sizeof bits);
