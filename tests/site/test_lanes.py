@@ -5,7 +5,7 @@ import os
 import pytest
 
 from fedeffect.estimation import first_step
-from tests.site.harness import Hospital, question
+from tests.site.harness import Hospital, question, until
 
 pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core works on one task")
 
@@ -23,10 +23,29 @@ def answer(request, site, table, limits, workspace):
     return real(request, site, table, limits, workspace)
 e.answer = answer
 """
-DAWDLES = """
+SEED_1_COUNTS_ITS_BLOCKS = """
 import time, fedeffect.estimation as e
-real = e.answer
-e.answer = lambda *arguments: time.sleep(1) or real(*arguments)
+real, blocks = e.answer, []
+def answer(request, site, table, limits, workspace):
+    while e.question_of(request).seed == 1 and not pathlib.Path(sys.argv[1], "go").exists():
+        workspace.checkpoint()
+        blocks.append(print("busy", file=sys.stderr, flush=True))
+        time.sleep(0.01)
+    while e.question_of(request).seed == 2 and (before := len(blocks)) and not time.sleep(0.3):
+        if len(blocks) == before:
+            break
+    return real(request, site, table, limits, workspace)
+e.answer = answer
+"""
+FITS_ON_THE_SECOND_TRY = """
+import fedeffect.estimation as e
+real, tries = e.answer, []
+def answer(request, site, table, limits, workspace):
+    tries.append(workspace.threads)
+    if len(tries) == 1 or workspace.threads > 1:
+        raise MemoryError
+    return real(request, site, table, limits, workspace)
+e.answer = answer
 """
 
 
@@ -37,10 +56,25 @@ async def site(tmp_path):
 
 
 @pytest.mark.parametrize(("share", "gives_way"), [(0.1, False), (0.95, True)])
-async def test_cleared_studies_overlap_and_memory_delays_them_but_declines_none(site, share, gives_way):
+async def test_studies_overlap_and_memory_delays_them_but_declines_none(site, share, gives_way):
     site.start(MEET_UNLESS_SEED_0.format(share=share))
     await site.script.ask("clears", first_step(question()))
     for seed in (1, 2):
         site.script.post(f"s{seed}", first_step(question(seed=seed)))
     assert [(await site.script.answer(f"s{seed}")).route for seed in (1, 2)] == ["summary"] * 2
     assert ("abandoned" in site.events) == gives_way
+
+
+async def test_a_late_task_pauses_for_a_pending_one_and_loses_no_work(site):
+    site.start(SEED_1_COUNTS_ITS_BLOCKS)
+    site.script.post("late", first_step(question(seed=1)), late=True)
+    await until(lambda: "busy" in site.events)
+    assert (await site.script.ask("pending", first_step(question(seed=2)))).route == "summary"
+    (site.home.path / "go").touch()
+    assert (await site.script.answer("late")).route == "summary"
+    assert "abandoned" not in site.events
+
+
+async def test_a_task_that_runs_out_of_memory_is_tried_again_on_one_thread(site):
+    site.start(FITS_ON_THE_SECOND_TRY)
+    assert (await site.script.ask("s", first_step(question()))).route == "summary"

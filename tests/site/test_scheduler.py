@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from fedeffect.site.scheduler import LATE_WAIT_S, Scheduler
+from fedeffect.site.scheduler import LAG_S, SPARE_WAIT_S, Scheduler
 from fedeffect.wire.api import Task
 
 
@@ -45,7 +45,10 @@ def test_time_away_earns_no_credit():
 def test_the_studies_of_several_analysts_finish_one_after_another():
     scheduler, rounds, finished = Scheduler(), dict.fromkeys("abc", 1), []
     while rounds:
-        listed = [replace(task(s, s), round=n, final=n == 4) for s, n in rounds.items()]
+        listed = [
+            replace(task(s, s), round=n, final=n == 4, need="blocking" if n == 4 else "usual")
+            for s, n in rounds.items()
+        ]
         scheduler.update(listed, 0)
         done = finish(scheduler, 5)
         finished.append(done.study)
@@ -70,7 +73,7 @@ def test_late_tasks_give_way_but_not_for_ever():
     scheduler = Scheduler()
     scheduler.update([task("late", late=True), task("a"), task("b")], 0)
     assert finish(scheduler, 1).study == "a"
-    assert finish(scheduler, 1, now=LATE_WAIT_S).study == "late"
+    assert finish(scheduler, 1, now=SPARE_WAIT_S).study == "late"
 
 
 def test_a_task_that_leaves_the_list_is_stopped():
@@ -94,17 +97,40 @@ def test_an_answer_goes_again_only_if_a_later_poll_still_lists_it():
     assert scheduler.take(100).task.study == "a"
 
 
-def test_beside_a_score_round_a_short_round_goes_before_an_older_score_round():
+def test_a_study_that_waits_for_this_site_alone_goes_first_and_then_the_short_rounds():
     scheduler = Scheduler()
-    scheduler.update([task("a", final=True), task("b", "bob", final=True), task("c", "cy")], 0)
-    scoring = scheduler.take(0)
-    short = scheduler.take(0, [scoring])
-    assert [job.task.study for job in (scoring, short, scheduler.take(0, [short]))] == ["a", "c", "b"]
+    needs = {
+        "spare": (False, "spare"),
+        "score": (True, "usual"),
+        "plan": (False, "usual"),
+        "last": (True, "blocking"),
+    }
+    scheduler.update([task(name, name, final=final, need=need) for name, (final, need) in needs.items()], 0)
+    assert [finish(scheduler, 10).study for _ in needs] == ["last", "plan", "score", "spare"]
 
 
-def test_late_tasks_leave_a_place_free_until_they_are_overdue():
+def test_need_puts_no_analyst_far_ahead_of_another():
     scheduler = Scheduler()
-    scheduler.update([task(study, late=True, final=True) for study in "ab"], 0)
+    scheduler.update([*(task(f"a{i}", need="blocking") for i in range(100)), task("b", "bob", final=True)], 0)
+    assert "b" in [finish(scheduler, LAG_S / 2).study for _ in range(5)]
+
+
+def test_only_a_short_round_shares_the_cores_with_a_blocking_task():
+    scheduler, listed = Scheduler(), [task("a", final=True, need="blocking"), task("b", "bob", final=True)]
+    scheduler.update(listed, 0)
+    blocking = scheduler.take(0)
+    assert scheduler.take(0, [blocking]) is None
+    scheduler.update([*listed, task("c", "cy")], 0)
+    assert scheduler.take(0, [blocking]).task.study == "c"
+
+
+def test_spare_work_takes_no_lane_and_pauses_until_it_is_needed_or_overdue():
+    scheduler, late = Scheduler(), [task(study, late=True, final=True) for study in "ab"]
+    scheduler.update(late, 0)
     first = scheduler.take(0)
     assert scheduler.take(1, [first]) is None
-    assert scheduler.take(LATE_WAIT_S, [first]).task.study == "b"
+    scheduler.update([*late, task("c")], 1)
+    in_hand = [first, scheduler.take(1, [first], lanes=1)]
+    assert [job.must_pause(in_hand) for job in in_hand] == [True, False]
+    assert scheduler.take(SPARE_WAIT_S, in_hand) is None
+    assert not first.must_pause(in_hand)

@@ -77,19 +77,32 @@ class SiteDesk:
         self.work_changed.wake(site)
 
     async def poll(self, site: str, poll: api.Poll) -> api.Work:
+        """Held until there is news. That its own answer was taken is no news to a site."""
         presence = self._parts.presence
         presence.polled(site, poll, now())
         until = now() + presence.hold_s
         work = self._work(site, poll)
-        if work.cursor != poll.cursor or now() - self._mirror.synced_at > IDLE_SYNC_S:
+        if _takes_away(work, poll) or now() - self._mirror.synced_at > IDLE_SYNC_S:
             with presence.attending(site, now()):
                 await presence.in_step()
                 await self._mirror.sync()
             work = self._work(site, poll)
-        while work.cursor == poll.cursor and now() < until - 0.002:
+        known = work if work.cursor == poll.cursor else None
+        while (
+            known
+            and (work.tasks, work.registered) == (known.tasks, known.registered)
+            and now() < until - 0.002
+        ):
             await self.work_changed.wait(until - now(), site)
+            known = replace(known, tasks=tuple(t for t in known.tasks if not self._has_answered(site, t)))
             work = self._work(site, poll)
         return work
+
+    def _has_answered(self, site: str, task: api.Task) -> bool:
+        live = self._mirror.live.get(task.study)
+        return (
+            live is not None and live.key == (task.study, task.round, task.request) and site in live.answers
+        )
 
     async def received(self, site: str, enquiry: api.Enquiry) -> api.Received:
         with self._parts.presence.attending(site, now()):
@@ -227,6 +240,13 @@ class SiteDesk:
             return None
         seat = (await self._mirror.seats(stage.roll)).get(site)
         return seat.answer if seat else None
+
+
+def _takes_away(work: api.Work, poll: api.Poll) -> bool:
+    """Whether the site would drop something, which it must not do on the word of a stale coordinator."""
+    listed = {(task.study, task.round) for task in work.tasks}
+    is_stopped = any((each.study, each.round) not in listed for each in poll.activity)
+    return work.cursor != poll.cursor and (is_stopped or bool(work.finished) or not work.registered)
 
 
 def _listed(wanted: list[Live], poll: api.Poll) -> list[Live]:

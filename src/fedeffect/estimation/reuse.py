@@ -22,6 +22,10 @@ class Memo:
         self._results: LRUCache[Hashable, Any] = LRUCache(MOST_RESULTS)
         self._lock = threading.Lock()
 
+    def __reduce__(self) -> tuple[type["Memo"], tuple[()]]:
+        """A copy for another process, as benchmarks make, starts empty."""
+        return Memo, ()
+
     def recall(self, key: Hashable, make: Callable[[], T]) -> T:
         """`key` names all that the result depends on, apart from the table."""
         with self._lock:

@@ -1,4 +1,4 @@
-"""The site's one SQLite file. Every change is on disk when its transaction ends."""
+"""The site's one SQLite file. A `durable` change is on disk when its transaction ends."""
 
 import sqlite3
 import threading
@@ -56,7 +56,7 @@ class Database:
         self._connection = sqlite3.connect(path, timeout=30, check_same_thread=False)
         with self.transaction() as connection:
             connection.executescript(
-                "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL;"
                 "PRAGMA foreign_keys = ON; PRAGMA journal_size_limit = 16000000;"
             )
             found = self.value("PRAGMA user_version")
@@ -76,14 +76,16 @@ class Database:
         """The first column of the first row, or None."""
         return next((row[0] for row in self.rows(query, *arguments)), None)
 
-    def change(self, statement: str, *arguments: object) -> int:
+    def change(self, statement: str, *arguments: object, durable: bool = True) -> int:
         """One statement in its own transaction. Gives the number of rows changed."""
-        with self.transaction() as connection:
+        with self.transaction(durable=durable) as connection:
             return connection.execute(statement, arguments).rowcount
 
     @contextmanager
-    def transaction(self) -> Iterator[sqlite3.Connection]:
+    def transaction(self, *, durable: bool = True) -> Iterator[sqlite3.Connection]:
+        """A power cut may undo one that is not `durable`, but only as a whole."""
         with self._in_use(), self._connection:
+            self._connection.execute(f"PRAGMA synchronous = {'FULL' if durable else 'NORMAL'}")
             yield self._connection
 
     def close(self) -> None:

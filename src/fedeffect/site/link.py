@@ -48,8 +48,9 @@ class Link:
         self._events.sent_bytes.labels(parcel.kind).inc(len(parcel.body))
         return reply
 
-    async def request(self, task: api.Task) -> bytes:
-        body = await self._dialler.fetch(api.REQUEST, **_round(task))
+    async def request(self, task: api.Task, carried: bytes | None) -> bytes:
+        """`carried` is what a poll brought, if anything."""
+        body = carried or await self._dialler.fetch(api.REQUEST, **_round(task))
         if sha256(body) != task.request:
             raise Unreachable("the request does not have the hash that its task names")
         return body

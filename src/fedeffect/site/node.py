@@ -194,6 +194,7 @@ class Node:
             self._is_behind.set()
         self._catch_up.heard(work)
         self._scheduler.update(() if ahead else work.tasks, asked_at)
+        self._scheduler.keep_requests(work.requests)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
         self._finished.update(work.finished)
         for study in work.finished:
@@ -237,7 +238,8 @@ class Node:
         """Notice a new table or policy, and delete what no study needs any more."""
         with self._responder.repairing():
             self._responder.forget(finished)
-            self._responder.cores.rest()
+            if not self._worker.in_hand:
+                memory.give_back()
             self._catch_up.note_progress()
             if self._home.withdrawn_file.exists():
                 self._responder.drop_all_tables()

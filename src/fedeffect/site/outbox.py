@@ -9,9 +9,9 @@ class Outbox:
         self._database = database
 
     def keep(self, body: bytes, key: str | None = None) -> None:
-        """`key` names all that the body was computed from."""
+        """`key` names all that the body was computed from. It is not synced, as the log has its hash."""
         digest = sha256(body)
-        with self._database.transaction() as database:
+        with self._database.transaction(durable=False) as database:
             database.execute("INSERT OR IGNORE INTO bodies VALUES (?, ?, ?)", (digest, len(body), body))
             if key:
                 database.execute("INSERT OR REPLACE INTO answers VALUES (?, ?)", (key, digest))

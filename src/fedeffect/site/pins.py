@@ -40,7 +40,7 @@ class Pins:
         return [version for (version,) in self._database.rows("SELECT DISTINCT version FROM pins")]
 
     def drop(self, study: str) -> None:
-        self._database.change("DELETE FROM pins WHERE study = ?", study)
+        self._database.change("DELETE FROM pins WHERE study = ?", study, durable=False)
 
     def _echoed(self, task: Task) -> Snapshot:
         for version in self._snapshots.versions():

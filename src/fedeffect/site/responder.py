@@ -5,6 +5,7 @@ Only the holder of the turn (see `lanes`) may call it.
 
 import json
 import shutil
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 
@@ -22,16 +23,16 @@ from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.gate import Answer, Refusal, denied_use
-from fedeffect.site.helper import RELEASE, Cores, HelperLost
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.memory import MB, give_back
 from fedeffect.site.outbox import Outbox
+from fedeffect.site.permitted import Permitted
 from fedeffect.site.pins import PinLost, Pins, token
 from fedeffect.site.policy import Policy
 from fedeffect.site.tables.readers import signature
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.troubles import PASSING_FAULTS
-from fedeffect.site.workspaces import Abandoned, Workspaces, threads
+from fedeffect.site.workspaces import RELEASE, Abandoned, Workspaces, threads
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.parse import parse_study
 from fedeffect.wire import api
@@ -39,6 +40,8 @@ from fedeffect.wire import api
 Aside = Callable[[], AbstractContextManager[None]]
 
 _OUTBOX_SHARE = 10
+_ROOM_EVERY_S = 2.0
+"""Measuring the working files takes as long as a short round, and few can be written in this time."""
 
 
 class Held(Exception):
@@ -59,7 +62,7 @@ class Responder:
         self._pins = Pins(database, self._snapshots)
         self.approvals = Approvals(database)
         self._outbox, self._budget = Outbox(database), Budget(database)
-        self._workspaces, self.cores = Workspaces(home.work_folder), Cores()
+        self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
 
     def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
@@ -112,7 +115,7 @@ class Responder:
             pin = token(task.study, snapshot.version)
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
             return self._answer(task, pin, request, snapshot, policy, workspace, aside)
-        except (Held, Abandoned, HelperLost, RecordLost, MemoryError, *PASSING_FAULTS):
+        except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):
             raise
         except (NotEstimable, StudyError) as error:
             rows = error.cohort_rows if isinstance(error, NotEstimable) else None
@@ -154,9 +157,16 @@ class Responder:
             self._pins.drop(study)
 
     def make_room(self, policy: Policy, in_use: Collection[str] = ()) -> None:
+        if time.monotonic() < self._room_until:
+            return
+        self._room_until = time.monotonic() + _ROOM_EVERY_S
         limit_bytes = policy.resources.disk_mb * MB
         self._outbox.shrink(limit_bytes // _OUTBOX_SHARE)
         self._workspaces.shrink(limit_bytes - limit_bytes // _OUTBOX_SHARE, in_use)
+
+    def free_memory(self) -> None:
+        self._workspaces.free_memory()
+        give_back()
 
     def drop_old_tables(self) -> None:
         """Delete each version of the table that no study is pinned to, and all that was derived from it."""
@@ -197,5 +207,5 @@ class Responder:
         ):
             self._await_approval(task, question)
         with aside():
-            draft = self.cores.answer(request, self._site, snapshot, limits, workspace)
+            draft = estimation.answer(request, self._site, Permitted(snapshot, question), limits, workspace)
         return Answer(task, pin, request, limits, key, draft)

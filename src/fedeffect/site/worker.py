@@ -1,9 +1,10 @@
 """Does a site's tasks: fetches the request, computes off the event loop, and delivers what the gate packs."""
 
 import asyncio
+import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -12,23 +13,26 @@ from msgspec.structs import replace
 from fedeffect.site import memory
 from fedeffect.site.events import Events, cause
 from fedeffect.site.gate import Answer, Gate, Parcel, Refusal
-from fedeffect.site.helper import HelperLost
 from fedeffect.site.home import SiteHome
-from fedeffect.site.lanes import LANES, Lanes
+from fedeffect.site.lanes import Lanes
 from fedeffect.site.link import Link
-from fedeffect.site.policy import Policy
+from fedeffect.site.policy import Policy, Resources
 from fedeffect.site.responder import Held, Responder
-from fedeffect.site.scheduler import FIRST_RETRY_S, Job, Scheduler
+from fedeffect.site.scheduler import FIRST_RETRY_S, LANES, Job, Scheduler, by_precedence
 from fedeffect.site.troubles import TROUBLE, trouble_of
 from fedeffect.site.workspaces import Abandoned, memory_share, threads
 from fedeffect.wire.dial import Rejected
 
 T = TypeVar("T")
 
-UPLOADS_AT_ONCE = 4
+UNSENT_AT_ONCE = 8
+"""Tasks in hand or being sent. Summaries must not pile up behind a slow link."""
 ROOM_FOR_TWO, CROWDED, TIGHT = 0.45, 0.7, 0.9
 """Shares of the memory limit: a second task starts only below the first, and stops above the second. Above
 the third, a task that has had company starts again alone."""
+KEPT_FOR_NEXT = 0.3
+"""Below this share, freed memory stays with the process until it is idle: fresh pages are slow to get."""
+_PAUSE_S = 0.02
 _SUMMARY_REFUSED = (400, 409, 413)
 
 
@@ -44,35 +48,32 @@ class Worker:
     """No task starts while this is clear."""
     stirred: asyncio.Event = field(default_factory=asyncio.Event)
     """Set when the scheduler may have a new task."""
-    _uploads: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(UPLOADS_AT_ONCE))
+    _unsent: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(UNSENT_AT_ONCE))
     _lanes: Lanes = field(default_factory=Lanes)
-    _in_hand: dict[int, Job] = field(default_factory=dict)
-    """By lane, in the order that they began."""
+    in_hand: list[Job] = field(default_factory=list)
+    """In the order that they began."""
 
     async def run(self) -> None:
         """Until cancelled. Then the tasks in hand stop at their next block of rows."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 while True:
-                    await self._uploads.acquire()  # summaries must not pile up behind a slow link
-                    job = await self._next_job()
-                    lane = min(set(range(LANES)) - self._in_hand.keys())
-                    self._in_hand[lane] = job
-                    tasks.create_task(self._do(lane, job))
+                    await self._unsent.acquire()
+                    self.in_hand.append(job := await self._next_job())
+                    tasks.create_task(self._do(job))
         finally:
             self.scheduler.update((), time.monotonic())
             await asyncio.to_thread(self._lanes.close)
-            self.responder.cores.rest(0)
 
     async def call(self, work: Callable[[], T]) -> T:
         """Run with the sole use of the responder."""
-        return await self._lanes.run(0, work)
+        return await self._lanes.run(work)
 
     async def _next_job(self) -> Job:
         while not (
             await self.caught_up.wait()
-            and self._has_room()
-            and (job := self.scheduler.take(time.monotonic(), self._in_hand.values()))
+            and self.scheduler.jobs
+            and (job := self.scheduler.take(time.monotonic(), self.in_hand, self._lanes_open()))
         ):
             self.stirred.clear()
             with suppress(TimeoutError):
@@ -80,33 +81,31 @@ class Worker:
                     await self.stirred.wait()
         return job
 
-    def _has_room(self) -> bool:
-        if not self._in_hand:
-            return True
-        try:
-            resources = self.home.policy().resources
-        except TROUBLE:
-            return False
-        return len(self._in_hand) < min(LANES, threads(resources)) and memory_share(resources) < ROOM_FOR_TWO
+    def _lanes_open(self) -> int:
+        with suppress(*TROUBLE):
+            if self.in_hand and memory_share(resources := self.home.policy().resources) < ROOM_FOR_TWO:
+                return min(LANES, threads(resources))
+        return 1
 
-    async def _do(self, lane: int, job: Job) -> None:
+    async def _do(self, job: Job) -> None:
         try:
-            parcel = await self._attempt(lane, job)
-            del self._in_hand[lane]
+            parcel = await self._attempt(job)
+            self.in_hand.remove(job)
             self.stirred.set()
             if parcel:
                 self.scheduler.got_through(job)
                 job.state = "sending"
                 await self._deliver(job, parcel)
         finally:
-            self._uploads.release()
+            self._unsent.release()
 
-    async def _attempt(self, lane: int, job: Job) -> Parcel | None:
+    async def _attempt(self, job: Job) -> Parcel | None:
         names = {"study": job.task.study, "round": job.task.round}
+        watch = _Watch(self, job)
         try:
-            request = await self.link.request(job.task)
-            has_company = len(self._in_hand) > 1
-            return await self._lanes.run(lane, lambda: self._compute(job, request, has_company))
+            carried, job.request = job.request, None
+            request = await self.link.request(job.task, carried)
+            return await self._lanes.run(lambda: self._compute(job, request, watch))
         except Abandoned:
             self.scheduler.put_back(job, "queued", time.monotonic())
             self.events.log("abandoned", **names)
@@ -122,57 +121,47 @@ class Worker:
             else:
                 self.scheduler.put_back(job, "queued", time.monotonic())
         finally:
-            seconds = time.monotonic() - job.began_at
+            seconds = max(time.monotonic() - job.began_at - watch.paused_s, 0.0)
             self.scheduler.charge(job, seconds)
             self.events.busy_seconds.inc(seconds)
         return None
 
-    def _compute(self, job: Job, request: bytes, has_company: bool) -> Parcel:
+    def _compute(self, job: Job, request: bytes, watch: "_Watch") -> Parcel:
         policy = self.home.policy()
-        shared = gave_way = False
-
-        def wanted() -> bool:
-            """Short of memory, the later of two tasks gives way; only a task on its own is ever declined."""
-            nonlocal shared, gave_way
-            first, *others = list(self._in_hand.values()) or [job]
-            shared = shared or bool(others)
-            if shared and memory_share(policy.resources) > (TIGHT if first is job else CROWDED):
-                job.alone = gave_way = True
-            return job.wanted and not gave_way and not self.home.withdrawn_file.exists()
-
-        cores = 1 if job.frugal else max(threads(policy.resources) // (LANES if has_company else 1), 1)
-        lent = replace(policy, resources=replace(policy.resources, cores=cores))
+        watch.resources = resources = policy.resources
+        if job.alone or (len(self.in_hand) == 1 and memory_share(resources) > ROOM_FOR_TWO):
+            self.responder.free_memory()
+        lent = replace(policy, resources=replace(resources, cores=1)) if job.frugal else policy
         try:
-            answer = self._respond(job, request, lent, wanted)
+            answer = self._respond(job, request, lent, watch)
         finally:
-            memory.give_back()
-        if not wanted():
+            if memory_share(resources) > KEPT_FOR_NEXT:
+                memory.give_back()
+        if not watch.wanted():
             raise Abandoned
         latest = self.home.policy()
         if latest != policy or (isinstance(answer, Refusal) and self.home.policy_is_fresh()):
             raise Abandoned
         return self.gate.release(answer, latest)
 
-    def _respond(
-        self, job: Job, request: bytes, policy: Policy, wanted: Callable[[], bool]
-    ) -> Answer | Refusal:
-        """A lack of memory or a lost helper costs time, unless the task cannot fit even on its own."""
+    def _respond(self, job: Job, request: bytes, policy: Policy, watch: "_Watch") -> Answer | Refusal:
+        """A lack of memory costs time, unless the task cannot fit even on its own."""
         task = job.task
+
+        @contextmanager
+        def aside() -> Iterator[None]:
+            with self._lanes.aside(), watch.may_pause():
+                yield
+
         try:
-            if job.alone:
-                self.responder.cores.rest(0)
             with self.responder.repairing():
-                self.responder.make_room(policy, [each.task.study for each in list(self._in_hand.values())])
-                return self.responder.respond(task, request, policy, wanted, self._lanes.aside)
-        except HelperLost:
-            self.events.log("fault", study=task.study, round=task.round, error="HelperLost")
+                self.responder.make_room(policy, [each.task.study for each in list(self.in_hand)])
+                return self.responder.respond(task, request, policy, watch.wanted, aside)
         except MemoryError:
             if job.frugal:
-                return Refusal(
-                    task, task.pin, "declined", "The study needs more memory than the site allows."
-                )
-            job.frugal = True
-        job.alone = True
+                reason = "The study needs more memory than the site allows."
+                return Refusal(task, task.pin, "declined", reason)
+        job.alone = job.frugal = True
         raise Abandoned
 
     async def _deliver(self, job: Job, parcel: Parcel) -> None:
@@ -203,3 +192,45 @@ class Worker:
             refusal = Refusal(job.task, job.task.pin, "declined", reason)
             await self.link.send(await asyncio.to_thread(self.gate.release, refusal, self.home.policy()))
             return str(error)
+
+
+@dataclass
+class _Watch:
+    """What one try at a task looks at between blocks of rows, from any of its threads."""
+
+    worker: Worker
+    job: Job
+    resources: Resources = field(default_factory=Resources)
+    paused_s: float = 0.0
+    _pausing: threading.Lock = field(default_factory=threading.Lock)
+    _may_pause: bool = False
+    _had_company: bool = False
+    _gave_way: bool = False
+
+    @contextmanager
+    def may_pause(self) -> Iterator[None]:
+        """Only without the turn, which the task that it pauses for needs."""
+        self._may_pause = True
+        try:
+            yield
+        finally:
+            self._may_pause = False
+
+    def wanted(self) -> bool:
+        with self._pausing:
+            while (wanted := self._is_wanted()) and self._may_pause and self.job.must_pause(self._in_hand()):
+                self.job.paused, self.paused_s = True, self.paused_s + _PAUSE_S
+                time.sleep(_PAUSE_S)
+            self.job.paused = False
+        return wanted
+
+    def _is_wanted(self) -> bool:
+        """Short of memory, the lesser of two tasks gives way; only a task on its own is ever declined."""
+        first, *others = by_precedence(self._in_hand())
+        self._had_company |= bool(others)
+        if self._had_company and memory_share(self.resources) > (TIGHT if first is self.job else CROWDED):
+            self._gave_way, self.job.alone = True, not self.job.is_spare
+        return self.job.wanted and not self._gave_way and not self.worker.home.withdrawn_file.exists()
+
+    def _in_hand(self) -> list[Job]:
+        return list(self.worker.in_hand) or [self.job]

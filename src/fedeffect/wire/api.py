@@ -152,6 +152,7 @@ class Work(Wire, frozen=True):
     `registered` is false if the network has no registration for the site, which should then send one.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.
+    `requests` has, by hash, small requests of tasks that the poll did not name. Fetch any others.
     """
 
     cursor: str
@@ -160,6 +161,7 @@ class Work(Wire, frozen=True):
     registered: bool = True
     protocol: int = 1
     horizon: str | None = None
+    requests: dict[str, bytes] = {}
 
 
 class Enquiry(Wire, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import tempfile
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -17,8 +18,11 @@ from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.study_desk import Found
 from fedeffect.coordinator.web.call import FILE, JSON, SLICE_BYTES, Call, Handler, content
 from fedeffect.coordinator.web.metrics import Metrics
-from fedeffect.ledger import Unavailable
+from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
+
+CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
+"""A poll is also a heartbeat, so its answer stays small, and waits little for a file."""
 
 
 class Handlers:
@@ -79,7 +83,17 @@ class Handlers:
         return await self._sites.received(call.caller.name, await call.body(api.Enquiry))
 
     async def _poll(self, call: Call) -> api.Work:
-        return await self._sites.poll(call.caller.name, await call.body(api.Poll))
+        """New tasks bring their requests along, which saves the site a round trip in every round."""
+        poll = await call.body(api.Poll)
+        work = await self._sites.poll(call.caller.name, poll)
+        known, room = {(each.study, each.round) for each in poll.activity}, CARRIED_BYTES
+        fresh = [task for task in work.tasks if (task.study, task.round) not in known]
+        with suppress(Unavailable, MissingFile, TimeoutError):
+            async with asyncio.timeout(CARRYING_S):
+                for task in fresh[:CARRIED_REQUESTS]:
+                    if len(request := await self._results.file(task.request)) <= room:
+                        work.requests[task.request], room = request, room - len(request)
+        return work
 
     async def _request(self, call: Call) -> web.Response:
         digest = await self._sites.request(call.caller.name, call.round)
