@@ -1,6 +1,6 @@
 /* The twin of program.py: every step runs over one tile of rows, so that the registers stay in cache. */
 
-enum { SPAN = 256, SPAN_VECTORS = SPAN / DOUBLES, SPANS_PER_FLUSH = 8 }; /* 2048 terms under 2**51 fit in 63 bits */
+enum { SLICE = 256, SLICE_VECTORS = SLICE / DOUBLES, SLICES_PER_FLUSH = 8 }; /* 2048 terms under 2**51 fit in 63 bits */
 
 /* A double of this size has steps of 2**-26. So adding it rounds to those, and leaves their count in the low bits. */
 #define ROUNDER 0x1.8p26
@@ -25,7 +25,7 @@ INLINE double entry_of(Operand operand, Size row) { return ((const double *)oper
 INLINE Raw raw(Doubles x) { return (Raw)x; }
 
 #define EVERY_VECTOR(statement)                                                                               \
-    _Pragma("GCC unroll 8") for (int j = 0; j < SPAN_VECTORS; j++) {                                          \
+    _Pragma("GCC unroll 8") for (int j = 0; j < SLICE_VECTORS; j++) {                                          \
         const Doubles a __attribute__((unused)) = first.at[j * first.stride];                                 \
         const Doubles b __attribute__((unused)) = second.at[j * second.stride];                               \
         const Doubles c __attribute__((unused)) = third.at[j * third.stride];                                 \
@@ -35,19 +35,19 @@ INLINE Raw raw(Doubles x) { return (Raw)x; }
 
 #define LOAD(source)                                                                                          \
     for (Size i = 0; i < count; i++) values[i] = (source)[at + i];                                            \
-    for (Size i = count; i < SPAN; i++) values[i] = 0;                                                        \
+    for (Size i = count; i < SLICE; i++) values[i] = 0;                                                        \
     break
 
 /* Returns the lanes' sums, and gathers in `beyond` any bits by which a term's exponent is not the rounder's. */
 INLINE Raw sum_tile(Operand first, Operand second, Size count, Raw *beyond) {
     const Doubles rounder = ROUNDER - (Doubles){0};
     Raw sum = {0}, seen = {0};
-    if (count == SPAN) {
-        _Pragma("GCC unroll 8") for (int j = 0; j < SPAN_VECTORS; j++) {
+    if (count == SLICE) {
+        _Pragma("GCC unroll 8") for (int j = 0; j < SLICE_VECTORS; j++) {
             const Raw raised = raw(first.at[j * first.stride] * second.at[j * second.stride] + rounder);
             sum += raised, seen |= raised ^ raw(rounder);
         }
-        sum -= raw(rounder) * SPAN_VECTORS;
+        sum -= raw(rounder) * SLICE_VECTORS;
     } else
         for (Size i = 0; i < count; i++) {
             const Raw raised = raw(entry_of(first, i) * entry_of(second, i) + rounder);
@@ -63,7 +63,7 @@ INLINE void run_step(const Program *program, Step *step, Size row, Size count, R
     const Size at = step->place * program->rows + row;
     Doubles *target = step->target;
     double *values = (double *)target;
-    _Alignas(64) uint64_t low[SPAN];
+    _Alignas(64) uint64_t low[SLICE];
     switch (step->op) {
     case LOAD_NUMBER: LOAD(program->numbers);
     case LOAD_SHORT: LOAD(program->shorts);
@@ -81,13 +81,13 @@ INLINE void run_step(const Program *program, Step *step, Size row, Size count, R
     case POWER: EVERY_VECTOR(target[j] = (Doubles)((raw(a + WHOLE) + 1023) << 52));
     case EXPONENT: EVERY_VECTOR(target[j] = (Doubles)((raw(a) >> 52 & 2047) + raw(zero + WHOLE)) - (WHOLE + 1023));
     case ROOT:
-        for (Size i = 0; i < SPAN; i++) values[i] = sqrt(entry_of(first, i));
+        for (Size i = 0; i < SLICE; i++) values[i] = sqrt(entry_of(first, i));
         break;
     case LOOK_UP: {
         const uint64_t mask = (uint64_t)entry_of(second, 0) - 1;
         const double *table = program->tables + step->place;
-        for (int j = 0; j < SPAN_VECTORS; j++) ((Raw *)low)[j] = raw(first.at[j * first.stride] + WHOLE) & mask;
-        _Pragma("GCC unroll 8") for (Size i = 0; i < SPAN; i++) values[i] = table[low[i]];
+        for (int j = 0; j < SLICE_VECTORS; j++) ((Raw *)low)[j] = raw(first.at[j * first.stride] + WHOLE) & mask;
+        _Pragma("GCC unroll 8") for (Size i = 0; i < SLICE; i++) values[i] = table[low[i]];
         break;
     }
     case RUN_TOTAL: {
@@ -107,7 +107,7 @@ INLINE void run_step(const Program *program, Step *step, Size row, Size count, R
         break;
     case KEEP_SHORT: {
         int16_t *restrict kept = program->kept_shorts + at;
-        for (int j = 0; j < SPAN_VECTORS; j++) ((Raw *)low)[j] = raw(first.at[j * first.stride] + WHOLE);
+        for (int j = 0; j < SLICE_VECTORS; j++) ((Raw *)low)[j] = raw(first.at[j * first.stride] + WHOLE);
         for (Size i = 0; i < count; i++) kept[i] = (int16_t)low[i];
     }
     }
@@ -123,12 +123,12 @@ INLINE void flush_sums(Raw *lanes, Size count, int64_t *halves) {
 }
 
 INLINE Operand operand_of(int32_t index, const Doubles *registers, const Doubles *constants) {
-    return index < 0 ? (Operand){constants + (-1 - index), 0} : (Operand){registers + index * SPAN_VECTORS, 1};
+    return index < 0 ? (Operand){constants + (-1 - index), 0} : (Operand){registers + index * SLICE_VECTORS, 1};
 }
 
 /* `too_large` is set if some term was, and the sums then mean nothing. */
 KERNEL Status run_program(const Program *program, Size *too_large) {
-    Doubles *registers = zeros(program->registers * SPAN * sizeof(double));
+    Doubles *registers = zeros(program->registers * SLICE * sizeof(double));
     Doubles *constants = scratch(program->constant_count * sizeof *constants);
     Raw *sums = zeros(program->sums * sizeof *sums), beyond = {0};
     Step *steps = scratch(program->length * sizeof *steps);
@@ -136,13 +136,13 @@ KERNEL Status run_program(const Program *program, Size *too_large) {
     for (Size k = 0; status == DONE && k < program->constant_count; k++) constants[k] = program->constants[k] - (Doubles){0};
     for (Size s = 0; status == DONE && s < program->length; s++) {
         const int32_t *given = program->steps[s];
-        steps[s] = (Step){given[0], given[5], registers + given[1] * SPAN_VECTORS, operand_of(given[2], registers, constants),
+        steps[s] = (Step){given[0], given[5], registers + given[1] * SLICE_VECTORS, operand_of(given[2], registers, constants),
                           operand_of(given[3], registers, constants), operand_of(given[4], registers, constants), 0};
     }
-    for (Size row = 0; status == DONE && row < program->rows; row += SPAN) {
-        const Size count = least(SPAN, program->rows - row);
+    for (Size row = 0; status == DONE && row < program->rows; row += SLICE) {
+        const Size count = least(SLICE, program->rows - row);
         for (Step *step = steps; step < steps + program->length; step++) run_step(program, step, row, count, sums, &beyond);
-        if ((row / SPAN + 1) % SPANS_PER_FLUSH == 0 || row + count == program->rows)
+        if ((row / SLICE + 1) % SLICES_PER_FLUSH == 0 || row + count == program->rows)
             flush_sums(sums, program->sums, program->halves);
     }
     EACH(i, DOUBLES) *too_large |= beyond[i] >> 52 != 0;
