@@ -72,7 +72,7 @@ class Program:
         given = self.steps, self.constants, self.tables, numbers, shorts, octets
         if native.kernels and not native.kernels.run_program(*native.dense(*given), *kept, halves):
             return Results(halves[0].astype(object) * 2**32 + halves[1].astype(object), *kept)
-        results = Results(halves[0].astype(object), *kept)
+        results = Results(np.zeros(halves.shape[1], object), *kept)
         with np.errstate(all="ignore"):
             self._in_numpy((numbers, shorts, octets), results)
         return results
