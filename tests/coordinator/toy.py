@@ -88,24 +88,6 @@ class ListNotebook:
         self.entries = [e for e in self.entries if e.round != round]
 
 
-class SimulatedPeers:
-    def __init__(self, run):
-        self._run = run
-
-    async def _call(self, peer, handle, timeout_s):
-        try:
-            async with asyncio.timeout(timeout_s):
-                return await self._run.world.network.call(self._run, peer, handle)
-        except TimeoutError:
-            raise Unavailable("no answer") from None
-
-    async def news(self, peer, ask):
-        return await self._call(peer, lambda run: run.coordinator.gossip.news(ask), 4)
-
-    async def claim(self, peer, entries):
-        return await self._call(peer, lambda run: run.coordinator.gossip.claim(entries), 10)
-
-
 def install(world, **settings):
     """Runs a coordinator, as `run.coordinator`, on every machine that boots. Their calendars disagree."""
     notebooks = {name: ListNotebook() for name in world.machines}
@@ -116,7 +98,6 @@ def install(world, **settings):
         run.coordinator = Coordinator(
             run.ledger,
             run.compute,
-            SimulatedPeers(run),
             notebooks[run.name],
             run=run.mesh.token(),
             settings=Settings(**settings),

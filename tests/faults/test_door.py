@@ -59,8 +59,7 @@ def test_each_route_is_closed_to_every_other_role(network):
                 route.name,
                 role,
             )
-    for path, method in (("/v1/peer/news", "POST"), ("/v1/peer/claim", "POST"), ("/console/", "GET")):
-        assert network.ask(ONLY, path, method=method, home=homes["site"])[0] == 403
+    assert network.ask(ONLY, "/console/", home=homes["site"])[0] == 403
     assert network.ask(ONLY, "/v1/sites/north", method="DELETE", home=homes["site"])[0] == 403
 
 

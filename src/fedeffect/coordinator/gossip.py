@@ -9,7 +9,6 @@ import hashlib
 from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
-from typing import Protocol
 
 import msgspec
 
@@ -17,22 +16,15 @@ from fedeffect.coordinator.board import Board, Entry, RoundKey
 from fedeffect.coordinator.presence import Presence, Sightings
 from fedeffect.coordinator.vitals import Report, Vitals
 from fedeffect.coordinator.waiting import Signals, now
-from fedeffect.ledger import Ledger, MissingFile, Unavailable
+from fedeffect.ledger import Ledger, MissingFile, Request, Unavailable
 
 BEAT_S = 0.25
 GONE_S = 1.0
+NEWS_S, CLAIM_S = 4.0, 10.0
+"""A file that takes longer goes on copying, and the site's next try finds it there."""
 CLAIMS_AT_ONCE = 256
 GATHER_S = 0.01
 """News waits this long for company, so that a thousand answers do not make a thousand messages."""
-
-
-class Ask(msgspec.Struct, frozen=True):
-    """`run` and the positions are from the last news. They mean nothing to a later run of its sender."""
-
-    run: str = ""
-    position: int = 0
-    sightings: bool = True
-    sighted: int = 0
 
 
 class News(msgspec.Struct, frozen=True):
@@ -47,12 +39,20 @@ class News(msgspec.Struct, frozen=True):
     sighted: int
 
 
-class Peers(Protocol):
-    """Calls `Gossip.news` and `Gossip.claim` on another coordinator. Both raise `Unavailable`."""
+class Ask(Request[News], frozen=True):
+    """`run` and the positions are from the last news. They mean nothing to a later run of its sender."""
 
-    async def news(self, peer: str, ask: Ask) -> News: ...
+    run: str = ""
+    position: int = 0
+    sightings: bool = True
+    sighted: int = 0
 
-    async def claim(self, peer: str, entries: list[Entry]) -> list[bool]: ...
+
+class Claim(Request[list[bool]], frozen=True):
+    """May these answers have their keys? `holder` has their summaries."""
+
+    holder: str
+    entries: list[Entry]
 
 
 @dataclass
@@ -72,11 +72,9 @@ class _Ballot:
 
 
 class Gossip:
-    def __init__(
-        self, run: str, ledger: Ledger, peers: Peers, board: Board, presence: Presence, vitals: Vitals
-    ) -> None:
+    def __init__(self, run: str, ledger: Ledger, board: Board, presence: Presence, vitals: Vitals) -> None:
         self.vitals = vitals
-        self._run, self._ledger, self._peers = run, ledger, peers
+        self._run, self._ledger, self._mesh = run, ledger, ledger.mesh
         self._board, self._presence = board, presence
         status = ledger.status()
         self.name = status.name
@@ -87,6 +85,8 @@ class Gossip:
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
         self._outboxes: dict[str, deque[_Ballot]] = {peer: deque() for peer in self.others}
         self._posted = Signals()
+        self._mesh.serve(Ask, self.news)
+        self._mesh.serve(Claim, self.claim)
 
     def alive(self) -> list[str]:
         """This coordinator, and the others that have just said that they are ready."""
@@ -127,7 +127,7 @@ class Gossip:
             asked_at = now()
             ask = Ask(run, position, asked_at - sighted_at >= BEAT_S, sighted)
             try:
-                news = await self._peers.news(peer, ask)
+                news = await self._mesh.ask(peer, ask, NEWS_S)
             except Unavailable as error:
                 self.vitals.miss(peer, str(error))
                 self._heard.pop(peer, None)
@@ -147,7 +147,7 @@ class Gossip:
                 if not is_over(entry.round):
                     self._board.settle(entry)
 
-    async def claim(self, entries: list[Entry]) -> list[bool]:
+    async def claim(self, claim: Claim) -> list[bool]:
         """Agree to another coordinator's claims, each once its summary is on this disk too."""
 
         async def grant(entry: Entry) -> bool:
@@ -158,7 +158,7 @@ class Gossip:
                     return False
             return self._board.claim(entry, now())
 
-        return await asyncio.gather(*map(grant, entries))
+        return await asyncio.gather(*map(grant, claim.entries))
 
     async def agree(self, entry: Entry) -> bool:
         """Whether a majority lets this answer have its key."""
@@ -184,7 +184,7 @@ class Gossip:
             if not (ballots := [ballot for ballot in ballots if not ballot.outcome.done()]):
                 continue
             try:
-                votes = await self._peers.claim(peer, [ballot.entry for ballot in ballots])
+                votes = await self._mesh.ask(peer, Claim(self.name, [b.entry for b in ballots]), CLAIM_S)
             except Unavailable:
                 votes = [False] * len(ballots)
             for ballot, vote in zip(ballots, votes, strict=True):

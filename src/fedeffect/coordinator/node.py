@@ -14,7 +14,6 @@ from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
 
-import aiohttp
 import uvloop
 from aiohttp import web
 
@@ -26,7 +25,6 @@ from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.settings import Settings, read_settings
-from fedeffect.coordinator.web import peers
 from fedeffect.coordinator.web.call import SILENCE_S
 from fedeffect.coordinator.web.door import Door
 from fedeffect.coordinator.web.handlers import Handlers
@@ -34,7 +32,6 @@ from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.pages import Pages
 from fedeffect.coordinator.workers import Workers
 from fedeffect.wire.home import Home, HomeError, Replica
-from fedeffect.wire.line import IDLE_S
 from fedeffect.wire.logs import log_as_json
 from fedeffect.wire.room import run_with_room
 
@@ -105,12 +102,9 @@ async def _start(
     stack.callback(statistics.close)
     stack.callback(documents.close)
     statistics.warm()
-    connector = aiohttp.TCPConnector(ssl=home.client_context(), limit=0, keepalive_timeout=IDLE_S)
-    session = await stack.enter_async_context(aiohttp.ClientSession(connector=connector))
     coordinator = Coordinator(
         store,
         Workers(store, statistics),
-        peers.HttpPeers(home.network(), session),
         stack.enter_context(closing(BackgroundNotebook(home.data / "answers"))),
         run=secrets.token_hex(8),
         settings=settings,
@@ -136,7 +130,7 @@ async def _listen(
     handlers = Handlers(coordinator, record, results, metrics, scratch)
     door = Door(coordinator.parts, metrics)
     door.add(handlers.changes(), sync_first=True)
-    door.add(handlers.reads() | peers.peer_handlers(coordinator.gossip), sync_first=False)
+    door.add(handlers.reads(), sync_first=False)
     door.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
     runner = web.AppRunner(
         door.finish(),

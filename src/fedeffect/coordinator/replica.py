@@ -6,7 +6,7 @@ from collections.abc import Callable
 from fedeffect.coordinator.board import Board, Entry, Notebook
 from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.driver import Driver
-from fedeffect.coordinator.gossip import Gossip, Peers
+from fedeffect.coordinator.gossip import Gossip
 from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.mirror import Mirror
 from fedeffect.coordinator.network_desk import NetworkDesk
@@ -29,7 +29,6 @@ class Coordinator:
         self,
         ledger: Ledger,
         compute: Compute,
-        peers: Peers,
         notebook: Notebook,
         *,
         run: str,
@@ -40,7 +39,7 @@ class Coordinator:
         presence = Presence(lambda: len(mirror.roster.sites), now())
         board = Board(notebook, self._on_answer)
         vitals = Vitals(ledger, calendar)
-        self.gossip = Gossip(run, ledger, peers, board, presence, vitals)
+        self.gossip = Gossip(run, ledger, board, presence, vitals)
         stages = Stages(ledger, compute, mirror.roster)
         self.parts = Parts(settings, ledger, mirror, board, presence, self.gossip, stages, vitals.calendar)
         self.sites = SiteDesk(self.parts, compute)

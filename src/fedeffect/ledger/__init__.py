@@ -5,6 +5,7 @@ from fedeffect.ledger.etcd_process import find_etcd
 from fedeffect.ledger.folder import back_up, initialise, restore
 from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError, MissingFile, Status, Unavailable, View
 from fedeffect.ledger.node import open_ledger
+from fedeffect.ledger.seams import Request
 from fedeffect.ledger.store import Origin
 
 __all__ = [
@@ -16,6 +17,7 @@ __all__ = [
     "MissingFile",
     "Origin",
     "Peer",
+    "Request",
     "Status",
     "Unavailable",
     "View",

@@ -24,6 +24,7 @@ class Sums(Request[bytes], frozen=True):
 class Index(Request[dict[str, bytes]], frozen=True):
     """The key and fingerprint of each record in these buckets."""
 
+    bulky = True
     nonce: str
     buckets: tuple[int, ...]
 

@@ -18,7 +18,8 @@ from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.term import Term
 
-HEDGE_S, ATTEMPTS = 0.2, 8
+HEDGES_S = (0.07,) * 6 + (0.3,) * 4
+"""How long each attempt is left alone: briefly while an election may be ending, and then longer."""
 TURN_S, START_S = 0.15, 0.5
 PROBE_S, GLANCE_S = 1.0, 0.05
 PROBES_TO_START, PROBES_TO_HANG = 15, 5
@@ -51,8 +52,9 @@ class EtcdArbiter:
     async def run(self, term: Term, working: Callable[[], None]) -> None:
         self._term = term
         await self._await_turn(term)
+        round_trip_s = max((self._mesh.round_trip_s[name] for name in self._prompt_others(term)), default=0)
         urls = {name: self._peer_urls[name] for name in term.epoch.members}
-        async with self._launcher.started(term.nonce, urls) as member:
+        async with self._launcher.started(term.nonce, urls, round_trip_s) as member:
             self._member = member
             try:
                 await self._await_decision(member, PROBES_TO_START, term)
@@ -125,14 +127,14 @@ class EtcdArbiter:
 
     async def decide(self, term: Term, record: Record) -> Record:
         """A request sent as etcd's leader dies hangs for seconds, so others follow it at intervals."""
-        others = [name for name in term.epoch.members if name != self._mesh.name]
         attempts: list[asyncio.Task[Record]] = []
         try:
-            for turn in range(ATTEMPTS):
+            for turn, hedge_s in enumerate(HEDGES_S):
                 term.check()
-                name = self._mesh.name if turn % 2 == 0 else others[turn // 2 % len(others)]
+                others = self._prompt_others(term)
+                name = self._mesh.name if turn % 2 == 0 or not others else others[turn // 2 % len(others)]
                 attempts.append(self._mesh.tasks.spawn(self._mesh.ask(name, Decide(term.nonce, record))))
-                done, _ = await asyncio.wait(attempts, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED)
+                done, _ = await asyncio.wait(attempts, timeout=hedge_s, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in done:
                     if not attempt.exception():
                         return attempt.result()
@@ -141,6 +143,9 @@ class EtcdArbiter:
         finally:
             for attempt in attempts:
                 attempt.cancel()
+
+    def _prompt_others(self, term: Term) -> list[str]:
+        return [name for name in term.epoch.members if name != self._mesh.name and self._mesh.is_prompt(name)]
 
     async def _transact(self, request: Decide) -> Record:
         member, term = self._member, self._term

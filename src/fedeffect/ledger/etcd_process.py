@@ -24,7 +24,8 @@ from fedeffect.ledger.record import Record
 
 OLDEST = (3, 4, 16)
 ASK_S = 10.0
-HEARTBEAT_MS, ELECTION_MS = 50, 400
+ELECTION_MS, TRIPS_AN_ELECTION, BEATS_AN_ELECTION = (150, 1000), 4, 6
+"""Writes stop for one to two election timeouts when etcd's leader does (journal/coordinator-speed.md)."""
 QUOTA_BYTES = 256 << 20
 """A cluster that fills this is replaced, like one that fails."""
 _NEEDED = f"replicated coordinators need etcd {'.'.join(map(str, OLDEST))} or later on the PATH"
@@ -58,6 +59,11 @@ def flag_to_skip_address_check(program: str) -> str:
     """etcd 3.6 took `experimental-` off this flag's name, and 3.7 refuses to start with the old one."""
     flag = "peer-skip-client-san-verification"
     return flag if f"--{flag}".encode() in _ask(program, "--help") else f"experimental-{flag}"
+
+
+def _timing(round_trip_s: float) -> list[str]:
+    election_ms = min(max(round(1000 * TRIPS_AN_ELECTION * round_trip_s), ELECTION_MS[0]), ELECTION_MS[1])
+    return [f"--election-timeout={election_ms}", f"--heartbeat-interval={election_ms // BEATS_AN_ELECTION}"]
 
 
 @dataclass(frozen=True)
@@ -124,13 +130,17 @@ class Launcher:
             raise Unavailable(f"its etcd cannot start: {error}") from error
 
     @asynccontextmanager
-    async def started(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Member]:
+    async def started(
+        self, cluster: str, peer_urls: Mapping[str, str], round_trip_s: float = 0
+    ) -> AsyncIterator[Member]:
         async with self._turn:
             listen_url = await asyncio.to_thread(self._prepare)
             with socket.create_server(("127.0.0.1", 0)) as probe:
                 url = address(*probe.getsockname())
             async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
-                process = self._spawn(self._arguments(cluster, peer_urls, listen_url, url))
+                process = self._spawn(
+                    self._arguments(cluster, peer_urls, listen_url, url) + _timing(round_trip_s)
+                )
                 try:
                     yield Member(cluster, process, url, peer_urls[self._config.name], session)
                 finally:
@@ -192,8 +202,6 @@ class Launcher:
             **files,
             **{f"peer-{flag}": value for flag, value in files.items()},
             self._skip_address_check: "true",
-            "heartbeat-interval": HEARTBEAT_MS,
-            "election-timeout": ELECTION_MS,
             "pre-vote": "true",
             "unsafe-no-fsync": "true",
             "quota-backend-bytes": QUOTA_BYTES,

@@ -3,7 +3,10 @@
 from collections.abc import AsyncIterable, Collection
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
+
+if TYPE_CHECKING:
+    from fedeffect.ledger.mesh import Mesh
 
 MAX_KEY_BYTES = 512
 MAX_VALUE_BYTES = 512 * 1024
@@ -74,6 +77,10 @@ class View(Protocol):
 
 class Ledger(Protocol):
     """Every coroutine may raise `Unavailable`, after waiting briefly for the trouble to pass."""
+
+    @property
+    def mesh(self) -> "Mesh":
+        """The calls between replicas, which carry a coordinator's own requests too."""
 
     async def create(
         self, key: str, value: bytes, files: Collection[str] = (), working_files: Collection[str] = ()

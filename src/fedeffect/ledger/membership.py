@@ -44,7 +44,6 @@ class Membership:
         self.epoch: Epoch | None = None
         self.able = False
         self._busy = 0
-        self._took_s = dict.fromkeys(mesh.others, 0.0)
         self._latest: Epoch | None = None
         self._part: asyncio.Task[None] | None = None
         self._admitted_at: dict[str, float] = {}
@@ -75,10 +74,11 @@ class Membership:
     async def _listen(self, name: str) -> None:
         while True:
             asked_at = self._clock()
-            self._expected_by[name] = asked_at + 2 * self._took_s[name] + BEAT_S
+            self._expected_by[name] = asked_at + 2 * self._mesh.round_trip_s[name] + BEAT_S
             try:
                 self.heard[name] = card = await self._mesh.ask(name, Greet(), SILENCE_S)
-                self._took_s[name] = self._clock() - asked_at
+                took_s = self._mesh.round_trip_s[name] = self._clock() - asked_at
+                self._mesh.due_at[name] = self._clock() + 1.5 * BEAT_S + 2 * took_s
                 if card.epoch:
                     await self._begin(Begin(card.epoch))
             except Unavailable:
@@ -126,7 +126,7 @@ class Membership:
         idle.sort(key=lambda name: (not cards[name].alive, not cards[name].standing.trusted, name))
         wait_s = TURN_S * (idle.index(self._mesh.name) + 0.6 * (len(cards) > 1))
         if len(idle) < len(cards):
-            wait_s += BEAT_S + 4 * min((self._took_s[name] for name in self.heard), default=0)
+            wait_s += BEAT_S + 4 * min((self._mesh.round_trip_s[name] for name in self.heard), default=0)
         return wait_s
 
     async def _propose(self, cards: dict[str, Card]) -> None:

@@ -23,16 +23,31 @@ class Mesh:
         self.others = tuple(other for other in names if other != name)
         self.majority = majority(len(names))
         self.tasks = Tasks()
-        self.handlers: dict[type[Request[Any]], Callable[[Any], Awaitable[Any]]] = {}
+        self._handlers: dict[str, tuple[type, Callable[[Any], Awaitable[Any]]]] = {}
+        self.round_trip_s = dict.fromkeys(self.others, 0.0)
+        self.due_at = dict.fromkeys(self.others, 0.0)
+        """When each other replica's next heartbeat should have come."""
 
     def token(self) -> str:
         return self.random.randbytes(12).hex()
 
     def serve(self, kind: type[Q], handler: Callable[[Q], Awaitable[object]]) -> None:
-        self.handlers[kind] = handler
+        self._handlers[kind.__name__] = kind, handler
+
+    def kind_named(self, name: str) -> type:
+        return self._handler(name)[0]
+
+    def _handler(self, name: str) -> tuple[type, Callable[[Any], Awaitable[Any]]]:
+        if name not in self._handlers:
+            raise Unavailable("it is starting")
+        return self._handlers[name]
+
+    def is_prompt(self, name: str) -> bool:
+        """A guess, which a pause overturns within a beat or two. It only decides whom to ask first."""
+        return name == self.name or asyncio.get_running_loop().time() < self.due_at[name]
 
     async def answer(self, request: Request[T]) -> T:
-        return await self.handlers[type(request)](request)
+        return await self._handler(type(request).__name__)[1](request)
 
     async def ask(self, name: str, request: Request[T], timeout_s: float = CALL_S) -> T:
         if name == self.name:

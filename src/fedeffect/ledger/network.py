@@ -1,16 +1,17 @@
-"""The replicas' own port: HTTP over mutual TLS."""
+"""The replicas' own port, over mutual TLS: calls on WebSockets, and files by HTTP."""
 
 import hashlib
 import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
-from functools import cache, partial
-from typing import Any, TypeVar, get_args
+from functools import partial
+from typing import TypeVar
 
 import aiohttp
 from aiohttp import web
 from msgspec import DecodeError, msgpack
 
+from fedeffect.ledger.channel import Channel, answer_calls
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
 from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable
@@ -22,7 +23,6 @@ from fedeffect.ledger.tasks import Shared, Tasks, for_each, pages
 T = TypeVar("T")
 
 PROTOCOL = 2
-MAX_MESSAGE_BYTES = 16 << 20
 STREAM_BYTES = 4 << 20
 CONNECTIONS = 64
 STALL_S = 3.0
@@ -49,11 +49,6 @@ def _prefix(config: LedgerConfig, name: str) -> str:
     """Replicas that disagree on who votes, or reach the wrong one, must not count each other."""
     terms = msgpack.encode([name, sorted(peer.name for peer in config.peers), config.arbiter])
     return f"/ledger/{PROTOCOL}/{hashlib.sha256(terms).hexdigest()[:16]}"
-
-
-@cache
-def _reply_decoder(kind: type) -> msgpack.Decoder[Any]:
-    return msgpack.Decoder(get_args(vars(kind)["__orig_bases__"][0])[0])
 
 
 @contextmanager
@@ -84,31 +79,19 @@ class HttpTransport:
     ) -> None:
         """A connection keeps buffers as large as its largest message, so `bulk` has only a few."""
         self._files, self._session, self._bulk = files, session, bulk
-        self._pooled: set[str] = set()
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
         self.tasks = Tasks()
+        self._channels = {
+            (name, bulky): Channel(name, f"{url}/calls", session, self.tasks)
+            for name, url in self._urls.items()
+            for bulky in (False, True)
+            if session
+        }
         self._asked: dict[str, list[str]] = {name: [] for name in self._urls}
         self._small = {name: Shared(self.tasks, partial(self._fetch_small, name)) for name in self._urls}
 
     async def call(self, peer: str, request: Request[T]) -> T:
-        """Any request may be repeated. A peer that lost power resets each pooled connection in turn."""
-        with _reaching(peer):
-            for _ in range(CONNECTIONS):
-                try:
-                    return await self._post(peer, request)
-                except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError) as error:
-                    if isinstance(error, aiohttp.ClientConnectorError) or peer not in self._pooled:
-                        raise
-            self._pooled.discard(peer)
-            raise Unavailable(f"{peer} closes every connection")
-
-    async def _post(self, peer: str, request: Request[T]) -> T:
-        assert self._session is not None
-        url = f"{self._urls[peer]}/{type(request).__name__}"
-        async with self._session.post(url, data=msgpack.encode(request)) as response:
-            self._pooled.add(peer)
-            await _check(peer, response)
-            return _reply_decoder(type(request)).decode(await response.read())
+        return await self._channels[peer, request.bulky].call(request)
 
     async def copy_file(self, peer: str, digest: str) -> bool:
         assert self._session is not None
@@ -166,13 +149,6 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
 @asynccontextmanager
 async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: FileFolder) -> AsyncIterator[None]:
     assert config.credentials is not None
-    decoders = {kind.__name__: msgpack.Decoder(kind) for kind in mesh.handlers}
-
-    async def answer(request: web.Request) -> web.StreamResponse:
-        if (decoder := decoders.get(request.match_info["kind"])) is None:
-            raise web.HTTPNotFound
-        with _refusing():
-            return web.Response(body=msgpack.encode(await mesh.answer(decoder.decode(await request.read()))))
 
     async def send_file(request: web.Request) -> web.StreamResponse:
         path = files.path(digest := request.match_info["digest"])
@@ -189,8 +165,8 @@ async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: FileFolder)
         with _refusing():
             return web.Response(body=msgpack.encode(await files.read_small(digests)))
 
-    app = web.Application(client_max_size=MAX_MESSAGE_BYTES)
-    app.router.add_post(_prefix(config, own.name) + "/{kind}", answer)
+    app = web.Application()
+    app.router.add_get(_prefix(config, own.name) + "/calls", partial(answer_calls, mesh))
     app.router.add_get(_prefix(config, own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
     app.router.add_get(_prefix(config, own.name) + "/small-files/{digests}", send_small)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
@@ -217,5 +193,3 @@ def _refusing() -> Iterator[None]:
         raise web.HTTPInsufficientStorage(text=str(error)) from None
     except (Unavailable, ConnectionError) as error:
         raise web.HTTPServiceUnavailable(text=str(error)) from None
-    except DecodeError as error:
-        raise web.HTTPBadRequest(text=str(error)) from None

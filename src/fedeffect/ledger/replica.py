@@ -28,6 +28,8 @@ GRACE_S = 1.0
 PATIENCE_S = 4.0
 RETRY_S = 0.02
 EXAMINE_S = 1.0
+DECISIONS_AT_ONCE = 8
+"""The arbiter repeats a request that is late. With no limit, a thousand at once would all be late."""
 FOREIGN = "this data folder is another network's; move it away, and start the coordinator again"
 
 
@@ -40,6 +42,7 @@ class Replica:
         self.copies = Copies(mesh, files, store.rows, lambda: list(self.membership.heard))
         self._clock = asyncio.get_running_loop().time
         self._supervisor = Supervisor(arbiter)
+        self._deciding = asyncio.Semaphore(DECISIONS_AT_ONCE)
         self._disk_fault: str | None = None
         self._term: Term | None = None
         self._served_at = -float("inf")
@@ -229,7 +232,8 @@ class Replica:
                 self.copies.files.check_room()
             if proposal.needs():
                 await self._spread(proposal, term)
-            record = await self._arbiter.decide(term, proposal)
+            async with self._deciding:
+                record = await self._arbiter.decide(term, proposal)
         await term.put([record])
         return record
 
@@ -250,7 +254,7 @@ class Replica:
         await self._patiently(partial(self._create, Record(RELEASE + key, b"")))
 
     async def view(self) -> View:
-        return Snapshot(self.store.rows, await self._patiently(lambda term: term.settle()))
+        return await self.view_of("")
 
     async def view_of(self, *prefixes: str) -> View:
         return Snapshot(self.store.rows, await self._patiently(lambda term: term.settle_only(prefixes)))
@@ -260,8 +264,8 @@ class Replica:
             while self.store.rows.position() <= position:
                 self._news.clear()
                 await self._news.wait()
-            if (view := await self.view()).position > position:
-                return view
+            if (settled := await self._patiently(lambda term: term.settle())) > position:
+                return Snapshot(self.store.rows, settled)
 
     async def get(self, key: str) -> bytes | None:
         return (await self.view()).get(key)

@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncIterable, Callable, Collection
 from pathlib import Path
-from typing import Any, Generic, Protocol, TypeVar
+from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
 from msgspec import Struct
 
@@ -14,6 +14,9 @@ SHELVES = "0123456789abcdef"
 
 class Request(Struct, Generic[T], frozen=True):
     """A message to another replica, whose reply has type `T`. It may be lost, late or repeated."""
+
+    bulky: ClassVar[bool] = False
+    """It or its reply may be megabytes, so it must not travel in front of the others."""
 
 
 class Transport(Protocol):

@@ -45,10 +45,12 @@ class Tasks:
 class Shared(Generic[T]):
     """Lets many callers share one run of some work. Each gets a run that began after it called."""
 
-    def __init__(self, tasks: Tasks, work: Callable[[], Awaitable[T]]) -> None:
+    def __init__(self, tasks: Tasks, work: Callable[[], Awaitable[T]], at_once: int = 1) -> None:
         self._tasks, self._work = tasks, work
-        self._turn = asyncio.Lock()
+        self._turn = asyncio.Semaphore(at_once)
         self._next: asyncio.Task[T] | None = None
+        self.latest: asyncio.Task[T] | None = None
+        """The run that began last."""
 
     def start(self) -> asyncio.Task[T]:
         if self._next is None:
@@ -60,7 +62,7 @@ class Shared(Generic[T]):
 
     async def _run(self) -> T:
         async with self._turn:
-            self._next = None
+            self.latest, self._next = self._next, None
             return await self._work()
 
 

@@ -18,6 +18,8 @@ T = TypeVar("T")
 
 TAIL_PAGE = 1000
 INSIST_S = 0.03
+SURVEYS_AT_ONCE = 4
+"""So a read seldom waits for an earlier one's round trip, yet a thousand reads share a few."""
 
 
 class Put(Request[None], frozen=True):
@@ -37,6 +39,7 @@ class Tail(Request[list[tuple[int, str]]], frozen=True):
 class Fetch(Request[list[Record]], frozen=True):
     """The records of the first few of these keys."""
 
+    bulky = True
     nonce: str
     keys: tuple[str, ...]
 
@@ -65,8 +68,7 @@ class Term:
         self._settled = store.base
         self.settle = Shared(mesh.tasks, self._settle)
         """Gives a position up to which our records are all durable, and include all acknowledged ones."""
-        self._tails = {name: Shared(mesh.tasks, partial(self._tail_of, name)) for name in epoch.members}
-        self._survey = Shared(mesh.tasks, self._unsettled)
+        self._survey = Shared(mesh.tasks, self._unsettled, SURVEYS_AT_ONCE)
 
     def check(self) -> None:
         self.store.check_installed(self.nonce)
@@ -169,29 +171,31 @@ class Term:
         """As `settle`, for the keys with these prefixes. It waits for a disk only if one of those is new.
 
         A record that was acknowledged or shown is on one of any majority. So either we have settled it, or
-        the survey lists it.
+        the survey lists it. Then any run of `settle` that takes it in will do, even one that began earlier.
         """
-        position, keys = await self._survey()
-        return (
-            position
-            if keys is not None and not any(k.startswith(prefixes) for k in keys)
-            else await self.settle()
-        )
+        if (keys := await self._survey()) is None:
+            return await self.settle()
+        keys = [key for key in keys if key.startswith(prefixes)]
+        if keys and (running := self.settle.latest) and not running.done():
+            await asyncio.shield(running)
+        return await self.settle() if self._unsettled_among(keys) else self._settled
 
-    async def _unsettled(self) -> tuple[int, list[str] | None]:
-        """Our settled position, and the keys beyond it here or on a majority, unless they are too many."""
-        tails = await self.quorum(lambda name: self._tails[name]())
-        rows, settled = self.store.rows, self._settled
-        theirs = (key for tail in tails for _, key in tail)
-        keys = [key for key in theirs if not 0 < (rows.position_of(key) or 0) <= settled]
-        keys += (key for _, key in rows.after(settled))
+    def _unsettled_among(self, keys: Sequence[str]) -> list[str]:
+        unsettled = [key for key in keys if not 0 < (self.store.rows.position_of(key) or 0) <= self._settled]
         self.check()
-        return settled, keys if max(map(len, tails)) < TAIL_PAGE else None
+        return unsettled
+
+    async def _unsettled(self) -> list[str] | None:
+        """The keys beyond our settled position, here or on a majority, unless they are too many."""
+        tails = await self.quorum(self._tail_of)
+        ours = [key for _, key in self.store.rows.after(self._settled)]
+        theirs = self._unsettled_among([key for tail in tails for _, key in tail])
+        return ours + theirs if max(map(len, tails)) < TAIL_PAGE else None
 
     async def _tail_of(self, name: str) -> list[tuple[int, str]]:
-        return (
-            [] if name == self.mesh.name else await self.mesh.ask(name, Tail(self.nonce, self.cursors[name]))
-        )
+        if name == self.mesh.name:
+            return []
+        return await self.mesh.ask(name, Tail(self.nonce, self.cursors[name]))
 
     async def _write_back(self, keys: Sequence[str]) -> None:
         async for records in fetch(self.mesh, self.mesh.name, self.nonce, keys):

@@ -1,0 +1,129 @@
+"""Calls between two replicas, many at once over one WebSocket.
+
+An HTTP request for each costs several times the processor time (journal/coordinator-speed.md).
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import cache
+from itertools import count
+from typing import Any, Literal, TypeVar, get_args
+
+import aiohttp
+from aiohttp import web
+from msgspec import DecodeError, Raw, msgpack
+
+from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.seams import Request
+from fedeffect.ledger.tasks import Tasks
+
+T = TypeVar("T")
+
+MAX_MESSAGE_BYTES = 32 << 20
+SILENCE_S = 2.0
+"""After a long cut TCP may not resend for a minute, but a new connection works. So a silent one goes."""
+CONNECT_S = 3.0
+
+Outcome = Literal["done", "full", "unavailable"]
+_decode_call = msgpack.Decoder(tuple[int, str, Raw]).decode
+_decode_reply = msgpack.Decoder(tuple[int, Outcome, Raw]).decode
+
+
+@cache
+def _reply_decoder(kind: type) -> msgpack.Decoder[Any]:
+    return msgpack.Decoder(get_args(vars(kind)["__orig_bases__"][0])[0])
+
+
+@cache
+def _request_decoder(kind: type) -> msgpack.Decoder[Any]:
+    return msgpack.Decoder(kind)
+
+
+class _Connection:
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse, now: float) -> None:
+        self.socket, self.heard_at = socket, now
+        self.waiting: dict[int, asyncio.Future[tuple[Outcome, Raw]]] = {}
+        self.reading: asyncio.Task[None]
+
+
+class Channel:
+    """The calling end. It connects when it is first needed, and again after any failure."""
+
+    def __init__(self, peer: str, url: str, session: aiohttp.ClientSession, tasks: Tasks) -> None:
+        self._peer, self._url, self._session, self._tasks = peer, url, session, tasks
+        self._loop, self._numbers = asyncio.get_running_loop(), count()
+        self._open: _Connection | None = None
+        self._opening: asyncio.Task[_Connection] | None = None
+
+    async def call(self, request: Request[T]) -> T:
+        connection = self._open or await self._connected()
+        number, sent_at = next(self._numbers), self._loop.time()
+        reply = connection.waiting[number] = self._loop.create_future()
+        try:
+            await connection.socket.send_bytes(msgpack.encode((number, type(request).__name__, request)))
+            outcome, body = await reply
+        except (aiohttp.ClientError, OSError, RuntimeError) as error:
+            raise Unavailable(f"{self._peer} has closed the connection") from error
+        except asyncio.CancelledError:
+            if connection.heard_at <= sent_at and self._loop.time() - connection.heard_at > SILENCE_S:
+                connection.reading.cancel()
+            raise
+        finally:
+            del connection.waiting[number]
+        if outcome == "done":
+            return _reply_decoder(type(request)).decode(body)
+        raise (DiskFull if outcome == "full" else Unavailable)(f"{self._peer}: {msgpack.decode(body)}")
+
+    async def _connected(self) -> _Connection:
+        if self._opening is None or self._opening.done():
+            self._opening = self._tasks.spawn(self._connect())
+        return await asyncio.shield(self._opening)
+
+    async def _connect(self) -> _Connection:
+        try:
+            async with asyncio.timeout(CONNECT_S):
+                socket = await self._session.ws_connect(self._url, max_msg_size=MAX_MESSAGE_BYTES)
+        except aiohttp.WSServerHandshakeError as error:
+            cause = f"{self._peer} has another name, arbiter, version or list of coordinators"
+            raise Unavailable(cause) from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(str(error) or f"{self._peer} did not answer") from error
+        self._open = connection = _Connection(socket, self._loop.time())
+        connection.reading = self._tasks.spawn(self._read(connection))
+        return connection
+
+    async def _read(self, connection: _Connection) -> None:
+        try:
+            while (message := await connection.socket.receive()).type == aiohttp.WSMsgType.BINARY:
+                connection.heard_at = self._loop.time()
+                number, outcome, body = _decode_reply(message.data)
+                if (reply := connection.waiting.get(number)) and not reply.done():
+                    reply.set_result((outcome, body))
+        finally:
+            self._open = None
+            for reply in connection.waiting.values():
+                if not reply.done():
+                    reply.set_result(("unavailable", Raw(msgpack.encode("the connection was lost"))))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0):  # a peer that is gone would never return the farewell
+                    await connection.socket.close()
+
+
+async def answer_calls(mesh: Mesh, request: web.Request) -> web.WebSocketResponse:
+    """The answering end. A caller that has vanished is found out by TCP's keep-alive."""
+    socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_MESSAGE_BYTES, timeout=0.1)
+    await socket.prepare(request)
+
+    async def answer(number: int, name: str, body: Raw) -> None:
+        reply: tuple[Outcome, object]
+        try:
+            reply = "done", await mesh.answer(_request_decoder(mesh.kind_named(name)).decode(body))
+        except (Unavailable, DecodeError) as error:
+            reply = "full" if isinstance(error, DiskFull) else "unavailable", str(error)
+        with suppress(OSError, RuntimeError):
+            await socket.send_bytes(msgpack.encode((number, *reply)))
+
+    while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY:
+        mesh.tasks.spawn(answer(*_decode_call(message.data)))
+    return socket
