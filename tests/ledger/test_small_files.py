@@ -1,6 +1,6 @@
 """Copying files between two replicas' real ports."""
 
-import asyncio
+import math
 from contextlib import closing
 from random import Random
 
@@ -9,6 +9,17 @@ from fedeffect.ledger.files import SMALL_BYTES, FileFolder
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.local.ports import Ports
 from tests.ledger.cluster import configure
+
+
+async def test_a_second_upload_never_replaces_a_synced_file_but_mends_a_torn_one(tmp_path):
+    with closing(FileFolder(tmp_path)) as files:
+        await files.secure([digest := await files.put(b"summary")])
+        synced = files.path(digest).stat().st_ino
+        assert await files.unsound([await files.put(b"summary")]) == []
+        assert files.path(digest).stat().st_ino == synced
+        files.path(digest).write_bytes(b"sum")
+        assert await files.secure([await files.put(b"summary")]) == []
+        assert files.path(digest).read_bytes() == b"summary"
 
 
 async def test_small_files_travel_together_and_only_sound_ones_arrive(tmp_path, monkeypatch):
@@ -20,6 +31,7 @@ async def test_small_files_travel_together_and_only_sound_ones_arrive(tmp_path, 
         holder, asker, _ = configure(tmp_path, 3, "paxos", ports)
         contents = [b"", bytes(SMALL_BYTES + 1), *(b"%d" % n for n in range(100))]
         sound, damaged = [await theirs.put(content) for content in contents], await theirs.put(b"damaged")
+        assert await theirs.secure([*sound, damaged]) == []
         theirs.path(damaged).write_bytes(b"damagex")
         batches, read_small = [], theirs.read_small
         monkeypatch.setattr(theirs, "read_small", lambda *given: batches.append(given) or read_small(*given))
@@ -28,7 +40,6 @@ async def test_small_files_travel_together_and_only_sound_ones_arrive(tmp_path, 
             network.dial(asker, ours) as transport,
         ):
             asked = [damaged, "0" * 64, *sound]
-            copied = await asyncio.gather(*(transport.copy_file(holder.name, digest) for digest in asked))
-        assert copied == [False, False] + [True] * len(sound)
+            assert await transport.copy_files(holder.name, asked) == asked[:2]
         assert [await ours.read(digest) for digest in sound] == contents
-        assert len(batches) == 2
+        assert len(batches) == math.ceil(len(asked) / network.SMALL_FILES)

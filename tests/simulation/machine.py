@@ -76,8 +76,10 @@ class Machine:
         self.run, self.paused_until = None, 0.0
         if power_loss:
             for digest in sorted(self.unflushed):
-                if self.world.random.random() < 0.8:
+                if (fate := self.world.random.random()) < 0.5:
                     self.files.pop(digest, None)
+                elif fate < 0.8 and digest in self.files:
+                    self.files[digest] = b"torn"
             self.unflushed.clear()
 
 
@@ -138,13 +140,19 @@ class Run:
         kind = type(request).__name__
         return await self.world.network.call(self, peer, lambda run: run.mesh.answer(request), kind)
 
-    async def copy_file(self, peer, digest):
+    async def copy_files(self, peer, digests):
+        async def read(run):
+            return {digest: await run.files.read(digest) for digest in digests}
+
         try:
             async with asyncio.timeout(3):
-                content = await self.world.network.call(self, peer, lambda run: run.files.read(digest))
+                found = await self.world.network.call(self, peer, read)
         except TimeoutError:
             raise Unavailable("the copy stalled") from None
-        return content is not None and bool(await self.files.put(content))
+        await asyncio.gather(
+            *(self.mesh.tasks.spawn(self.files.put(c)) for c in found.values() if c is not None)
+        )
+        return [digest for digest, content in found.items() if content is None]
 
 
 class Files:
@@ -168,10 +176,12 @@ class Files:
             self._machine.unflushed.add(digest)
         return digest
 
-    async def flush(self):
-        if pending := set(self._machine.unflushed):
+    async def secure(self, digests):
+        unsound = await self.unsound(digests)
+        if pending := self._machine.unflushed.intersection(digests).difference(unsound):
             await self._run.disk_delay()
             self._machine.unflushed -= pending
+        return unsound
 
     async def lacking(self, digests):
         await self._run.delay(0)

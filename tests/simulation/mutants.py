@@ -114,7 +114,7 @@ MUTANTS = {
     "acknowledge-from-one-disk": Mutant("storm", "durable", [(Term, "put", local_put)]),
     "no-write-back": Mutant("lost-race", "durable", [(Term, "_write_back", nothing)]),
     "files-not-spread": Mutant("storm", "durable", [(Replica, "_spread", nothing)]),
-    "folders-not-synced": Mutant("storm", "durable", [(Files, "flush", nothing)]),
+    "files-not-synced": Mutant("storm", "durable", [(Files, "secure", Files.unsound)]),
     "collect-needed-files": Mutant("storm", "durable", [(Rows, "pinned", lambda *_: False)]),
     "holds-not-honoured": Mutant("storm", "durable", [(Copies, "_secure", nothing)]),
     "no-fence": Mutant(

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from fedeffect.ledger.copies import Absent
 from fedeffect.ledger.epoch import next_number
 from fedeffect.ledger.membership import Membership
 from tests.simulation.ledger_scenarios import Clients, eventually
@@ -20,12 +19,11 @@ def test_an_earlier_denial_does_not_answer_a_later_search_for_a_file():
         digest = await c.run.files.put(b"summary")
         content = c.files.pop(digest)
         b.paused_until = now() + 0.5
-        earlier = asyncio.create_task(a.run.ledger.copies.download(digest, ["c", "b"]))
+        earlier = asyncio.create_task(a.run.ledger.copies.download([digest], ["c", "b"]))
         await asyncio.sleep(0.1)
         c.files[digest] = content
         assert await a.run.ledger.read_file(digest) == b"summary"
-        with pytest.raises(Absent):
-            await earlier
+        assert await earlier == {digest: {"a", "b", "c"}}
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -102,7 +100,7 @@ def test_a_paused_peer_holds_up_a_download_only_until_it_falls_silent():
         a, b, c = world.machines.values()
         digest = await c.run.files.put(b"summary")
         b.paused_until, began = now() + 10, now()
-        await a.run.ledger.copies.download(digest, ["b", "c"])
+        await a.run.ledger.copies.download([digest], ["b", "c"])
         assert now() - began < 1.5
 
     simulate(scenario, 0, sizes=(3,))

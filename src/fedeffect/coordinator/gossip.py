@@ -16,7 +16,7 @@ from fedeffect.coordinator.board import Board, Entry, RoundKey
 from fedeffect.coordinator.presence import Presence, Sightings
 from fedeffect.coordinator.vitals import Report, Vitals
 from fedeffect.coordinator.waiting import Signals, now
-from fedeffect.ledger import Ledger, MissingFile, Request, Unavailable
+from fedeffect.ledger import Ledger, Request, Unavailable
 
 BEAT_S = 0.25
 GONE_S = 1.0
@@ -148,17 +148,13 @@ class Gossip:
                     self._board.settle(entry)
 
     async def claim(self, claim: Claim) -> list[bool]:
-        """Agree to another coordinator's claims, each once its summary is on this disk too."""
-
-        async def grant(entry: Entry) -> bool:
-            if entry.answer is not None and entry.answer.summary is not None:
-                try:
-                    await self._ledger.file_path(entry.answer.summary)
-                except (MissingFile, Unavailable):
-                    return False
-            return self._board.claim(entry, now())
-
-        return await asyncio.gather(*map(grant, claim.entries))
+        """Agree to another coordinator's claims, each once its summary is here too."""
+        summaries = [entry.answer.summary if entry.answer else None for entry in claim.entries]
+        lacking = await self._ledger.copy_files([*filter(None, summaries)], claim.holder)
+        return [
+            summary not in lacking and self._board.claim(entry, now())
+            for entry, summary in zip(claim.entries, summaries, strict=True)
+        ]
 
     async def agree(self, entry: Entry) -> bool:
         """Whether a majority lets this answer have its key."""

@@ -13,7 +13,6 @@ from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.study_desk import Found
-from fedeffect.coordinator.workers import file_paths
 from fedeffect.wire.api import SiteCount
 
 FILE_CACHE_BYTES = 256 << 20
@@ -54,7 +53,7 @@ class Results:
     async def write_bundle(self, found: Found, out: Path) -> None:
         stage = found.shown
         assert stage.result is not None and stage.round is not None
-        summaries = await file_paths(self._ledger, rounds.summaries(await self._mirror.seats(stage.roll)))
+        summaries = await self._ledger.file_paths(rounds.summaries(await self._mirror.seats(stage.roll)))
         result, request = (
             await self._ledger.file_path(stage.result),
             await self._ledger.file_path(stage.round.request),

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Callable, Mapping, Sequence
-from pathlib import Path
 from typing import Any, TypeVar
 
 from fedeffect import estimation
@@ -15,7 +14,7 @@ from fedeffect.coordinator.records import Round
 from fedeffect.estimation.cohort.standing import Descriptions
 from fedeffect.estimation.protocol import BadSummary, Bystander
 from fedeffect.exact.message import Message, canonical_json, sha256
-from fedeffect.ledger import Ledger, MissingFile, Unavailable
+from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.study.model import Question, StudyError
 
 log = logging.getLogger(__name__)
@@ -27,7 +26,6 @@ ESTIMATE_CACHE_BYTES = 16 << 20
 SIZES_CACHED = 10_000
 DEATHS_IN_A_ROW = 5
 """A coordinator with no other to take its studies over then fails them, rather than try for ever."""
-FILES_AT_ONCE = 16
 QUICK_CHECK_BYTES = 64 << 10
 """A summary this small is checked in about a millisecond, and a trip to a thread would cost as much."""
 
@@ -53,7 +51,7 @@ class Workers:
                 await self._ledger.file_path(round.memo),
             )
             return await self._run(
-                jobs.following, round, request, memo, await file_paths(self._ledger, summaries)
+                jobs.following, round, request, memo, await self._ledger.file_paths(summaries)
             )
 
         return await self._plans.get(sha256(canonical_json([round, summaries])), plan)
@@ -61,7 +59,7 @@ class Workers:
     async def combine(
         self, round: Round, summaries: Mapping[str, str], bystanders: Sequence[Bystander]
     ) -> bytes:
-        paths = await file_paths(self._ledger, summaries)  # even for a repeat: a lost one must be asked for
+        paths = await self._ledger.file_paths(summaries)  # even for a repeat: a lost one must be asked for
 
         async def estimate() -> bytes:
             return await self._run(
@@ -73,7 +71,7 @@ class Workers:
         )
 
     async def attrition(self, summaries: Mapping[str, str]) -> dict[str, Any]:
-        return await self._run(jobs.attrition, await file_paths(self._ledger, summaries))
+        return await self._run(jobs.attrition, await self._ledger.file_paths(summaries))
 
     async def summary_bytes(self, round: Round, site: str) -> int:
         """A request alone decides its summaries' shape, so the first site's size serves for all."""
@@ -109,25 +107,6 @@ class Workers:
         except Exception as error:
             log.exception("the statistics failed")
             raise ComputeError(str(error) or type(error).__name__) from error
-
-
-async def file_paths(ledger: Ledger, digests: Mapping[str, str]) -> dict[str, Path]:
-    """Bring files to this disk. `MissingFile` names all that are lost, not only the first."""
-    paths: dict[str, Path] = {}
-    missing: list[str] = []
-    wanted = iter(digests.items())
-
-    async def fetch() -> None:
-        for site, digest in wanted:
-            try:
-                paths[site] = await ledger.file_path(digest)
-            except MissingFile:
-                missing.append(digest)
-
-    await asyncio.gather(*(fetch() for _ in range(FILES_AT_ONCE)))
-    if missing:
-        raise MissingFile(missing)
-    return {site: paths[site] for site in digests}
 
 
 def _inspect(round: Round, request: Message, site: str, content: bytes) -> int | None:

@@ -2,14 +2,14 @@
 
 from collections.abc import Callable, Collection, Sequence
 
-from fedeffect.ledger.copies import AT_ONCE, Absent, Copies
+from fedeffect.ledger.copies import BATCH, Copies
 from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import BUCKETS, RELEASE, Record
 from fedeffect.ledger.seams import Disk, Request
 from fedeffect.ledger.store import Origin, Store
-from fedeffect.ledger.tasks import for_each, pages
+from fedeffect.ledger.tasks import pages
 from fedeffect.ledger.term import fetch
 
 BUCKETS_A_PAGE = 16
@@ -51,7 +51,6 @@ class CatchUp:
         for buckets in pages(_differing(ours, theirs.values()), BUCKETS_A_PAGE):
             await self._copy_buckets(buckets)
         await self._copy_files([d for d in self._copies.wanted if self._store.rows.pinned(d)])
-        await self._copies.files.flush()
         if self._lost:  # a donor that has restarted since may have denied a file that it once held
             await self._mesh.ask_all(self._donors, Sums(self._nonce))
         self._copies.wanted.update(dict.fromkeys(self._lost))
@@ -79,16 +78,12 @@ class CatchUp:
         await self._copy_files([d for r in needing for d in r.needs(released=RELEASE + r.key in want)])
 
     async def _copy_files(self, digests: Sequence[str]) -> None:
-        await for_each(await self._copies.files.lacking(digests), self._copy_file, AT_ONCE)
-
-    async def _copy_file(self, digest: str) -> None:
         """A file that every donor denies has been released or destroyed. Waiting would not bring it back."""
-        try:
-            await self._copies.download(digest, self._donors)
-        except Absent as absent:
-            if any(donor not in absent.denied_by for donor in self._donors):
-                raise Unavailable(f"cannot fetch the file {digest}") from None
-            self._lost.append(digest)
+        for batch in pages([*dict.fromkeys(digests)], BATCH):
+            for digest, denied_by in (await self._copies.secure(batch, self._donors)).items():
+                if not denied_by.issuperset(self._donors):
+                    raise Unavailable(f"cannot fetch the file {digest}")
+                self._lost.append(digest)
 
 
 def _differing(ours: bytes, theirs: Collection[bytes]) -> list[int]:

@@ -9,16 +9,18 @@ from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.record import RELEASE, Record
 from fedeffect.ledger.rows import Rows
 from fedeffect.ledger.seams import SHELVES, Files, Request
-from fedeffect.ledger.tasks import Shared, for_each, log, pages
+from fedeffect.ledger.tasks import Shared, log, pages
 from fedeffect.ledger.term import Term
 
-AT_ONCE = 8
 PAGE = 32
-"""Files checked in one trip to a thread. The trip costs more than hashing a summary does."""
-MAX_OFFERS = 20_000
-OFFERS_AT_ONCE = 64
-"""They are mostly summaries, which the transport fetches together."""
-GLANCE_S = 0.25
+BATCH = 256
+"""Files that are fetched as one piece of work."""
+MAX_DOWNLOADS = 20_000
+OFFER_EVERY_S = 0.01
+GLANCE_S, PATIENCE_S = 0.05, 0.25
+"""A copy from a replica that is not heard is given up after this: sooner than the transport would."""
+RECENT_FILES = 1000
+SURVEY_PAGE, SURVEY_FIRST_S = 2000, 0.2
 RETRY_S = 2.0
 SCRUB_PAUSE_S = 30.0
 SCRUB_REST = 30
@@ -41,28 +43,25 @@ class Hold(Request[bool], frozen=True):
     digests: tuple[str, ...]
 
 
-class Absent(MissingFile):
-    def __init__(self, digest: str, denied_by: Collection[str]) -> None:
-        super().__init__([digest])
-        self.denied_by = denied_by
+Denials = dict[str, set[str]]
+"""For each file that could not be got, the replicas that said that they have no copy."""
 
 
 class Copies:
     def __init__(self, mesh: Mesh, files: Files, rows: Rows, heard: Callable[[], Collection[str]]) -> None:
         self._mesh, self.files, self._rows, self._heard = mesh, files, rows, heard
         self.wanted: dict[str, None] = {}
-        """Files that our records name, and that we may lack."""
-        self._offered: dict[str, str] = {}
+        """Files that our records name, and that we may lack or may not have synced."""
         self._outbox: list[str] = []
         self._loose: set[str] = set()
         """Files here that may be unneeded."""
         self._doomed: set[str] = set()
         """Files that were unneeded at the last collection, and that nothing has named since."""
         self._holds: dict[Hold, asyncio.Task[None]] = {}
-        self._downloads: dict[str, asyncio.Task[None]] = {}
+        self._downloads: dict[str, asyncio.Task[Denials]] = {}
         self._deleting = asyncio.Lock()
         self._advertise = Shared(mesh.tasks, self._send_offers)
-        self._replenish = Shared(mesh.tasks, self._fetch_outstanding)
+        self._replenish = Shared(mesh.tasks, self._fetch_wanted)
         mesh.serve(Offer, self._note_offer)
 
     # Getting files
@@ -82,66 +81,83 @@ class Copies:
         offer, self._outbox = Offer(self._mesh.name, tuple(self._outbox)), []
         for name in self._heard():
             self._mesh.tasks.spawn(self._mesh.ask(name, offer))
-        await asyncio.sleep(0.02)
+        await asyncio.sleep(max(OFFER_EVERY_S, len(offer.digests) * OFFER_EVERY_S / 4))
 
     async def _note_offer(self, offer: Offer) -> None:
-        if len(self._offered) < MAX_OFFERS:
-            self._offered.update(dict.fromkeys(offer.digests, offer.holder))
-            self._replenish.start()
+        if len(self._downloads) < MAX_DOWNLOADS:
+            self._mesh.tasks.spawn(self.download(offer.digests, [offer.holder]))
 
-    async def download(self, digest: str, likely: Sequence[str] = ()) -> None:
-        """Raises `Absent`, which names the replicas that said, after this call began, they have no copy."""
-        if earlier := self._downloads.get(digest):
-            with suppress(Absent):
-                return await asyncio.shield(earlier)
-        if digest not in self._downloads:
-            self._downloads[digest] = self._mesh.tasks.spawn(self._download(digest, likely))
-        return await asyncio.shield(self._downloads[digest])
+    async def download(self, digests: Collection[str], likely: Sequence[str] = ()) -> Denials:
+        """Fetches those that are not here. Only what a replica says after this call began counts."""
+        if earlier := self._downloads_of(digests):
+            await asyncio.wait(earlier)
+        lacking = await self.files.lacking(digests)
+        for batch in pages([digest for digest in lacking if digest not in self._downloads], BATCH):
+            self._downloads.update(
+                dict.fromkeys(batch, self._mesh.tasks.spawn(self._download(batch, likely)))
+            )
+        denials: Denials = {}
+        for task in self._downloads_of(lacking):
+            denials |= await asyncio.shield(task)
+        return {digest: denials[digest] for digest in lacking if digest in denials}
 
-    async def _download(self, digest: str, likely: Sequence[str]) -> None:
-        denied_by = [self._mesh.name]
+    def _downloads_of(self, digests: Iterable[str]) -> list["asyncio.Task[Denials]"]:
+        return [*dict.fromkeys(self._downloads[digest] for digest in digests if digest in self._downloads)]
+
+    async def _download(self, digests: Sequence[str], likely: Sequence[str]) -> Denials:
+        """Asks one replica after another, and does not wait for one that has stopped being prompt."""
+        mesh, clock = self._mesh, asyncio.get_running_loop().time
+        missing: Denials = {digest: {mesh.name} for digest in digests}
+        unasked = [name for name in dict.fromkeys((*likely, *self._heard())) if name != mesh.name]
+        copies: dict[asyncio.Task[None], str] = {}
+        asked_at: dict[str, float] = {}
+
+        async def copy_from(name: str) -> None:
+            denied = set(await mesh.transport.copy_files(name, asked := list(missing)))
+            for digest in asked:
+                if digest not in denied:
+                    missing.pop(digest, None)
+                elif digest in missing:
+                    missing[digest].add(name)
+
         try:
-            if self.files.has(digest):  # it arrived while this waited its turn
-                return None
             self.files.check_room()
-            offered = [self._offered[digest]] if digest in self._offered else []
-            for name in dict.fromkeys((*likely, *offered, *self._heard())):
-                with suppress(Unavailable):
-                    if name in denied_by:
-                        continue
-                    if await self._copy_from(name, digest):
-                        return self._loose.add(digest)
-                    denied_by.append(name)
-            raise Absent(digest, denied_by)
+            while missing and (unasked or copies):
+                if unasked and not any(map(mesh.is_prompt, copies.values())):
+                    unasked.remove(name := max(unasked, key=mesh.is_prompt))
+                    copies[mesh.tasks.spawn(copy_from(name))], asked_at[name] = name, clock()
+                await asyncio.wait(copies, timeout=GLANCE_S, return_when=asyncio.FIRST_COMPLETED)
+                for copy, name in list(copies.items()):
+                    if copy.done() or (name not in self._heard() and clock() - asked_at[name] > PATIENCE_S):
+                        copy.cancel()
+                        del copies[copy]
+            return {digest: names for digest, names in missing.items() if not self.files.has(digest)}
         finally:
-            del self._downloads[digest]
-
-    async def _copy_from(self, name: str, digest: str) -> bool:
-        """Gives up on a peer once it falls silent, which is sooner than the transport would."""
-        copy = self._mesh.tasks.spawn(self._mesh.transport.copy_file(name, digest))
-        while not (await asyncio.wait([copy], timeout=GLANCE_S))[0]:
-            if name not in self._heard():
+            for copy in copies:
                 copy.cancel()
-                raise Unavailable(f"{name} has fallen silent")
-        return copy.result()
+            self._loose.update(digests)
+            for digest in digests:
+                del self._downloads[digest]
 
-    async def demand(self, digest: str, likely: Sequence[str] = ()) -> None:
-        """Downloads a file. Only a majority can say that no record names it."""
-        try:
-            await self.download(digest, likely)
-        except Absent as absent:
-            if len(absent.denied_by) >= self._mesh.majority:
-                raise
-            raise Unavailable(f"too few replicas answer to find the file {digest}") from None
+    async def demand(self, digests: Collection[str], likely: Sequence[str] = ()) -> None:
+        """Downloads files. Only a majority can say that no record names one."""
+        denials = await self.download(digests, likely)
+        if lost := [digest for digest, names in denials.items() if len(names) >= self._mesh.majority]:
+            raise MissingFile(lost)
+        if denials:
+            raise Unavailable(f"too few replicas answer to find the file {min(denials)}")
 
-    async def ensure_sound(self, digests: Sequence[str], likely: Sequence[str] = ()) -> None:
-        unsound: list[str] = []
+    async def ensure_sound(self, digests: Collection[str]) -> None:
+        while digests := await self.files.unsound(digests):
+            await self.demand(digests)
 
-        async def check(page: Sequence[str]) -> None:
-            unsound.extend(await self.files.unsound(page))
-
-        await for_each(pages(digests, PAGE), check, AT_ONCE // 2)
-        await for_each(unsound, lambda digest: self.demand(digest, likely), AT_ONCE)
+    async def secure(self, digests: Collection[str], likely: Sequence[str] = ()) -> Denials:
+        """Puts these files durably on our disk, but for those that cannot be got."""
+        denials: Denials = {}
+        while unsound := await self.files.secure(digests):
+            denials |= await self.download(unsound, likely)
+            digests = [digest for digest in unsound if digest not in denials]
+        return denials
 
     # Holding files for a record
 
@@ -158,8 +174,8 @@ class Copies:
 
     async def _secure(self, request: Hold) -> None:
         await self.spare(request.digests)
-        await self.ensure_sound(request.digests, [request.holder])
-        await self.files.flush()
+        if denials := await self.secure(request.digests, [request.holder]):
+            raise MissingFile(denials)
 
     async def spare(self, digests: Iterable[str] | None = None) -> None:
         """Takes files (or all of them) off the next collection, and waits out one that has begun."""
@@ -172,9 +188,15 @@ class Copies:
         self._holds.clear()
 
     def note_records(self, records: Iterable[Record]) -> None:
+        secured = {
+            (hold.key, hold.digests)
+            for hold, task in self._holds.items()
+            if task.done() and not task.cancelled() and not task.exception()
+        }
         for record in records:
             self._doomed.difference_update(record.needs())
-            self.wanted.update(dict.fromkeys(record.needs()))
+            if (record.key, record.needs()) not in secured:
+                self.wanted.update(dict.fromkeys(record.needs()))
             if record.key.startswith(RELEASE) and (freed := self._rows.record(record.key[1:])):
                 self._loose.update(freed.working_files)
         self._holds = {h: task for h, task in self._holds.items() if self._rows.position_of(h.key) is None}
@@ -198,24 +220,11 @@ class Copies:
 
     # Background work
 
-    async def _fetch_outstanding(self) -> None:
-        async def fetch(digest: str) -> None:
-            if digest in self._offered or self._rows.pinned(digest):
-                try:
-                    await self.download(digest)
-                except Absent:
-                    return
-            self.wanted.pop(digest, None)
-
-        offered, named = list(self._offered), list(self.wanted)
-        try:
-            lacking = await self.files.lacking([*named, *offered])
-            for digest in set(named).difference(lacking):
+    async def _fetch_wanted(self) -> None:
+        for batch in pages(list(self.wanted), BATCH):
+            denials = await self.secure([digest for digest in batch if self._rows.pinned(digest)])
+            for digest in set(batch) - denials.keys():
                 self.wanted.pop(digest, None)
-            await for_each(lacking, fetch, AT_ONCE // 2 if named else OFFERS_AT_ONCE)
-        finally:
-            for digest in offered:
-                del self._offered[digest]
 
     async def replenish_forever(self) -> None:
         while True:
@@ -224,13 +233,27 @@ class Copies:
                 with suppress(Unavailable):
                     await self._replenish()
 
+    async def take_stock(self) -> None:
+        """Notes what the last run may have left unsynced or missing. Years of files are not waited for."""
+        self.wanted.update(dict.fromkeys(self._rows.latest_pins(RECENT_FILES)))
+
+        async def survey_all() -> None:
+            for shelf in SHELVES:
+                await self.survey(shelf)
+
+        await asyncio.wait([self._mesh.tasks.spawn(survey_all())], timeout=SURVEY_FIRST_S)
+
     async def survey(self, shelf: str) -> list[str]:
         """Compares a shelf with the records, and returns the needed files that are on it."""
-        present = set(await self.files.shelf(shelf))
-        pinned = self._rows.pins(shelf)
-        self.wanted.update((digest, None) for digest in pinned if digest not in present)
-        self._loose.update(present.difference(pinned))
-        return [digest for digest in pinned if digest in present]
+        unnamed, needed, after = set(await self.files.shelf(shelf)), [], ""
+        while pinned := self._rows.pins(shelf, after, SURVEY_PAGE):
+            self.wanted.update((digest, None) for digest in pinned if digest not in unnamed)
+            needed += [digest for digest in pinned if digest in unnamed]
+            unnamed.difference_update(pinned)
+            after = pinned[-1]
+            await asyncio.sleep(0)
+        self._loose.update(unnamed)
+        return needed
 
     async def scrub_forever(self) -> None:
         """Finds damage that no reader has met, before a second copy can fail too."""

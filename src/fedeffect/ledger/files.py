@@ -1,13 +1,19 @@
 """Content-addressed files in a folder."""
 
+# Making a Path costs as much as the system call, and each summary needs several.
+# ruff: noqa: PTH108, PTH104, PTH110, PTH116, PTH123, PTH202, PTH208
+
 import asyncio
 import errno
 import hashlib
 import os
-import secrets
 import shutil
-from collections.abc import AsyncIterable, Callable, Collection
+import time
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from io import FileIO
+from itertools import count
 from pathlib import Path
 from tempfile import TemporaryFile
 from threading import Lock
@@ -19,12 +25,15 @@ from fedeffect.disk import sync_path
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
+from fedeffect.ledger.tasks import Shared, Tasks, for_each, pages
 
+S = TypeVar("S")
 T = TypeVar("T")
 
-RESERVE_BYTES = 8 << 20
+THREADS, PAGE = 8, 32
+RESERVE_BYTES, ROOM_HOLDS_S = 8 << 20, 0.02
 WRITE_BYTES = 1 << 20
-SMALL_BYTES, FRESH_BYTES = 128 << 10, 32 << 20
+SMALL_BYTES, FRESH_BYTES = 256 << 10, 24 << 20
 """A small upload stays in memory for a while, since the other replicas are about to ask for it."""
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
@@ -41,11 +50,6 @@ def digest_of(path: Path) -> str | None:
         return None
 
 
-def _sound_content(path: Path) -> bytes | None:
-    content = path.read_bytes()
-    return content if hashlib.sha256(content).hexdigest() == path.name else None
-
-
 def make_shelves(folder: Path) -> None:
     for shelf in SHELVES:
         (folder / shelf).mkdir(parents=True, exist_ok=True)
@@ -53,47 +57,51 @@ def make_shelves(folder: Path) -> None:
 
 
 class _Draft:
-    """A file on its way in. It gets its name only once all its content is on the disk."""
+    """A file on its way in. It gets its name only once it is whole."""
 
-    def __init__(self, folder: Path) -> None:
-        self.path = folder / secrets.token_hex(12)
+    def __init__(self, path: str) -> None:
+        self.path, self.hash = path, hashlib.sha256()
         self._file: BinaryIO | None = None
-        self._hash = hashlib.sha256()
 
     def write(self, content: bytes | bytearray) -> None:
-        self._file = self._file or self.path.open("wb")
-        self._hash.update(content)
+        self._file = self._file or open(self.path, "wb")  # noqa: SIM115 - it stays open between writes
+        self.hash.update(content)
         self._file.write(content)
-        self._file.flush()
 
-    def finish(self, content: bytes | bytearray) -> str:
-        self.write(content)
-        assert self._file is not None
-        os.fsync(self._file.fileno())
-        self._file.close()
-        return self._hash.hexdigest()
-
-    def discard(self) -> None:
-        self.path.unlink(missing_ok=True)
+    def close(self) -> None:
         if self._file:
             self._file.close()
 
+    def discard(self) -> None:
+        with suppress(OSError):
+            os.unlink(self.path)
+        with suppress(OSError):
+            self.close()
+
 
 class FileFolder:
-    """Implements `Files`. Its own threads keep a slow disk away from the event loop and from other work."""
+    """Implements `Files`. Its own threads keep a slow disk away from the event loop and from other work.
+
+    Most files are summaries that no record will ever name, so none is synced until it is to be `secure`.
+    Small ones are written many to a trip, since a trip to a thread costs more than their bytes do.
+    """
 
     def __init__(self, folder: Path) -> None:
         self._folder, self._drafts = folder, folder / "incoming"
         shutil.rmtree(self._drafts, ignore_errors=True)
         self._drafts.mkdir(parents=True)
         make_shelves(folder)
-        self._threads = ThreadPoolExecutor(8, "ledger-files")
-        self._readers = ThreadPoolExecutor(4, "ledger-reads")  # or a read would queue behind eight syncs
-        self._unsynced = set(SHELVES)  # an earlier run may have died between a rename and its sync
-        self._naming, self._flushing = Lock(), Lock()
+        self._threads = ThreadPoolExecutor(THREADS, "ledger-files")
+        self._readers = ThreadPoolExecutor(4, "ledger-reads")  # or a read would queue behind the syncs
+        self._naming, self._numbers = Lock(), count()
         self._fresh: LRUCache[str, bytes] = LRUCache(FRESH_BYTES, lambda content: len(content) + 256)
+        self._unwritten: list[bytes] = []
+        self._tasks = Tasks()
+        self._write_batch = Shared(self._tasks, self._write_unwritten)
+        self._room_until = 0.0
 
     def close(self) -> None:
+        self._tasks.cancel()
         self._threads.shutdown()
         self._readers.shutdown()
 
@@ -102,19 +110,36 @@ class FileFolder:
         try:
             return await asyncio.get_running_loop().run_in_executor(threads, work, *arguments)
         except OSError as error:
+            self._room_until = 0.0
             kind = DiskFull if error.errno in _NO_ROOM else Unavailable
             raise kind(f"a coordinator's disk failed: {error.strerror}") from error
 
+    async def _run_pages(self, work: Callable[[Sequence[S]], list[str]], items: Sequence[S]) -> list[str]:
+        """Shares the items among half of the threads, and joins their results."""
+        results: list[str] = []
+
+        async def run(page: Sequence[S]) -> None:
+            results.extend(await self._run(work, page))
+
+        await for_each(pages(items, PAGE), run, THREADS // 2)
+        return results
+
     def path(self, digest: str) -> Path:
-        return path_of(self._folder, digest)
+        return Path(self._place(digest))
+
+    def _place(self, digest: str) -> str:
+        return f"{self._folder}/{digest[0]}/{digest}"
 
     def check_room(self) -> None:
+        if (now := time.monotonic()) < self._room_until:
+            return
         try:
             free_bytes = shutil.disk_usage(self._folder).free
         except OSError as error:
             raise Unavailable(f"a coordinator's disk failed: {error.strerror}") from error
         if free_bytes < RESERVE_BYTES:
             raise DiskFull("a coordinator's disk is full")
+        self._room_until = now + ROOM_HOLDS_S
 
     async def examine(self) -> None:
         await self._run(self._try_a_write)
@@ -129,104 +154,153 @@ class FileFolder:
         with TemporaryFile(dir=self._drafts) as probe:
             probe.write(bytes(4096))
 
+    # Writing
+
     async def put(self, content: bytes | AsyncIterable[bytes]) -> str:
-        draft = _Draft(self._drafts)
+        draft, buffer, size = self._draft(), bytearray(), 0
         try:
-            if isinstance(content, bytes):
-                return await self._run(self._shelve, draft, content)
-            buffer, size = bytearray(), 0
-            async for chunk in content:
+            async for chunk in _whole(content) if isinstance(content, bytes) else content:
                 buffer += chunk
                 size += len(chunk)
                 if len(buffer) >= WRITE_BYTES:
                     await self._run(draft.write, buffer)
                     buffer = bytearray()
-            digest = await self._run(self._shelve, draft, buffer)
-            if size <= SMALL_BYTES:
-                self._fresh[digest] = bytes(buffer)
-            return digest
+            if size > SMALL_BYTES:
+                return await self._run(self._shelve, draft, buffer)
         except BaseException:
             self._threads.submit(draft.discard)
             raise
+        return await self._put_small(bytes(buffer))
 
-    def _shelve(self, draft: _Draft, rest: bytes | bytearray) -> str:
-        digest = draft.finish(rest)
-        with self._naming:
-            draft.path.replace(self.path(digest))
-            self._unsynced.add(digest[0])
+    async def _put_small(self, content: bytes) -> str:
+        self._unwritten.append(content)
+        await self._write_batch()
+        self._fresh[digest := hashlib.sha256(content).hexdigest()] = content
         return digest
 
-    async def flush(self) -> None:
-        await self._run(self._flush)
+    async def _write_unwritten(self) -> None:
+        def write(page: Sequence[bytes]) -> list[str]:
+            return [self._shelve(self._draft(), content) for content in page]
 
-    def _flush(self) -> None:
-        """One sync a shelf serves every file that arrived since the last."""
-        with self._flushing:
-            with self._naming:
-                shelves, self._unsynced = self._unsynced, set()
-            try:
-                for shelf in shelves:
-                    sync_path(self._folder / shelf)
-            except OSError:
-                with self._naming:
-                    self._unsynced |= shelves
-                raise
+        batch, self._unwritten = self._unwritten, []
+        await self._run_pages(write, batch)
 
-    async def lacking(self, digests: Collection[str]) -> list[str]:
-        if not digests:
-            return []
-        return await self._run(lambda: [d for d in dict.fromkeys(digests) if not self.has(d)])
+    def _draft(self) -> _Draft:
+        return _Draft(f"{self._drafts}/{next(self._numbers)}")
 
-    def has(self, digest: str) -> bool:
-        return self.path(digest).exists()
-
-    async def unsound(self, digests: Collection[str]) -> list[str]:
-        def sound(digest: str) -> bool | None:
-            return self._check(digest, lambda path: digest_of(path) == digest or None)
-
-        return await self._run(lambda: [digest for digest in digests if not sound(digest)])
-
-    async def read(self, digest: str) -> bytes | None:
-        return await self._run(self._check, digest, _sound_content, reads=True)
-
-    async def read_small(self, digests: Collection[str]) -> dict[str, bytes | None]:
-        """As `read`, in at most one trip to a thread. Larger files are left out."""
-
-        def is_small(digest: str) -> bool:
-            try:
-                return self.path(digest).stat().st_size <= SMALL_BYTES
-            except FileNotFoundError:
-                return True
-
-        def from_disk() -> dict[str, bytes | None]:
-            return {d: self._check(d, _sound_content) for d in others if is_small(d)}
-
-        found: dict[str, bytes | None] = {d: self._fresh[d] for d in digests if d in self._fresh}
-        others = [digest for digest in digests if digest not in found]
-        return found | await self._run(from_disk, reads=True) if others else found
-
-    def _check(self, digest: str, examine: Callable[[Path], T | None]) -> T | None:
-        """Deletes a file that fails, unless a sound copy took its place while we looked."""
-        path = self.path(digest)
+    def _shelve(self, draft: _Draft, rest: bytes | bytearray) -> str:
+        """A sound file of that name stays, since it may have been synced and this one has not."""
         try:
-            inode = path.stat().st_ino
-            if (result := examine(path)) is None:
+            draft.write(rest)
+            draft.close()
+            place = self._place(digest := draft.hash.hexdigest())
+            while not self._is_sound(digest):
                 with self._naming:
-                    if path.stat().st_ino == inode:
-                        path.unlink()
-        except FileNotFoundError:
-            return None
-        return result
+                    if not os.path.exists(place):
+                        os.rename(draft.path, place)
+                        return digest
+        except OSError:
+            draft.discard()
+            raise
+        draft.discard()
+        return digest
 
-    async def shelf(self, shelf: str) -> list[str]:
-        names = await self._run(os.listdir, self._folder / shelf)
-        return [name for name in names if DIGEST.fullmatch(name)]
+    async def secure(self, digests: Collection[str]) -> list[str]:
+        def sync_files(page: Sequence[str]) -> list[str]:
+            return [digest for digest in page if not self._is_sound(digest, sync=True)]
+
+        def sync_shelves(shelves: Sequence[str]) -> list[str]:
+            for shelf in shelves:
+                sync_path(self._folder / shelf)
+            return []
+
+        unsound = await self._run_pages(sync_files, list(digests))
+        await self._run_pages(sync_shelves, sorted({digest[0] for digest in {*digests} - {*unsound}}))
+        self._disowned(list(digests))
+        return unsound
 
     async def remove(self, digests: Collection[str]) -> None:
         def unlink() -> None:
             for digest in digests:
                 self.path(digest).unlink(missing_ok=True)
 
+        self._disowned(list(digests))
+        await self._run(unlink)
+
+    # Reading
+
+    def has(self, digest: str) -> bool:
+        return digest in self._fresh or os.path.exists(self._place(digest))
+
+    async def lacking(self, digests: Collection[str]) -> list[str]:
+        unknown = [d for d in dict.fromkeys(digests) if d not in self._fresh]
+        if not unknown:
+            return []
+        return await self._run(lambda: [d for d in unknown if not os.path.exists(self._place(d))], reads=True)
+
+    async def unsound(self, digests: Collection[str]) -> list[str]:
+        def check(page: Sequence[str]) -> list[str]:
+            return [digest for digest in page if not self._is_sound(digest)]
+
+        return self._disowned(await self._run_pages(check, list(digests)))
+
+    def _disowned(self, digests: list[str]) -> list[str]:
+        """From now on only the disk speaks for these."""
         for digest in digests:
             self._fresh.pop(digest, None)
-        await self._run(unlink)
+        return digests
+
+    async def read(self, digest: str) -> bytes | None:
+        if (content := self._fresh.get(digest)) is not None:
+            return content
+        return await self._run(self._read, digest, reads=True)
+
+    async def read_small(self, digests: Collection[str]) -> dict[str, bytes | None]:
+        """As `read`, in at most one trip to a thread. Larger files are left out."""
+
+        def is_small(digest: str) -> bool:
+            try:
+                return os.path.getsize(self._place(digest)) <= SMALL_BYTES
+            except FileNotFoundError:
+                return True
+
+        def from_disk() -> dict[str, bytes | None]:
+            return {digest: self._read(digest) for digest in others if is_small(digest)}
+
+        found = {digest: self._fresh.get(digest) for digest in digests}
+        if not (others := [digest for digest, content in found.items() if content is None]):
+            return found
+        kept = {digest: content for digest, content in found.items() if content is not None}
+        return kept | await self._run(from_disk, reads=True)
+
+    def _read(self, digest: str) -> bytes | None:
+        with suppress(FileNotFoundError), open(self._place(digest), "rb", buffering=0) as file:
+            content = file.readall()
+            if self._judge(digest, hashlib.sha256(content).hexdigest(), file):
+                return content
+        return None
+
+    def _is_sound(self, digest: str, *, sync: bool = False) -> bool:
+        with suppress(FileNotFoundError), open(self._place(digest), "rb", buffering=0) as file:
+            total = hashlib.sha256()
+            while chunk := file.read(SMALL_BYTES):
+                total.update(chunk)
+            if (is_sound := self._judge(digest, total.hexdigest(), file)) and sync:
+                os.fsync(file.fileno())
+            return is_sound
+        return False
+
+    def _judge(self, digest: str, found: str, file: FileIO) -> bool:
+        """Deletes a file that fails, unless a sound copy took its place while we looked."""
+        if found != digest:
+            with self._naming:
+                if os.path.samestat(os.stat(self._place(digest)), os.fstat(file.fileno())):
+                    os.unlink(self._place(digest))
+        return found == digest
+
+    async def shelf(self, shelf: str) -> list[str]:
+        return await self._run(lambda: [*filter(DIGEST.fullmatch, os.listdir(self._folder / shelf))])
+
+
+async def _whole(content: bytes) -> AsyncIterator[bytes]:
+    yield content

@@ -1,6 +1,6 @@
 """What the ledger offers a coordinator: write-once records and content-addressed files."""
 
-from collections.abc import AsyncIterable, Collection
+from collections.abc import AsyncIterable, Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Protocol
@@ -120,6 +120,12 @@ class Ledger(Protocol):
 
     async def file_path(self, digest: str) -> Path:
         """As `read_file`, but leaves the checked file on disk for streaming or for another process."""
+
+    async def file_paths(self, digests: Mapping[str, str]) -> dict[str, Path]:
+        """As `file_path`, for many named files at once. `MissingFile` names all that are lost."""
+
+    async def copy_files(self, digests: Collection[str], holder: str) -> Collection[str]:
+        """Brings files here, from `holder` if it can, and returns those that it could not."""
 
     async def release(self, key: str) -> None:
         """Lets every replica drop this record's `working_files`, unless another record needs them."""

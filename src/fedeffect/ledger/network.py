@@ -1,8 +1,9 @@
 """The replicas' own port, over mutual TLS: calls on WebSockets, and files by HTTP."""
 
+import asyncio
 import hashlib
 import ssl
-from collections.abc import AsyncIterable, AsyncIterator, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import TypeVar
@@ -18,19 +19,18 @@ from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request
-from fedeffect.ledger.tasks import Shared, Tasks, for_each, pages
+from fedeffect.ledger.tasks import Tasks, for_each, pages
 
 T = TypeVar("T")
 
 PROTOCOL = 2
 STREAM_BYTES = 4 << 20
-CONNECTIONS = 64
+CONNECTIONS, STREAMS = 64, 16
 STALL_S = 3.0
-SMALL_FILES, PAGES_AT_ONCE = 64, 4
+SMALL_FILES, PAGES_AT_ONCE = 32, 4
 """Small files travel together, since a request costs more than a summary's bytes do."""
 
 _PATIENCE = aiohttp.ClientTimeout(sock_connect=STALL_S, sock_read=STALL_S)
-_SmallFiles = dict[str, bytes | None]
 
 
 def tls_context(credentials: Credentials, purpose: ssl.Purpose) -> ssl.SSLContext:
@@ -87,43 +87,44 @@ class HttpTransport:
             for bulky in (False, True)
             if session
         }
-        self._asked: dict[str, list[str]] = {name: [] for name in self._urls}
-        self._small = {name: Shared(self.tasks, partial(self._fetch_small, name)) for name in self._urls}
+        self._streams = {name: asyncio.Semaphore(STREAMS) for name in self._urls}
 
     async def call(self, peer: str, request: Request[T]) -> T:
         return await self._channels[peer, request.bulky].call(request)
 
-    async def copy_file(self, peer: str, digest: str) -> bool:
-        assert self._session is not None
-        self._asked[peer].append(digest)
-        if digest in (small := await self._small[peer]()):
-            return (content := small[digest]) is not None and await self._keep(peer, digest, content)
-        with _reaching(peer):
-            async with self._session.get(f"{self._urls[peer]}/files/{digest}", timeout=_PATIENCE) as response:
-                if response.status == web.HTTPGone.status_code:
-                    return False
-                await _check(peer, response)
-                return await self._keep(peer, digest, response.content.iter_any())
+    async def copy_files(self, peer: str, digests: Sequence[str]) -> list[str]:
+        denied: list[str] = []
+        large: list[str] = []
 
-    async def _fetch_small(self, peer: str) -> _SmallFiles:
-        asked, self._asked[peer] = self._asked[peer], []
-        found: _SmallFiles = {}
-
-        async def fetch(page: tuple[str, ...]) -> None:
+        async def copy_small(page: tuple[str, ...]) -> None:
             assert self._bulk is not None
             url = f"{self._urls[peer]}/small-files/{'-'.join(page)}"
             async with self._bulk.get(url, timeout=_PATIENCE) as response:
                 await _check(peer, response)
-                found.update(msgpack.decode(await response.read(), type=_SmallFiles))
+                found = msgpack.decode(await response.read(), type=dict[str, bytes | None])
+            large.extend(digest for digest in page if digest not in found)
+            denied.extend(digest for digest, content in found.items() if content is None)
+            await asyncio.gather(
+                *(self._keep(peer, d, content) for d, content in found.items() if content is not None)
+            )
+
+        async def copy_large(digest: str) -> None:
+            assert self._session is not None
+            url = f"{self._urls[peer]}/files/{digest}"
+            async with self._streams[peer], self._session.get(url, timeout=_PATIENCE) as response:
+                if response.status == web.HTTPGone.status_code:
+                    return denied.append(digest)
+                await _check(peer, response)
+                return await self._keep(peer, digest, response.content.iter_any())
 
         with _reaching(peer):
-            await for_each(pages(asked, SMALL_FILES), fetch, PAGES_AT_ONCE)
-        return found
+            await for_each(pages(digests, SMALL_FILES), copy_small, PAGES_AT_ONCE)
+            await for_each(large, copy_large, STREAMS)
+        return denied
 
-    async def _keep(self, peer: str, digest: str, content: bytes | AsyncIterable[bytes]) -> bool:
+    async def _keep(self, peer: str, digest: str, content: bytes | AsyncIterable[bytes]) -> None:
         if await self._files.put(content) != digest:
             raise Unavailable(f"{peer}'s copy of {digest} changed on its way")
-        return True
 
 
 @asynccontextmanager

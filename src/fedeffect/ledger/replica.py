@@ -1,7 +1,7 @@
 """One replica of the ledger. It touches the outside only through the seams."""
 
 import asyncio
-from collections.abc import AsyncIterable, Awaitable, Callable, Collection
+from collections.abc import AsyncIterable, Awaitable, Callable, Collection, Mapping
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -9,16 +9,16 @@ from typing import TypeVar
 from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.arbiter import Arbiter, Supervisor
 from fedeffect.ledger.catch_up import CatchUp, Index, Sums
-from fedeffect.ledger.copies import AT_ONCE, Copies, Hold
+from fedeffect.ledger.copies import Copies, Hold
 from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.interface import DiskFull, Status, Unavailable, View
 from fedeffect.ledger.membership import BEAT_S, Membership
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
 from fedeffect.ledger.rows import Snapshot
-from fedeffect.ledger.seams import SHELVES, Disk, Files
+from fedeffect.ledger.seams import Disk, Files
 from fedeffect.ledger.store import Store
-from fedeffect.ledger.tasks import for_each, log
+from fedeffect.ledger.tasks import log
 from fedeffect.ledger.term import Fetch, Put, Tail, Term
 
 T = TypeVar("T")
@@ -55,8 +55,7 @@ class Replica:
         mesh.serve(Hold, lambda ask: self.copies.hold(self._current(ask.nonce), ask))
 
     async def start(self) -> None:
-        for shelf in SHELVES:
-            await self.copies.survey(shelf)
+        await self.copies.take_stock()
         self.membership.start()
         for work in (
             self._follow(),
@@ -240,7 +239,7 @@ class Replica:
     async def _spread(self, record: Record, term: Term) -> None:
         """Files reach a majority before the record is even proposed, so no reader ever waits for them."""
         request = Hold(term.nonce, self.mesh.name, record.key, record.needs())
-        await for_each(await self.copies.files.lacking(request.digests), self.copies.demand, AT_ONCE)
+        await self.copies.demand(request.digests)
 
         async def hold(name: str) -> None:
             while not await self.mesh.ask(name, request) and not term.held(record.key):
@@ -280,12 +279,18 @@ class Replica:
 
     async def read_file(self, digest: str) -> bytes:
         while (content := await self.copies.files.read(check_digest(digest))) is None:
-            await self.copies.demand(digest)
+            await self.copies.demand([digest])
         return content
 
     async def file_path(self, digest: str) -> Path:
-        await self.copies.ensure_sound([check_digest(digest)])
-        return self.copies.files.path(digest)
+        return (await self.file_paths({"": digest}))[""]
+
+    async def file_paths(self, digests: Mapping[str, str]) -> dict[str, Path]:
+        await self.copies.ensure_sound([*map(check_digest, digests.values())])
+        return {name: self.copies.files.path(digest) for name, digest in digests.items()}
+
+    async def copy_files(self, digests: Collection[str], holder: str) -> Collection[str]:
+        return await self.copies.download([*map(check_digest, digests)], [holder])
 
     async def collect(self, keep: Collection[str] = ()) -> int:
         return await self._patiently(lambda term: self.copies.collect(term, keep))

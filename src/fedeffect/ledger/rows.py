@@ -105,10 +105,17 @@ class Rows:
     def pinned(self, digest: str) -> bool:
         return bool(self.select("select 1 from pin where digest = ? limit 1", bytes.fromhex(digest)))
 
-    def pins(self, shelf: str) -> list[str]:
-        first, last = (bytes.fromhex(shelf.ljust(64, fill)) for fill in "0f")
-        query = "select distinct digest from pin where digest between ? and ?"
-        return [digest.hex() for (digest,) in self.select(query, first, last)]
+    def pins(self, shelf: str, after: str = "", limit: int = -1) -> list[str]:
+        first, last = bytes.fromhex(after or f"{shelf}0"), bytes.fromhex(shelf.ljust(64, "f"))
+        query = "select distinct digest from pin where digest > ? and digest <= ? order by digest limit ?"
+        return [digest.hex() for (digest,) in self.select(query, first, last, limit)]
+
+    def latest_pins(self, limit: int) -> list[str]:
+        """About this many of the files that the latest records need."""
+        needed: list[str] = []
+        for record in self.records("from record order by position desc limit ?", limit):
+            needed += filter(self.pinned, record.needs()[: max(limit - len(needed), 0)])
+        return needed
 
 
 @dataclass(frozen=True)

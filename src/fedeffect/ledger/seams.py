@@ -1,6 +1,6 @@
 """All that the protocol knows of the outside. Production and the simulator each supply these."""
 
-from collections.abc import AsyncIterable, Callable, Collection
+from collections.abc import AsyncIterable, Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
@@ -23,8 +23,8 @@ class Transport(Protocol):
     async def call(self, peer: str, request: Request[T]) -> T:
         """Raises `Unavailable` if the call fails, and may never return."""
 
-    async def copy_file(self, peer: str, digest: str) -> bool:
-        """Puts the peer's copy among our files. False if it has no sound one; else `Unavailable`."""
+    async def copy_files(self, peer: str, digests: Sequence[str]) -> list[str]:
+        """Puts the peer's copies among our files, and returns those of which it has no sound one."""
 
 
 class Disk(Protocol):
@@ -46,8 +46,8 @@ class Files(Protocol):
 
     async def put(self, content: bytes | AsyncIterable[bytes]) -> str: ...
 
-    async def flush(self) -> None:
-        """Makes every file that is present survive a power loss."""
+    async def secure(self, digests: Collection[str]) -> list[str]:
+        """Makes these files survive a power loss, which may tear any other. Returns the `unsound`."""
 
     async def lacking(self, digests: Collection[str]) -> list[str]: ...
 
