@@ -8,10 +8,11 @@ The coordinator cannot see the queue, which passes 20 uploads a second. 25 sites
 import asyncio
 import logging
 import random
+from contextlib import nullcontext
 from unittest import mock
 
-from fedeffect.coordinator import patience
 from fedeffect.synth import make_world
+from journal.paths import stacked_patience as patience
 from tests.coordinator.conftest import Network
 from tests.coordinator.test_jams import behind, stay_with
 from tests.simulation.loop import now
@@ -44,7 +45,7 @@ async def studies(world):
 
 if __name__ == "__main__":
     logging.disable()
-    for name, crowd in (("with no rule for jams", len(ROWS) + 1), ("today", patience.CROWD)):
+    for name, crowd in (("with no rule for jams", len(ROWS) + 1), ("0.2.0", patience.CROWD), ("today", None)):
         print(name, end=": ")
-        with mock.patch.object(patience, "CROWD", crowd):
+        with patience.installed() if crowd else nullcontext(), mock.patch.object(patience, "CROWD", crowd):
             simulate(studies, 0, sizes=(1,))

@@ -10,8 +10,8 @@ import statistics
 from unittest import mock
 
 from fedeffect.coordinator import records, rounds
-from fedeffect.coordinator.patience import Pace
 from fedeffect.synth import make_world
+from journal.paths.stacked_patience import Pace, installed
 from tests.coordinator.conftest import Network
 from tests.coordinator.toy import Analyst
 from tests.simulation.loop import now
@@ -71,7 +71,7 @@ def main():
     print(f"healthy sites hold {healthy:.1%}")
     rules = {"2 s": fixed(2), "5 s": fixed(5), "15 s": fixed(15), "online": fixed(1e9), "pace": Pace._expects}
     for name, expects in rules.items():
-        with mock.patch.object(Pace, "_expects", expects):
+        with installed(), mock.patch.object(Pace, "_expects", expects):
             waits, shares = zip(*run(steady), strict=True)
         print(f"{name}: median {statistics.median(waits):.0f} s, worst {max(waits):.0f} s,", end=" ")
         print(f"patients in the fit {statistics.mean(shares):.1%}, least {min(shares):.1%}", flush=True)

@@ -5,10 +5,10 @@ from contextlib import contextmanager, nullcontext
 from functools import partial
 from unittest import mock
 
-from fedeffect.coordinator import patience
-from fedeffect.coordinator.patience import Pace
 from fedeffect.coordinator.presence import Presence
 from fedeffect.site.scheduler import Scheduler
+from journal.paths import stacked_patience as patience
+from journal.paths.stacked_patience import Pace
 from journal.paths.week_model import WeekSite
 
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.patience import GRACE_S
+from fedeffect.coordinator.stragglers import GRACE_S
 from fedeffect.wire import api
 from fedeffect.wire.pki import Identity
 from tests.coordinator.toy import SET_ASIDE_ROWS
@@ -38,16 +38,47 @@ def test_a_strict_study_waits_for_a_silent_site_and_names_it(simulated):
     @simulated
     async def _(net):
         await net.start(FIVE)
-        undisturbed = await net.analyst.submit("before")
-        await net.analyst.until(undisturbed)
+        assert (await net.analyst.until(await net.analyst.submit("before"))).missed_planning == ()
         net.sites["s3"].stop()
         study = await net.analyst.submit("k")
         await asyncio.sleep(100)
         status = await net.analyst.status(study)
-        assert (status.state, status.waiting_for) == ("pending", ("s3",))
+        assert (status.state, status.progress.step, status.waiting_for) == ("pending", "score", ("s3",))
+        net.sites["s1"].stop()  # a second outage, which the study does not meet
         net.sites["s3"].start()
-        await net.analyst.until(study)
-        assert await net.analyst.result(study) == await net.analyst.result(undisturbed)
+        status = await net.analyst.until(study, within_s=2)
+        assert (status.versions, status.closed, status.missed_planning) == (1, True, ("s3",))
+        assert sorted((await net.analyst.result(study))["summaries"]) == sorted(FIVE)
+
+
+def test_a_site_is_told_which_studies_it_holds_up(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE | {"s3": {"rows": 1000, "took_s": 1e6}})
+        net.sites["s4"].stop()
+        rules = {
+            "blocking": LENIENT | {"required": ["s3"]},
+            "usual": LENIENT | {"wait_s": 1000},
+            "spare": LENIENT | {"required": ["s3", "s4"]},
+        }
+        studies = {await net.analyst.submit(need, coverage=rule): need for need, rule in rules.items()}
+        await asyncio.sleep(20)
+        assert {task.study: task.need for task in net.sites["s3"].tasks} == studies
+
+
+def test_no_study_waits_behind_a_returning_sites_backlog_unless_it_needs_that_site(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE | {"large": {"rows": 1500, "took_s": 1.5}})
+        net.sites["large"].stop()
+        for seed in range(20):
+            await net.analyst.submit(f"k{seed}", seed=seed)
+        await asyncio.sleep(30)
+        net.sites["large"].start()
+        await asyncio.sleep(2)
+        study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 3})
+        await net.analyst.until(study, within_s=4)
+        assert absent(await net.analyst.result(study)) == ["large"]
 
 
 def test_a_site_that_the_combiner_sets_aside_counts_against_the_rule(simulated):

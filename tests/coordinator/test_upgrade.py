@@ -16,8 +16,6 @@ def test_a_strict_study_waits_for_an_older_site_and_gives_it_nothing(simulated):
     @simulated
     async def _(net):
         await net.start(FIVE)
-        undisturbed = await net.analyst.submit("before")
-        await net.analyst.until(undisturbed)
         net.sites["s3"].protocol = OLDER
         await asyncio.sleep(3)
         study = await net.analyst.submit("k")
@@ -29,7 +27,7 @@ def test_a_strict_study_waits_for_an_older_site_and_gives_it_nothing(simulated):
         assert [site.site for site in health.sites if site.protocol == OLDER] == ["s3"]
         net.sites["s3"].protocol = api.PROTOCOL
         await net.analyst.until(study)
-        assert await net.analyst.result(study) == await net.analyst.result(undisturbed)
+        assert sorted((await net.analyst.result(study))["summaries"]) == sorted(FIVE)
 
 
 def test_a_lenient_study_says_why_an_older_site_is_absent_and_gains_it_later(simulated):

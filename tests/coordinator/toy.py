@@ -175,7 +175,7 @@ class ToySite(Caller):
         return await self.call(lambda c: c.sites.poll(self.name, poll), 2.3)
 
     def _activity(self, task):
-        state = "held" if self.holds else "computing" if task == self._computing else "queued"
+        state = "held" if self.holds else self._state if key_of(task) == self._computing else "queued"
         return api.Activity(study=task.study, round=task.round, state=state)
 
     async def _poll(self):
@@ -195,13 +195,15 @@ class ToySite(Caller):
             while not self.tasks or self.holds:
                 self._stirred.clear()
                 await self._stirred.wait()
-            task = self._computing = self.tasks[0]
-            done_at = now() + self.took_s
+            task = self.tasks[0]
+            self._computing = key_of(task)
+            done_at, self._state = now() + self.took_s, "computing"
             while now() < done_at - 1e-6 and task.request in (t.request for t in self.tasks):
                 await asyncio.sleep(min(0.25, done_at - now()))
             if now() >= done_at - 1e-6:
+                self._state = "sending"
                 await self._answer(task)
-            self.tasks, self._computing = tuple(t for t in self.tasks if t != task), None
+            self.tasks, self._computing = tuple(t for t in self.tasks if key_of(t) != key_of(task)), None
 
     async def _answer(self, task):
         with suppress(Denied):

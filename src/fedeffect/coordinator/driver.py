@@ -8,12 +8,15 @@ that is dead, paused or merely unable to write is passed over in the same way.
 import asyncio
 import logging
 import math
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 
 from fedeffect.coordinator import admission, rounds
 from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.parts import Parts
+from fedeffect.coordinator.presence import task_name
+from fedeffect.coordinator.stragglers import UNABLE
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import DiskFull, MissingFile, Unavailable
 from fedeffect.wire.api import PROTOCOL
@@ -28,13 +31,17 @@ LATE_GATHER_S = 5.0
 """A late answer waits this long for others that are on their way, so that they share one version."""
 CLOCK_DOUBT_S = 3600.0
 """A study is watched for this long before the calendar may close it, in case the calendar is wrong."""
+BACKLOG = 3
+"""A site that holds up this many studies has a queue of them, since it computes two at once."""
 
 Action = Callable[[], Awaitable[None]]
 
 
 class Driver:
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
+    def __init__(self, parts: Parts, tell_sites: Callable[[Live], None]) -> None:
+        """`tell_sites` is called when a study's tasks have changed within a round."""
+        self._parts, self._tell_sites = parts, tell_sites
+        self._behind: set[str] = set()
         self._nudge = Signals()
         self._due_since: dict[tuple[str, int], float] = {}
         self._working: dict[str, tuple[int, asyncio.Task[None]]] = {}
@@ -82,7 +89,8 @@ class Driver:
                 task.cancel()
         parts.presence.found_kept(parts.presence.kept_here(time), time)
         due: list[tuple[Live, Action]] = []
-        queued, running, slow = [], [], parts.presence.slow_sites(time)
+        queued, running = [], []
+        self._find_backlogs(time)
         for live in parts.mirror.live.values():
             action: Action | None = None
             if not parts.mirror.is_current(live):
@@ -93,8 +101,6 @@ class Driver:
                 queued.append(live)
                 continue
             elif live.published:
-                # Timing its late work keeps a slow site known as slow, so no round waits behind it.
-                live.pace.expects_any(slow & live.silent, parts.presence, time)
                 action = self._after_publishing(live, time)
             elif not self._expects_more(live, time):
                 action = self._at_end_of_round(live, time)
@@ -112,8 +118,21 @@ class Driver:
         parts.board.prune(parts.mirror.is_over, time)
 
     def _expects_more(self, live: Live, time: float) -> bool:
-        able = live.silent - self._withdrawn(live) - self._outdated(live)
-        return live.pace.expects_any(able, self._parts.presence, time)
+        sites = live.silent - self._withdrawn(live) - self._outdated(live) - self._behind
+        return live.stragglers.expects_any(sites, self._parts.presence, time)
+
+    def _find_backlogs(self, time: float) -> None:
+        """Tell sites which of the waiting studies they hold up. No round waits behind a queue of those."""
+        presence, blocked = self._parts.presence, Counter[str]()
+        for live in self._parts.mirror.live.values():
+            if live.has_place or live.published or live.stage.round is None:
+                continue
+            task, upgraded = task_name(live.id, live.stage.round.number), live.silent - self._outdated(live)
+            able = frozenset(site for site in upgraded if presence.doing(site, task, time) not in UNABLE)
+            if live.weigh_need(able | self._withdrawn(live)):
+                self._tell_sites(live)
+            blocked.update(able if live.need == "blocking" else ())
+        self._behind = {site for site, studies in blocked.items() if studies >= BACKLOG}
 
     def _outdated(self, live: Live) -> set[str]:
         return self._parts.presence.outdated(live.silent, live.stage.format)
@@ -128,11 +147,13 @@ class Driver:
         return self._advance(live) if verdict.action == "close" else None
 
     def _after_publishing(self, live: Live, time: float) -> Action | None:
+        # Timing its late work keeps a slow site known as slow, so no round waits behind it.
+        expects_more = self._expects_more(live, time)
         if not live.has_news:
             return partial(self._parts.stages.end, live) if self._has_expired(live, time) else None
         if live.silent and time - live.seen < rounds.version_gap_s(len(live.seats), live.stage.version):
             return None
-        if time - live.first_late_answer < LATE_GATHER_S and self._expects_more(live, time):
+        if time - live.first_late_answer < LATE_GATHER_S and expects_more:
             return None
         return self._advance(live)
 

@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 from fedeffect.coordinator import rounds
 from fedeffect.coordinator.board import Entry, RoundKey
-from fedeffect.coordinator.patience import Pace
 from fedeffect.coordinator.presence import task_name
 from fedeffect.coordinator.records import Answer, Seats, Stage, Submitted
+from fedeffect.coordinator.stragglers import StragglerDetector
 from fedeffect.study.model import Study
 from fedeffect.wire.api import Task
 
@@ -29,10 +29,12 @@ class Live:
             self.answers = {site: seat.answer for site, seat in seats.items() if seat.answer is not None}
         asked = {site: seats[site].rows for site in rounds.asked(stage.round, seats)} if stage.round else {}
         self.silent = {site for site in asked if site not in self.answers}
-        self.pace = Pace(
+        self.stragglers = StragglerDetector(
             task_name(id, stage.round.number if stage.round else 0), asked, self.rule.wait_s, now
         )
         self.has_place = not self.published
+        self.need: rounds.Need = "spare" if self.published else "usual"
+        self._need_for: object = None
         self._counted = frozenset(self.answers)
         self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 
@@ -41,7 +43,7 @@ class Live:
         self.born = min(self.born, before.born)
         self.has_place &= before.has_place
         if self.key == before.key:
-            self.pace = before.pace
+            self.stragglers = before.stragglers
 
     def answers_with(self, withdrawn: Iterable[str]) -> dict[str, Answer]:
         return self.answers | dict.fromkeys(withdrawn, rounds.WITHDRAWN)
@@ -54,6 +56,15 @@ class Live:
             answers = self.answers_with(withdrawn)
             self._verdict = case, rounds.decide(self.rule, self.stage.round, self.seats, answers, age_s)
         return self._verdict[1]
+
+    def weigh_need(self, able: frozenset[str]) -> bool:
+        """Work out `need` from the silent sites that can answer, and say whether it has changed."""
+        assert self.stage.round is not None
+        before = self.need
+        if self._need_for != (case := (able, len(self.answers))):
+            self._need_for = case
+            self.need = rounds.need(self.rule, self.stage.round, self.seats, self.answers, able)
+        return self.need != before
 
     def wait_for_more(self) -> None:
         """The answers so far seemed to meet the rule, but too few of them could be used."""
@@ -70,7 +81,7 @@ class Live:
             self.silent.add(site)
             return
         if entry.answer.summary is not None and site in self.silent:
-            self.pace.summarised(site, now)
+            self.stragglers.summarised(site, now)
         self.answers[site] = entry.answer
         self.silent.discard(site)
         self.first_late_answer = min(self.first_late_answer, now)
@@ -90,6 +101,7 @@ class Live:
             title=self.submitted.title,
             final=self.stage.round.final,
             late=self.published,
+            need=self.need,
             pin=self.seats[site].pin,
             dry_run=self.submitted.dry_run,
         )

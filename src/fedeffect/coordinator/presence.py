@@ -104,9 +104,6 @@ class Presence:
     def found_slow(self, site: str, now: float) -> None:
         self._slow[site] = now
 
-    def pardon(self, site: str) -> None:
-        self._slow.pop(site, None)
-
     @contextmanager
     def attending(self, site: str, now: float) -> Iterator[None]:
         """Around work that the site can only wait for."""
@@ -121,10 +118,6 @@ class Presence:
 
     def found_kept(self, sites: Iterable[str], now: float) -> None:
         self._kept.update(dict.fromkeys(sites, now))
-
-    def is_kept(self, site: str, now: float) -> bool:
-        """Whether some coordinator is keeping the site waiting."""
-        return now - self._kept.get(site, -math.inf) < KEPT_FOR_S
 
     def was_deaf(self, since: float, now: float) -> None:
         """This coordinator, or one that sites were using, was out. Their silence then was not their own."""
@@ -158,10 +151,6 @@ class Presence:
 
     def is_slow(self, site: str, now: float) -> bool:
         return now - self._slow.get(site, -math.inf) < SLOW_FOR_S
-
-    def slow_sites(self, now: float) -> set[str]:
-        self._slow = {site: at for site, at in self._slow.items() if self.is_slow(site, now)}
-        return set(self._slow)
 
     def last_answer(self, site: str) -> float:
         return self._answered.get(site, -math.inf)

@@ -45,7 +45,7 @@ class Coordinator:
         self.sites = SiteDesk(self.parts, compute)
         self.studies = StudyDesk(self.parts, compute)
         self.network = NetworkDesk(self.parts)
-        self._driver = Driver(self.parts)
+        self._driver = Driver(self.parts, self._tell_sites)
 
     async def run(self) -> None:
         """Until cancelled."""
@@ -62,9 +62,12 @@ class Coordinator:
             for entry in self.parts.board.entries(after.key).values():
                 after.hear(entry, now())
         for live in (before, after):
-            for site in sorted(live.silent) if live else ():
-                self.sites.work_changed.wake(site)
+            self._tell_sites(live)
         self._driver.nudge()
+
+    def _tell_sites(self, live: Live | None) -> None:
+        for site in sorted(live.silent) if live else ():
+            self.sites.work_changed.wake(site)
 
     def _on_answer(self, entry: Entry) -> None:
         self.parts.presence.answered(entry.site, now())

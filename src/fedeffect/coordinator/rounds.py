@@ -1,7 +1,7 @@
 """The rules of a round, as pure functions: when it closes, and what closing it records.
 
 Nothing here reads a clock, a disk or a socket. Whether a silent site is still worth waiting for is
-decided in `patience`.
+decided in `stragglers`.
 """
 
 import math
@@ -22,12 +22,14 @@ EVERY_SITE = Coverage(wait_s=math.inf)
 """The rule of a study that states none."""
 
 PLANNING_SHARE = 0.5
-"""Under a lenient rule, an earlier round can close once it has heard from this share of patients."""
+"""Only Score needs everyone. An earlier round can close once it has heard from this share of patients."""
 
 ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
 WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
 MAX_NAMED = 8
+
+Need = Literal["blocking", "usual", "spare"]
 
 
 @dataclass(frozen=True)
@@ -37,10 +39,6 @@ class Verdict:
 
 
 WAIT, CLOSE = Verdict("wait"), Verdict("close")
-
-
-def is_strict(rule: Coverage) -> bool:
-    return rule.wait_s == math.inf or max(rule.min_site_share, rule.min_patient_share) >= 1
 
 
 def asked(round: Round, seats: Seats) -> Collection[str]:
@@ -63,15 +61,23 @@ def decide(
             return Verdict("fail", f"The coverage rule cannot be met: {shortfall}. {_causes(refused)}")
     if not silent:
         return CLOSE
-    if is_strict(rule):
-        return WAIT
     if round.final:
         met = _shortfall(rule, rows, silent | refused.keys()) is None
-        return CLOSE if met and age_s >= rule.wait_s else WAIT
+        return CLOSE if met and rule.wait_s <= age_s and rule.wait_s < math.inf else WAIT
     if round.counts_cohorts and len(refused) == len(answers):
         return WAIT
     heard = _share(sum(rows.values()) - sum(rows[site] for site in silent), sum(rows.values()))
     return CLOSE if heard >= min(rule.min_patient_share, PLANNING_SHARE) else WAIT
+
+
+def need(
+    rule: Coverage, round: Round, seats: Seats, answers: Mapping[str, Answer], able: Collection[str]
+) -> Need:
+    """What it is worth for the `able` sites to answer, in a study that has had to wait."""
+    if decide(rule, round, seats, answers, math.inf) != WAIT:
+        return "usual"
+    hoped = {**answers, **dict.fromkeys(able, Answer())}
+    return "spare" if decide(rule, round, seats, hoped, math.inf) == WAIT else "blocking"
 
 
 def version_gap_s(sites: int, version: int) -> float:

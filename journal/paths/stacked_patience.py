@@ -1,4 +1,4 @@
-"""Tells a straggler from a healthy site that has more to do.
+"""Release 0.2.0's four rules for telling a straggler from a healthy site. `installed` puts them back.
 
 One timeout cannot serve sites that differ 400-fold in size, and the first to answer are those with the
 fastest machines. So a site is measured against the middle one of the sites nearest to it in size, once
@@ -15,8 +15,10 @@ import statistics
 from collections import defaultdict, deque
 from collections.abc import Collection, Mapping
 from functools import cached_property
+from unittest import mock
 
-from fedeffect.coordinator.presence import Presence
+from fedeffect.coordinator import live
+from fedeffect.coordinator.presence import KEPT_FOR_S, Presence
 
 log = logging.getLogger(__name__)
 
@@ -78,7 +80,7 @@ class Pace:
         if self._is_jammed(judged, now):
             self._at_work |= self._named.intersection(online)
             while self._named:
-                presence.pardon(self._named.pop())
+                presence._slow.pop(self._named.pop(), None)
             if self._at_work:
                 return True
         expected = [self._expects(site, doing[site] == "queued", presence, now) for site in judged]
@@ -86,7 +88,7 @@ class Pace:
 
     def _is_excused(self, site: str, presence: Presence, now: float) -> bool:
         """Its timer stops while a coordinator keeps it waiting, though not for ever."""
-        if not presence.is_kept(site, now) or self._kept_s[site] >= STALLED_S:
+        if now - presence._kept.get(site, -math.inf) >= KEPT_FOR_S or self._kept_s[site] >= STALLED_S:
             self._looked.pop(site, None)
             return False
         waited_s, self._looked[site] = now - self._looked.get(site, now), now
@@ -151,3 +153,7 @@ class Pace:
             first = max(min(rank - count // 2, len(ranked) - count - 1), 0)
             peers[site] = ranked[first:rank] + ranked[rank + 1 : first + count + 1]
         return peers
+
+
+def installed():
+    return mock.patch.object(live, "StragglerDetector", Pace)
