@@ -14,6 +14,7 @@ from fedeffect.estimation.nuisance.deep.training import Batch, Trainer
 from fedeffect.estimation.nuisance.inputs import Cohort, Problem
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term, product
+from fedeffect.estimation.nuisance.thinning import with_decoys
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.exact.message import Message
 
@@ -38,7 +39,9 @@ def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> D
     reader = replace(reader, gains=reader.gains * allowed[1:, None])
     trainer = Trainer(network, logistic=problem.models[guides[1]].link == "logistic", settle=course.done > 0)
     known = np.zeros(len(guides), np.int64)
-    for step, batch in enumerate(islice(_batches(sample, reader, course.done * course.rows), steps)):
+    for step, batch in enumerate(
+        islice(_batches(sample, reader, course.done * course.rows, problem, limits), steps)
+    ):
         trainer.learn(batch, 1 - (course.done + step / steps) / course.turns)
         if step < cohort.rows // _READ_ROWS * (_READ_ROWS // BATCH_ROWS):  # rows not yet counted
             known += np.count_nonzero(batch.known, axis=1)
@@ -50,12 +53,15 @@ def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> D
     )
 
 
-def _batches(sample: Sample, reader: Reader, skipped: int) -> Iterator[Batch]:
+def _batches(
+    sample: Sample, reader: Reader, skipped: int, problem: Problem, limits: Limits
+) -> Iterator[Batch]:
     """Round and round the cohort, from so many rows in."""
     models, block = list(sample.models), skipped // _READ_ROWS
     while True:
         start = block % (sample.cohort.rows // _READ_ROWS) * _READ_ROWS
         rows, block = sample.cohort.read(start, start + _READ_ROWS), block + 1
+        rows = with_decoys(rows, start, sample.cohort.rows, problem, limits)
         inputs, arm = reader(rows.codes), 2.0 * rows.treated - 1
         labels, known = rows.labels[models].astype(np.float32), rows.known[models]
         for at in range(0, _READ_ROWS, BATCH_ROWS):
