@@ -1,5 +1,6 @@
 """The budget holds studies that are aimed at one patient, and no number of ordinary ones."""
 
+import asyncio
 import time
 
 import numpy as np
@@ -8,13 +9,13 @@ from msgspec.structs import replace
 
 from fedeffect.estimation.disclosure.protect import Protected
 from fedeffect.exact.message import Message
-from fedeffect.site import budget
+from fedeffect.site import budget, operator
 from fedeffect.site.budget import Budget
 from fedeffect.site.database import Database
-from fedeffect.site.exposure import exposures
+from fedeffect.site.exposure import exposure
 from fedeffect.site.policy import Policy
 from fedeffect.study.memory import MemoryTable
-from tests.site.harness import question
+from tests.site.harness import Hospital, question, until
 
 ROWS = 1000
 
@@ -55,7 +56,7 @@ CAMPAIGNS = {
     "an outcome for one patient": (in_turn(FOR_ONE), 4),
     "in unlike cohorts": ([FOR_ONE | {"cohort": f"n < {100 + 30 * k}"} for k in range(30)], 4),
     "a control for one patient": (in_turn({"negative_controls": ("hiv AND n = 17",)}), 4),
-    "a trait in the cohort": (in_turn({"cohort": "n > 500 OR (n = 17 AND hiv)"}), 4),
+    "a trait in the cohort": (in_turn({"cohort": "n > 500 OR (n = 17 AND hiv)"}), 8),
     "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 16),
     "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 32),
 }
@@ -86,7 +87,7 @@ def test_ordinary_studies_are_never_held():
 def test_exposure_is_the_squared_z_score_of_the_best_guess():
     """Ten studies with a patient and ten without: the difference of two means, each of ten unit draws."""
     studies = [(question(cohort=cohort), 10.0) for cohort in (None, "n <> 17")]
-    assert exposures(studies, hospital(), lambda: None)["died"] == pytest.approx(5, rel=0.01)
+    assert exposure("died", studies, hospital(), 11, lambda: None) == pytest.approx(5, rel=0.01)
 
 
 def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(monkeypatch):
@@ -102,3 +103,22 @@ def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(
 
 def test_a_column_that_the_site_has_lost_stops_nothing():
     assert answered(in_turn({"subgroups": {"a": "gone = 1"}})[:10]) == 10
+
+
+async def test_a_running_site_holds_a_campaign_until_the_hospital_decides(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 0.5')
+        site.start()
+        aimed = [question(outcome="died AND n = 17", seed=seed) for seed in range(3)]
+        first = (await site.script.run("first", aimed[0]))[-1][1]
+        assert (await site.script.run("repeat", aimed[0]))[-1][1].body == first.body
+        for study, decide, route in (("no", operator.reject, "refuse"), ("yes", operator.approve, "summary")):
+            running = asyncio.create_task(site.script.run(study, aimed[1]))
+            (held,) = await until(lambda: operator.held_studies(site.home.path))
+            assert (held.study, held.over_budget) == (study, True)
+            decide(site.home.path, study)
+            assert (answer := (await running)[-1][1]).route == route
+        site.kill()
+        site.home.database_file.unlink()
+        site.start()
+        assert (await site.script.run("ledger lost", aimed[1]))[-1][1].body == answer.body

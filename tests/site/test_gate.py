@@ -59,6 +59,7 @@ def test_a_sound_summary_is_logged_and_remembered(gate, answer, database, tmp_pa
         {"cells": {"rest": np.nan}},
         {"parts": (Part("gradient", 11, 32),)},
         {"summary": Message({"row": "a patient"})},
+        {"summary": Message({}, {"rows": np.full(2, 300), "attrition": np.zeros(4), "patient": np.ones(9)})},
     ],
 )
 def test_a_summary_that_breaks_a_limit_becomes_a_refusal(gate, answer, database, tmp_path, changes):

@@ -7,13 +7,14 @@ lost it carries on, and each analyst gets one more budget.
 
 import time
 from collections.abc import Callable
+from functools import lru_cache
 
 import msgspec
 
 from fedeffect.estimation.disclosure.protect import Protected
 from fedeffect.exact.message import canonical_json
 from fedeffect.site.database import Database
-from fedeffect.site.exposure import columns_read, exposures
+from fedeffect.site.exposure import columns_read, exposure
 from fedeffect.site.policy import Policy
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
@@ -28,13 +29,13 @@ cheap answers, which are those of large cohorts with many events, are not entere
 class Budget:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._safe_until: dict[tuple[str, float], float] = {}
-        """By analyst and budget, the total spending up to which no patient need be looked at again."""
+        self._looks: dict[tuple[str, str], tuple[float, float]] = {}
+        """By analyst and column: when the patients were last looked at, and the largest exposure then."""
 
     def charge(self, key: str, analyst: str, question: Question, sent: Protected, policy: Policy) -> None:
         """`key` names the answer, so a repeat is free."""
-        if sent.spent_on_outcome > _NEGLIGIBLE * policy.approval.budget:
-            row = key, analyst, time.time(), canonical_json(question).decode(), sent.spent
+        if (cost := sent.spent_on_outcome) > _NEGLIGIBLE * policy.approval.budget:
+            row = key, analyst, time.time(), canonical_json(question).decode(), cost
             self._database.change("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", *row)
 
     def would_overspend(
@@ -51,12 +52,23 @@ class Budget:
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
         if is_repeat or analyst in policy.approval.trusted:
             return False
-        total = self._database.value("SELECT total(spent) FROM spending WHERE analyst = ?", analyst)
-        if not total or total + cost <= self._safe_until.get((analyst, budget), budget):
-            return False
-        query = "SELECT question, spent FROM spending WHERE analyst = ? AND at > ?"
-        recent = self._database.rows(query, analyst, time.time() - WINDOW_S)
-        studies = [(msgspec.json.decode(text, type=Question), spent) for text, spent in recent]
-        found = exposures([*studies, (question, cost)], table, checkpoint)
-        self._safe_until[analyst, budget] = total + cost + budget - max(found.values())
-        return max(found[column] for column in columns_read(question)) > budget
+        query, now = "SELECT question, at, spent FROM spending WHERE analyst = ? AND at > ?", time.time()
+        rows = self._database.rows(query, analyst, now - WINDOW_S)
+        recent = [(*_read(text), at, spent) for text, at, spent in rows]
+        for column in sorted(columns_read(question)):
+            past = [(asked, at, spent) for asked, columns, at, spent in recent if column in columns]
+            looked_at, found = self._looks.get((analyst, column), (0.0, 0.0))
+            # A look reads the whole table, so it waits until later studies could have filled the budget.
+            if past and found + cost + sum(spent for _, at, spent in past if at > looked_at) > budget:
+                studies = [*((asked, spent) for asked, _, spent in past), (question, cost)]
+                found = exposure(column, studies, table, policy.release.min_cell, checkpoint)
+                self._looks[analyst, column] = now, found
+                if found > budget:
+                    return True
+        return False
+
+
+@lru_cache(maxsize=4096)
+def _read(text: str) -> tuple[Question, frozenset[str]]:
+    question = msgspec.json.decode(text, type=Question)
+    return question, columns_read(question)

@@ -33,6 +33,7 @@ _LONGEST_COUNT = 1 << 40
 _LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 256, 65_536
 _PROFILE_BYTES_A_COLUMN = 1500  # a number takes about 1,200, and a flag 170
 _REGISTRATION_BYTES = 480 << 10  # a coordinator stores it as one record, of at most 512 KiB
+_MISSHAPEN = "The summary did not have the fixed shape that the request sets, so the site kept it."
 _NUMBER = re.compile(r"\d+")
 
 
@@ -106,7 +107,10 @@ class Gate:
         """The exact sums go no further than this."""
         if answer.draft is None:
             return self._objection(answer, policy) or answer
-        sent = estimation.protect(answer.request, self._site, answer.draft.summary, answer.limits)
+        try:
+            sent = estimation.protect(answer.request, self._site, answer.draft.summary, answer.limits)
+        except (LookupError, ValueError, ArithmeticError):  # its text may quote the sums
+            return Refusal(answer.task, answer.pin, "declined", _MISSHAPEN)
         answer = dataclasses.replace(answer, draft=dataclasses.replace(answer.draft, summary=sent.summary))
         if refusal := self._objection(answer, policy):
             return refusal
@@ -128,7 +132,7 @@ class Gate:
                 return None
         except BadSummary:
             pass  # its message may quote the summary
-        return "The summary did not have the fixed shape that the request sets, so the site kept it."
+        return _MISSHAPEN
 
     def _pack(self, outgoing: Outgoing, policy: Policy) -> Parcel:
         match outgoing:
