@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure.basis import basis
 from fedeffect.estimation.disclosure.effects import BIAS, effects
+from fedeffect.estimation.disclosure.fourier import fourier
 from fedeffect.estimation.disclosure.knockouts import knockouts
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales, scales
@@ -57,6 +58,8 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups])
     if "proxies" in arrays:
         sent["proxies"] = noise.scale(PROXIES, arrays["proxies"], 2 / site.total)
+    if "fourier" in arrays:
+        sent |= fourier(noise, request.basis.fourier, exact, site, float(headline[at.SQUARES][2]))
     if "off_basis" in arrays:
         sent["off_basis"] = _off_basis(noise, arrays["off_basis"], worth * min(GRIDDED_ROWS / site.total, 1))
 

@@ -11,6 +11,7 @@ from fedeffect.estimation.estimate.attrition import attrition
 from fedeffect.estimation.estimate.correction import corrected
 from fedeffect.estimation.estimate.diagnostics import network_diagnostics
 from fedeffect.estimation.estimate.estimands import arms, estimands, everyone, survival
+from fedeffect.estimation.estimate.fine_profiles import refined
 from fedeffect.estimation.estimate.intervals import interval, spanning
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.omissions import omissions
@@ -128,7 +129,9 @@ def effects_or_causes(
     function = Profiles.of(network, _headline(network)[0])
     if function is None:
         return ["No site was large enough to say how the effect varies with the modifiers."] * len(psi)
-    effects = function.at(psi, None if site is None else network.names.index(site))
+    place = None if site is None else network.names.index(site)
+    finer = refined(function, psi, network.request.basis.codes(profiles), place)
+    effects = [fine or coarse for fine, coarse in zip(finer, function.at(psi, place), strict=True)]
     if not UNSEEN_PROFILES.applies(network.request.method):
         return [*effects]
     causes = unseen(network.request, profiles, psi, function.sums.gram)

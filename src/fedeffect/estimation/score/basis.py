@@ -11,6 +11,7 @@ from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Numb
 from fedeffect.estimation.cohort.selection import truth
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.score.basis_plan import MOST_LEVELS, TURN_BITS, BasisPlan, Term
+from fedeffect.estimation.score.fourier import Features
 from fedeffect.exact.maths import Floats, cos
 from fedeffect.exact.rows import Shorts, look_up
 from fedeffect.study.conditions import Mask
@@ -37,6 +38,7 @@ class Basis:
         )
         self.blocks = np.repeat([0, 1, 2], [1, len(plan.terms), len(plan.products) + len(plan.waves)])
         self.size = len(self.blocks)
+        self.fourier = Features(plan.terms, encoding, plan.fourier, question.seed)
         self.covariates = sorted({term.source for term in plan.terms if term.kind != "subgroup"})
         self.flag_columns = [1 + at for at, term in enumerate(plan.terms) if term.kind != "number"]
         self._question, self._columns, self._subgroups = (
@@ -108,8 +110,8 @@ class Basis:
             look_up(_COSINE, phase.astype(np.int16), psi[column])
         return psi
 
-    def evaluate(self, profiles: Table) -> Floats:
-        """psi for each row, as (rows, size). A subgroup's flag is NaN if the profiles lack its columns."""
+    def codes(self, profiles: Table) -> dict[int, Codes]:
+        """Each modifier's, by its place among the covariates."""
         codes = {}
         for index in map(self._question.covariates.index, self._question.modifiers):
             name = self._columns[index].name
@@ -118,6 +120,11 @@ class Basis:
                     f"The profiles have no column {name!r}, which is one of the study's modifiers."
                 )
             codes[index] = self._encode(index, profiles.read(name, 0, profiles.rows))
+        return codes
+
+    def evaluate(self, profiles: Table) -> Floats:
+        """psi for each row, as (rows, size). A subgroup's flag is NaN if the profiles lack its columns."""
+        codes = self.codes(profiles)
         subgroups, unknown = np.zeros((len(self._subgroups), profiles.rows), bool), []
         for at, name in enumerate(self._subgroups):
             text = self._question.subgroups[name]

@@ -16,6 +16,8 @@ from fedeffect.study.model import Question
 
 _MOST_TERMS, MOST_LEVELS, _MOST_PRODUCTS, _FULL_SIZE = 100, 11, 18, 56
 _FEW_ROWS = 1500
+_LEAST_FOURIER, _MOST_FOURIER, _ROWS_PER_FOURIER = 96, 512, 200
+"""The noise on the features grows with their number. See journal/fourier-effects.md."""
 TURN_BITS = 20
 
 
@@ -44,6 +46,8 @@ class BasisPlan(Struct, frozen=True):
     by_arm: bool
     """Whether sites also send each arm's regression of the outcome on psi. That is free of confounding only
     if psi has every covariate, and is worth its size only where scores are too few to shape a function."""
+    fourier: int = 0
+    """The most shared Fourier features for `predict`; see `fourier.py`."""
 
 
 def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> BasisPlan:
@@ -74,9 +78,17 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
         and 0 < len(question.modifiers) == len(question.covariates)
         and 0 < sum(sizes) < _FEW_ROWS
     )
-    return BasisPlan(
-        tuple(terms), tuple(products), waves, by_arm and len(terms) < _FULL_SIZE and not question.follow_up
-    )
+    by_arm = by_arm and len(terms) < _FULL_SIZE and not question.follow_up
+    fourier = _fourier_features(sizes, len(terms)) if smooth else 0
+    return BasisPlan(tuple(terms), tuple(products), waves, by_arm, fourier)
+
+
+def _fourier_features(sizes: Sequence[int], terms: int) -> int:
+    """As many as the middle patient's site can release with little noise, or none if that is too few."""
+    ranked = np.sort(sizes)
+    middle = int(ranked[np.searchsorted(np.cumsum(ranked), ranked.sum() / 2)]) if len(ranked) else 0
+    count = min(middle // _ROWS_PER_FOURIER, _MOST_FOURIER)
+    return count if count >= max(_LEAST_FOURIER, 4 * terms) else 0
 
 
 def _products(numbers: Sequence[int], flags: Sequence[int]) -> list[tuple[int, int]]:

@@ -12,7 +12,7 @@ from fedeffect.estimation.score import legacy
 from fedeffect.estimation.score import summary as at
 from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
 from fedeffect.estimation.score.moments import Effect, Moments
-from fedeffect.estimation.score.view import BasisSums, Checks, SiteSums, Support
+from fedeffect.estimation.score.view import BasisSums, Checks, SiteSums, Support, WaveSums
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
@@ -81,6 +81,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         curve=curve if len(curve) == CURVE_POINTS else None,
         basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
         checks=_checks(request, summary, released),
+        fourier=_waves(summary, outcome.scale),
         bias=tuple((arrays.get("bias", np.zeros(2)) * outcome.scale).tolist()),
         filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
         knockouts=arrays["knockouts"] * [outcome.scale, 1, outcome.scale]
@@ -92,6 +93,13 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     if not noisy:
         return replace(sums, sensitivity=legacy.sensitivity(arrays["sensitivity"], outcome.scale))
     return replace(sums, sensitivity=_sensitivity(arrays["sensitivity"], everyone, outcome.scale))
+
+
+def _waves(summary: Message, scale: float) -> WaveSums | None:
+    if (sums := summary.arrays.get("fourier")) is None or not sums.any():
+        return None
+    cells, noise = summary.arrays["fourier_cells"] * 1.0, summary.arrays["fourier_noise"]
+    return WaveSums(sums[0], sums[1] * scale, cells, *(noise * [1, 1, scale * scale]).tolist())
 
 
 def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSums:

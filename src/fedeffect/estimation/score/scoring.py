@@ -12,6 +12,7 @@ from fedeffect.estimation.proximal.score import ProximalScorer
 from fedeffect.estimation.request import ScoreRequest, core_of
 from fedeffect.estimation.score import barred, checks, estimands, knockout, off_basis, release
 from fedeffect.estimation.score.fixed import Integers, add_up
+from fedeffect.estimation.score.fourier_sums import FourierSums
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
 from fedeffect.estimation.score.survival import survival_scorer
@@ -35,6 +36,8 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     propensity = scorer(sample).propensity
     closed = barred.Barred.find(request.encoding, cohort.census, sample, propensity)
 
+    fourier = FourierSums.if_allowed(request.basis.fourier, cohort.rows, limits)
+
     def sum_block(start: int, stop: int) -> dict[str, Integers]:
         block = cohort.block(start, stop)
         scores, sums = scorer(block), {"barred": np.zeros(2, np.int64)}
@@ -47,6 +50,8 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         sums |= checks.support_sums(block, scores, cohort.census, survival)
         if start < checks.BALANCE_ROWS:
             sums |= checks.balance_sums(block, scores, request.encoding, start)
+        if fourier:
+            fourier.add(block.codes, estimands.effect_scores(block, scores))
         if gridded and start < off_basis.ROWS:
             first_rows[start] = off_basis.Scored.of(
                 block, estimands.effect_scores(block, scores), request.basis
@@ -62,4 +67,5 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     sums["knockouts"] = recall(f"gaps {request.gaps}", lambda: knockout.measure(request, cohort, predictor))
     if proximal:
         sums["proxies"] = proximal.evidence
-    return release.draft(request, cohort, survey, sums, limits)
+    draft = release.draft(request, cohort, survey, sums, limits)
+    return fourier.added_to(draft) if fourier else draft

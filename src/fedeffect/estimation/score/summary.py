@@ -12,6 +12,7 @@ from fedeffect.estimation.methods import LACKING_COLUMNS, NOISE
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import knockout, legacy, off_basis
 from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
+from fedeffect.estimation.score.fourier import Features
 from fedeffect.estimation.score.scores import BIAS_TERMS
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
@@ -62,6 +63,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         **(lacking if LACKING_COLUMNS.applies(request.method) else {}),
         **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects), size)),
         **({"off_basis": ("float64", (grids, 2))} if grids else {}),
+        **(_fourier_shapes(request.basis.fourier) if request.basis.fourier.size else {}),
         "released": ("uint8", (len(parts(request)),)),
         "rows": ("int64", (2,)),
         "events": ("int64", (2,)),
@@ -77,6 +79,15 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "support": ("int64", (10,)),
         "histogram": ("int64", (2, BINS)),
         "balance": ("int16", (2, len(balance_terms(request.encoding)))),
+    }
+
+
+def _fourier_shapes(features: Features) -> layout.Shapes:
+    """As in `WaveSums`."""
+    return {
+        "fourier": ("float64", (2, features.size)),
+        "fourier_cells": ("int32", (features.cells,)),
+        "fourier_noise": ("float64", (3,)),
     }
 
 
@@ -101,6 +112,11 @@ def check(request: ScoreRequest, summary: Message) -> None:
     if "knockouts" in arrays:
         layout.check_range(summary, "knockouts", -1e6, 1e6)
         layout.check_range(summary, "bias", -1e6, 1e6)
+    if "fourier" in arrays:
+        layout.check_range(
+            summary, "fourier", [[-2.0 * rows - 1e6], [-_LARGEST]], [[2.0 * rows + 1e6], [_LARGEST]]
+        )
+        layout.check_range(summary, "fourier_noise", 0, _LARGEST)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
     layout.require((arrays["support"][8:] < len(arrays["odd"])).all(), "it names a column that is not there")

@@ -35,6 +35,18 @@ class BasisSums:
 
 
 @dataclass(frozen=True)
+class WaveSums:
+    """Sums over the shared Fourier features z, and the variance of the noise on each entry."""
+
+    mix: Floats  # sum z
+    scores: Floats  # sum z (G - the site's mean of G)
+    cells: Floats  # the rows in each cell of each modifier in turn
+    cell_noise: float
+    mix_noise: float
+    score_noise: float
+
+
+@dataclass(frozen=True)
 class Support:
     """How far the arms resemble each other. Counts are of rows, and approximate."""
 
@@ -91,6 +103,7 @@ class SiteSums:
     basis: BasisSums | None
     time_lost: Effect | None = None  # survival: time after the event, which is the area under `curve`
     checks: Checks = Checks()
+    fourier: WaveSums | None = None
     bias: tuple[float, float] = (0.0, 0.0)  # that the models are thought to leave, and an allowance for that
     filled: Floats | None = None  # the rough share of patients who have each covariate
     knockouts: Floats | None = None  # see `knockout.measure`

@@ -1,0 +1,33 @@
+"""Noise on the sums over the Fourier features.
+
+So many waves amount to a fine histogram, whose outer cells hold few patients. But each wave lies within
+plus or minus 1 for everyone, so equal noise on every sum hides a rare patient as well as a usual one.
+"""
+
+import math
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.noise import Noise, Share
+from fedeffect.estimation.disclosure.scales import Scales
+from fedeffect.estimation.score.fourier import Features
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+CELLS, MIX, SCORES = Share(0.005), Share(0.01), Share(0.05, reads_outcome=True)
+
+
+def fourier(
+    noise: Noise, features: Features, exact: Message, scales: Scales, variance: float
+) -> dict[str, Floats]:
+    """`variance` is that of the scores' total. A cosine's mean square is a half."""
+    length, sums = math.sqrt(features.size / 2), exact.arrays["fourier"]
+    rows_a_patient = scales.total / float(total(scales.patients))
+    cells = noise.add(CELLS, exact.arrays["fourier_cells"], math.sqrt(len(features.axes)) * rows_a_patient)
+    mix = noise.add(MIX, sums[0], length * rows_a_patient)
+    scores = noise.add(SCORES, sums[1], length * math.sqrt(scales.influence.max()), variance / 4)
+    return {
+        "fourier": np.array([mix.values, scores.values]),
+        "fourier_cells": np.rint(cells.values),
+        "fourier_noise": np.array([each.variance[0] for each in (cells, mix, scores)]),
+    }

@@ -1,0 +1,176 @@
+"""The effect for patients with given modifiers, from the sums over the shared Fourier features.
+
+The curve over the small effect basis still gives the level, the allowance for bias, and how a site departs
+from the rest. It also answers where the features cannot: see `Profiles`.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.cohort.encoding import Codes
+from fedeffect.estimation.estimate.intervals import around, spanning, with_bias
+from fedeffect.estimation.estimate.profiles import Profiles
+from fedeffect.estimation.estimate.types import Interval
+from fedeffect.estimation.nuisance.inputs import BLANK
+from fedeffect.estimation.score.basis import UNIT
+from fedeffect.estimation.score.fourier import REACH
+from fedeffect.estimation.transfer.curve import fill_unknown, site_curve
+from fedeffect.estimation.transfer.population import Population, matching
+from fedeffect.estimation.transfer.spectrum import Posterior, regress
+from fedeffect.exact.maths import Z_95, Floats
+from fedeffect.study.conditions import Mask
+from fedeffect.study.grammar import parse_condition
+
+_LEAST_WORTH = 0.25
+"""With noise, the sums must be worth this share of their patients, or the small basis does better."""
+_GRAM_ROWS = 200_000
+"""The made-up patients' Gram matrix is about as good as one from so many real ones."""
+_ROUGHNESS = 0.03
+"""Of the effect's standard deviation: what the cells and the made-up patients get wrong at any size."""
+_OWN_DETAIL = 0.5
+"""A site's own detail, beyond the small basis, is taken to differ from the borrowed one by this share."""
+_CHUNK = 4096
+
+_Reading = Callable[[Floats, Floats], list[Interval]]
+"""From profiles' centred features and small basis."""
+
+
+@dataclass(frozen=True)
+class _Fit:
+    population: Population
+    posterior: Posterior
+    psi: Floats  # the made-up patients' small basis
+    mix: Floats  # the real patients' mean of it
+
+
+def refined(
+    profiles: Profiles, psi: Floats, codes: Mapping[int, Codes], site: int | None
+) -> list[Interval | None]:
+    """None for a row that the features cannot speak for, and for all if the sums are too few or too noisy."""
+    network, found = profiles.network, list[Interval | None]([None] * len(psi))
+    features = network.request.basis.fourier
+    if not features.size or not len(rows := np.flatnonzero(_within_reach(profiles, psi, codes))):
+        return found
+    sizes = np.array([each.rows for each in network.sums], float)
+    shares = sizes * ~network.discordant if site is None else network.borrowing.weights()[site].clip(0.0)
+    if (fit := _fit(profiles, shares / sizes)) is None:
+        return found
+    reading = _over_network(profiles, fit) if site is None else _at_site(profiles, fit, site)
+    for chunk in np.split(rows, range(_CHUNK, len(rows), _CHUNK)):
+        values = features.at({source: code[chunk] for source, code in codes.items()}) - fit.population.mean
+        for row, interval in zip(
+            chunk, reading(values, fill_unknown(psi[chunk], profiles.sums.gram)), strict=True
+        ):
+            found[row] = network.possible(interval)
+    return found
+
+
+def _within_reach(profiles: Profiles, psi: Floats, codes: Mapping[int, Codes]) -> Mask:
+    """Not a number beyond the outermost cells, nor a subgroup that the modifiers do not decide."""
+    request, within = profiles.network.request, np.ones(len(psi), bool)
+    for term in request.basis.terms:
+        if term.kind == "number":
+            within &= (codes[term.source] == BLANK) | (np.abs(codes[term.source]) <= REACH)
+    for name, text in request.question.subgroups.items():
+        if not set(parse_condition(text).columns()) <= set(request.question.modifiers):
+            within &= np.isnan(psi[:, request.basis.subgroup_column(name)])
+    return within
+
+
+def _fit(profiles: Profiles, weights: Floats) -> _Fit | None:
+    """`weights` are those of each site's rows. They are lessened by as much as its noise calls for."""
+    network, features = profiles.network, profiles.network.request.basis.fourier
+    wanted = float(weights @ [site.rows for site in network.sums])
+    sent = [
+        (weight, site, site.basis.mix, site.fourier)
+        for weight, site in zip(weights, network.sums, strict=True)
+        if weight and site.fourier and site.basis
+    ]
+    if not sent:
+        return None
+    weights, sites, mixes, sums = zip(*sent, strict=True)
+    rows, effects = np.array([(site.rows, site.everyone.estimate) for site in sites]).T
+    sampling = rows * rows * [site.everyone.variance for site in sites]
+    mix_noise, score_noise = np.array([(each.mix_noise, each.score_noise) for each in sums]).T
+    weights = np.array(weights) * sampling / (sampling + 2 * score_noise)
+    if (worth := weights @ rows) < _LEAST_WORTH * wanted:
+        return None
+    weights /= worth
+    squared, apart = weights * weights, effects - weights @ (rows * effects)
+    cells = weights @ [each.cells for each in sums]
+    cells *= cells > 2 * np.sqrt(squared @ [each.cell_noise for each in sums])
+    margins = np.split(cells, np.cumsum([axis.size for axis in features.axes])[:-1])
+    population = matching(features, margins, weights @ [each.mix for each in sums], squared @ mix_noise)
+    pull = weights @ [each.scores + gap * each.mix for each, gap in zip(sums, apart, strict=True)]
+    psi, gram = _small_basis(profiles, population), population.gram()
+    noise = squared @ sampling * population.gram(_relative_variance(profiles, psi, population))
+    noise += gram * profiles.patient_spread() ** 2 / _GRAM_ROWS
+    noise += np.eye(len(gram)) * (squared @ (score_noise + apart * apart * mix_noise) + 1e-5 * noise.max())
+    posterior = regress(features, gram, pull, noise, float(weights @ sampling))
+    rough = _ROUGHNESS**2 * float(posterior.slope @ gram @ posterior.slope)
+    return _Fit(population, replace(posterior, omitted=posterior.omitted + rough), psi, weights @ mixes)
+
+
+def _small_basis(profiles: Profiles, population: Population) -> Floats:
+    basis, subgroups = profiles.network.request.basis, len(profiles.network.request.question.subgroups)
+    psi = basis.units(population.codes, np.zeros((subgroups, len(population.weights)), bool), {}).T / UNIT
+    return np.delete(psi, np.s_[1 : 1 + subgroups], axis=1)
+
+
+def _modifier_columns(profiles: Profiles) -> list[int]:
+    request = profiles.network.request
+    return [0, *range(1 + len(request.question.subgroups), request.basis.size)]
+
+
+def _relative_variance(profiles: Profiles, psi: Floats, population: Population) -> Floats:
+    """Of each made-up patient's score, by regression on the small basis."""
+    sums, columns = profiles.sums, _modifier_columns(profiles)
+    gram = sums.gram[np.ix_(columns, columns)] / sums.gram[0, 0]
+    slope = np.linalg.solve(gram + 1e-3 * np.eye(len(gram)), sums.noise[0, columns] / sums.noise[0, 0])
+    variance = np.maximum(psi @ slope, 0.2)
+    return np.asarray(variance / (population.weights @ variance))
+
+
+def _errors(values: Floats, posterior: Posterior) -> Floats:
+    return np.asarray((values @ posterior.covariance * values).sum(axis=1) + posterior.omitted)
+
+
+def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
+    """With discordant sites, the interval also spans the curve that the small basis gives with them in."""
+    consensus, everyone = profiles.curves[0], profiles.curves[-1]
+    (level,), (error,), _ = replace(consensus, omitted=0.0).at(fit.mix[None].copy())
+
+    def reading(values: Floats, psi: Floats) -> list[Interval]:
+        effect, errors = (
+            level + values @ fit.posterior.slope,
+            np.sqrt(error**2 + _errors(values, fit.posterior)),
+        )
+        (without, _, allowance), (with_them, _, _) = consensus.at(psi), everyone.at(psi)
+        half = with_bias(Z_95, errors, allowance)
+        return list(map(spanning, map(around, effect, half), map(around, effect + with_them - without, half)))
+
+    return reading
+
+
+def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _Reading:
+    """The site's own curve over the small basis, plus the detail that the basis cannot express."""
+    curve = replace(site_curve(profiles.network.borrowing, site, profiles.curves[0]), omitted=0.0)
+    weighted, columns = fit.psi.T * fit.population.weights, _modifier_columns(profiles)
+    explained = np.linalg.solve(
+        weighted @ fit.psi + 1e-6 * np.eye(len(columns)), weighted @ fit.population.values
+    )
+    detail = fit.population.values @ fit.posterior.slope - fit.psi @ (explained @ fit.posterior.slope)
+    unlike = _OWN_DETAIL**2 * float(fit.population.weights @ np.square(detail))
+    subgroups = np.s_[1 : 1 + len(profiles.network.request.question.subgroups)]
+
+    def reading(values: Floats, psi: Floats) -> list[Interval]:
+        psi[:, subgroups] = np.nan  # the detail holds their steps
+        psi = fill_unknown(psi, profiles.sums.gram)
+        (effect, error, _), values = curve.at(psi), values - psi[:, columns] @ explained
+        errors = np.sqrt(error**2 + _errors(values, fit.posterior) + unlike)
+        half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2])
+        return list(map(around, effect + values @ fit.posterior.slope, half))
+
+    return reading

@@ -1,0 +1,86 @@
+"""Kernel ridge regression of the scores on the Fourier features, with the kernel's spectrum learned.
+
+The frequencies are seeded before any site answers. Afterwards, each feature's log prior variance is fitted by
+marginal likelihood, as a linear function of the modifiers that it reads and of its log frequencies.
+
+Only `predict` uses this, so it may use floating-point BLAS. See journal/fourier-effects.md.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.score.fourier import Features
+from fedeffect.exact.maths import Floats
+
+_FIRST_VARIANCE = 1e-4  # of a slow feature's coefficient, over a score's
+_MOST_STEPS, _CLOSE = 30, 0.01
+_SLOW = 0.3
+"""What no feature expresses is taken to equal what all but this share of them add."""
+
+
+@dataclass(frozen=True)
+class Posterior:
+    slope: Floats
+    covariance: Floats
+    omitted: float
+    """The variance, over patients, of the part of the effect that no slope can express."""
+
+
+def regress(
+    features: Features, gram: Floats, pull: Floats, noise: Floats, score_variance: float
+) -> Posterior:
+    """`pull` is the features' covariance with the scores: `gram` times the slope, give or take `noise`."""
+    lower = np.linalg.cholesky(noise)
+    whitened = np.linalg.solve(lower, np.column_stack([gram, pull]))
+    joint = whitened.T @ whitened
+    information, evidence = joint[:-1, :-1], joint[:-1, -1]
+    traits, centre = _traits(features)
+    centre += np.log(_FIRST_VARIANCE * score_variance)
+
+    def judged(theta: Floats) -> tuple[float, Floats, Floats]:
+        root = np.exp(np.minimum(centre + traits @ theta, np.log(100 * score_variance)) / 2)
+        precision = np.eye(len(root)) + root[:, None] * information * root
+        inverse, target = np.linalg.inv(precision), root * evidence
+        return (
+            (target @ inverse @ target - np.linalg.slogdet(precision)[1] - theta @ theta) / 2,
+            root,
+            inverse,
+        )
+
+    theta = np.zeros(traits.shape[1])
+    best, root, inverse = judged(theta)
+    for _ in range(_MOST_STEPS):  # Fisher scoring, with the average of observed and expected information
+        mode, determined = inverse @ (root * evidence), np.eye(len(root)) - inverse
+        gradient = traits.T @ (mode * mode - np.diag(determined)) / 2 - theta
+        curvature = determined * (determined + np.outer(mode, mode)) / 4
+        step = np.linalg.solve(traits.T @ curvature @ traits + np.eye(len(theta)), gradient)
+        for length in 0.5 ** np.arange(8):
+            if (tried := judged(theta + length * step))[0] > best:
+                theta, (best, root, inverse) = theta + length * step, tried
+                break
+        if step @ gradient < _CLOSE:
+            break
+    covariance = root[:, None] * inverse * root
+    slope = covariance @ evidence
+    return Posterior(slope, covariance, _omitted(features, gram, np.outer(slope, slope) + covariance))
+
+
+def _traits(features: Features) -> tuple[Floats, Floats]:
+    """The regressors of the log prior variances, scaled for standard normal coefficients, and the mean."""
+    reads, speeds = np.zeros((2, features.size, len(features.axes)))
+    groups = np.zeros((features.size, len(features.groups)))
+    for at, (group, part) in enumerate(features.parts()):
+        reads[part, group.support], groups[part, at] = 1, 1
+        speeds[part, group.numbers] = np.square(group.frequencies)
+    speed, joint = np.log1p(speeds.sum(axis=1))[:, None], reads.sum(axis=1)[:, None] - 1
+    columns = [np.full_like(speed, 3), joint, 0.7 * speed, 1.5 * reads, 0.5 * np.log1p(speeds)]
+    return np.hstack([*columns, 1.5 * groups, 0.3 * groups * speed]), -1.5 * (joint + speed)[:, 0]
+
+
+def _omitted(features: Features, gram: Floats, squares: Floats) -> float:
+    """The expected variance of the effect that the slower features cannot express."""
+    slow = np.concatenate([np.arange(len(group)) < max(_SLOW * len(group), 1) for group in features.groups])
+    ridged = gram[np.ix_(slow, slow)] + 1e-6 * np.eye(int(slow.sum()))
+    left = gram - gram[:, slow] @ np.linalg.solve(ridged, gram[slow])
+    return max(float((left * squares).sum()), 0.0)

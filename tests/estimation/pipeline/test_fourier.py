@@ -1,0 +1,141 @@
+"""The shared Fourier features of the modifiers: their sums, their noise, and what `predict` makes of them."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome
+from fedeffect.estimation.nuisance.inputs import BLANK
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.basis_plan import plan_basis
+from fedeffect.estimation.score.fourier import Features
+from fedeffect.estimation.score.fourier_sums import FourierSums
+from fedeffect.estimation.transfer.population import matching
+from fedeffect.exact.message import Message
+from fedeffect.local.inprocess import run_study
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.model import Question
+
+
+def modifiers(numbers, categories):
+    line = (0.0, 1.0), (0.0, 512.0), 0.0, 1.0, (-3.0, 3.0)
+    columns = [Number(f"x{at}", *line, at == 1, True, "typical") for at in range(numbers)]
+    columns += [Category(f"c{at}", tuple("abcd"[: 2 + at % 3]), False, False, 2) for at in range(categories)]
+    names = tuple(column.name for column in columns)
+    asked = Question(treatment="t", outcome="y", outcome_type="binary", covariates=names, modifiers=names)
+    return asked, Encoding(tuple(columns), Outcome())
+
+
+def features_of(numbers, categories, rows=10**6):
+    asked, encoding = modifiers(numbers, categories)
+    plan = plan_basis(asked, encoding, [rows])
+    return Features(plan.terms, encoding, plan.fourier, 0)
+
+
+def patients(numbers, categories, rows):
+    """Correlated, with blanks in the second number."""
+    random = np.random.default_rng(0)
+    x = 0.7 * random.normal(size=rows) + 0.7 * random.normal(size=(numbers + categories, rows))
+    codes = np.rint(512 * x.clip(-3.9, 3.9)).astype(np.int16)
+    for at in range(categories):
+        codes[numbers + at] = np.digitize(x[numbers + at], [0.3, 0.9, 1.5][: 1 + at % 3])
+    codes[1:2, random.random(rows) < 0.1 * (numbers > 1)] = BLANK
+    return codes
+
+
+def in_cells(features, codes):
+    return features.at({axis.source: axis.codes[axis.cells(codes[axis.source])] for axis in features.axes})
+
+
+def margins(features, codes):
+    return [np.bincount(axis.cells(codes[axis.source]), minlength=axis.size) for axis in features.axes]
+
+
+@pytest.mark.parametrize("shape", [(1, 0), (1, 3), (2, 0), (4, 2), (14, 9)])
+def test_sums_through_the_grids_are_those_of_the_features_in_any_order(shape):
+    features, codes = features_of(*shape), patients(*shape, 3000)
+    scores = np.rint(np.random.default_rng(1).normal(1, 2, 3000) * 64) / 64
+    whole, pieces = FourierSums(features), FourierSums(features)
+    whole.add(codes, scores)
+    for rows in (slice(1000, None), slice(999, None, -1)):
+        pieces.add(np.ascontiguousarray(codes[:, rows]), scores[rows])
+    values = in_cells(features, codes)
+    assert 0 < features.size <= 512
+    assert whole.sums() == pytest.approx(
+        np.array([values.sum(0), (scores - scores.mean()) @ values]), abs=1e-6
+    )
+    assert whole.margins().tolist() == np.concatenate(margins(features, codes)).tolist()
+    assert whole.sums().tobytes() == pieces.sums().tobytes()
+
+
+def test_there_are_fewer_features_where_sites_are_smaller():
+    sizes = [features_of(4, 2, rows).size for rows in (10**7, 40_000, 10_000)]
+    assert 440 <= sizes[0] <= 512 and 150 <= sizes[1] <= 200 and sizes[2] == 0
+    assert features_of(0, 3).size == 0
+
+
+def test_a_patient_in_the_furthest_corner_moves_the_sums_little_more_than_a_usual_one():
+    features = features_of(4, 2)
+    corners = np.random.default_rng(0).choice(np.array([-2047, 0, 2047], np.int16), (6, 500))
+    corners[4:] = corners[4:] > 0
+    lengths = np.square(in_cells(features, corners)).sum(axis=1)
+    assert lengths.max() < 1.2 * features.size / 2
+
+
+def test_the_made_up_patients_stand_in_for_the_real_ones_gram_matrix():
+    features, codes = features_of(4, 2, 40_000), patients(4, 2, 100_000)
+    values = in_cells(features, codes)
+    real, made = (
+        np.cov(values.T),
+        matching(features, margins(features, codes), values.mean(axis=0), 0.0).gram(),
+    )
+    slope = np.linalg.solve(
+        real + 1e-3 * np.eye(len(real)), np.cov(values.T, np.sin(codes[0] / 300))[-1, :-1]
+    )
+    error = np.linalg.solve(made + 1e-3 * np.eye(len(real)), real @ slope) - slope
+    assert error @ real @ error < 0.06**2 * (slope @ real @ slope)
+
+
+def ripple(a, b):
+    return 0.5 + np.sin(3 * a) * np.cos(2 * b)
+
+
+@pytest.fixture(scope="module")
+def run():
+    random, sites = np.random.default_rng(0), {}
+    for name, rows in {"large": 90_000, "middle": 40_000, "other": 30_000, "small": 400}.items():
+        a, b, treated = random.normal(size=rows), random.normal(size=rows), random.integers(2, size=rows)
+        outcome = a + treated * ripple(a, b) + random.normal(size=rows)
+        sites[name] = MemoryTable.of(
+            {"a": a, "b": b, "t": treated, "y": outcome, "f": random.random(rows) < 0.5}
+        )
+    parts = {"covariates": ("a", "b"), "modifiers": ("a", "b"), "subgroups": {"f": "f = 1"}, "features": 8}
+    return run_study(Question(treatment="t", outcome="y", outcome_type="continuous", **parts), sites)
+
+
+def judged(run, site=None, **more):
+    a, b = np.random.default_rng(1).normal(size=(2, 500)).clip(-2.5, 2.5)
+    profiles = MemoryTable.of({"a": a, "b": b, **more})
+    found, truth = run.predict(profiles, site), ripple(*(profiles.read(name, 0, 500) for name in "ab"))
+    low, estimate, high = np.array([(each.low, each.estimate, each.high) for each in found]).T
+    return np.sqrt(np.mean(np.square(estimate - truth))), np.mean((low <= truth) & (truth <= high))
+
+
+def test_predict_follows_a_ripple_that_the_small_basis_misses(run):
+    error, coverage = judged(run)
+    blank = {"fourier": np.zeros_like(run.summaries["large"].arrays["fourier"])}
+    without = {site: Message({}, {**each.arrays, **blank}) for site, each in run.summaries.items()}
+    assert error < 0.25 and coverage > 0.9
+    assert judged(replace(run, summaries=without))[0] > 0.4
+
+
+def test_a_site_too_small_to_send_the_sums_borrows_the_ripple(run):
+    assert ScoreRequest.read(run.request).basis.fourier.size > 300
+    assert not run.summaries["small"].arrays["fourier"].any()
+    error, coverage = judged(run, "small")
+    assert error < 0.3 and coverage > 0.9
+
+
+def test_a_profile_that_names_a_further_subgroup_is_answered_by_the_small_basis(run):
+    assert judged(run, f=np.ones(500))[0] > 0.4
