@@ -130,7 +130,9 @@ def test_a_study_survives_the_death_of_the_workers(tmp_path):
         (coordinator,) = network.coordinators
         network.finish(network.client.submit(STUDY))
         helpers = descendants(network.nodes[coordinator]["pid"])
-        workers = [pid for pid in helpers if b"spawn_main" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+        workers = [
+            pid for pid in helpers if b"resource_tracker" not in Path(f"/proc/{pid}/cmdline").read_bytes()
+        ]
         assert workers
         for pid in workers:
             os.kill(pid, signal.SIGSTOP)

@@ -3,13 +3,14 @@
 A command's module is imported only when it runs, so `--help` loads nothing but click.
 """
 
-import importlib
 import json
 import os
 import sys
 from typing import Any, NamedTuple
 
 import click
+
+from fedeffect import importing
 
 
 class Entry(NamedTuple):
@@ -58,7 +59,7 @@ class _Commands(click.Group):
             from fedeffect.study.spelling import unknown
 
             ctx.fail(unknown("command", name, COMMANDS))
-        module = importlib.import_module(f"fedeffect.cli.{COMMANDS[name].module}")
+        module = importing.load(f"fedeffect.cli.{COMMANDS[name].module}")
         commands = (value for value in vars(module).values() if isinstance(value, click.Command))
         return next(command for command in commands if command.name == name)
 

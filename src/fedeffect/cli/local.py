@@ -96,7 +96,8 @@ def run_once(
 ) -> Result:
     with (
         scratch_home() as home,
-        local_network(sites, home, steps, replicas=replicas, policy=policy) as network,
+        # The home is about to be deleted, so its nodes have nothing to finish.
+        local_network(sites, home, steps, replicas=replicas, policy=policy, grace_s=0) as network,
     ):
 
         def watch(status: Status) -> None:

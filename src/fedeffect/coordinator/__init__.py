@@ -8,16 +8,18 @@ Each worker process imports this package afresh while a study waits, so it must 
 
 from pathlib import Path
 
+from fedeffect import importing
+
 
 def found(home: Path) -> None:
     """Mark a home as a founding member of a new network: once, and never for a replacement machine."""
-    from fedeffect.coordinator import node
+    from fedeffect.coordinator import home_record
+    from fedeffect.wire.home import Home
 
-    node.found(home)
+    home_record.found(Home(home))
 
 
 def serve(home: Path) -> None:
     """Run until SIGTERM or SIGINT. Raises `HomeError` or `LedgerError` if it cannot start."""
-    from fedeffect.coordinator import node
-
-    node.serve(home)
+    importing.load("fedeffect.coordinator.pool").fork_first_worker()
+    importing.load("fedeffect.coordinator.node").serve(home)

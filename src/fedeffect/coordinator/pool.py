@@ -32,9 +32,9 @@ class _Hung(Exception):
 class _Worker:
     """One process. Each has an executor of its own, so that ending it costs no other job."""
 
-    def __init__(self) -> None:
+    def __init__(self, start_method: str = "spawn") -> None:
         others = set(multiprocessing.active_children())
-        self._executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), jobs.begin)
+        self._executor = ProcessPoolExecutor(1, multiprocessing.get_context(start_method), jobs.begin)
         self._executor.submit(os.getpid)
         (self._process,) = set(multiprocessing.active_children()) - others
         self._ticks = 0
@@ -64,6 +64,14 @@ class _Worker:
         return state in "RD" or self._ticks > before
 
 
+_forked: list[_Worker] = []
+
+
+def fork_first_worker() -> None:
+    """For `Pool.warm`. It has no code to load, as a spawned one has. Call it before any work has begun."""
+    _forked.append(_Worker("fork"))
+
+
 class Pool:
     def __init__(self, size: int) -> None:
         # After kill -9, multiprocessing's helper tidies up, and would say so in the middle of a JSON log.
@@ -76,7 +84,8 @@ class Pool:
         """Since a job last succeeded."""
 
     def warm(self) -> None:
-        self._idle.append(self._start())
+        self._idle.append(worker := _forked.pop() if _forked else _Worker())
+        self._workers.add(worker)
 
     async def run(self, job: Callable[..., T], *arguments: Any) -> T:
         """A caller that gives up leaves its job running, since the worker is busy until it ends."""

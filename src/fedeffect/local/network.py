@@ -1,7 +1,6 @@
 """Start a local network, wait until it can take a study, and stop it."""
 
 import fcntl
-import importlib
 import json
 import math
 import os
@@ -12,11 +11,12 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedeffect import importing
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
-from fedeffect.local.processes import Death, Node, Processes
+from fedeffect.local.processes import GRACE_S, Death, Node, Processes
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.source import find_sources
 from fedeffect.study.spelling import some_of
@@ -57,7 +57,13 @@ class LocalNetwork:
 
 @contextmanager
 def local_network(
-    sites: Path, home: Path, steps: Steps, *, replicas: int | None = None, policy: Path | None = None
+    sites: Path,
+    home: Path,
+    steps: Steps,
+    *,
+    replicas: int | None = None,
+    policy: Path | None = None,
+    grace_s: float = GRACE_S,
 ) -> Iterator[LocalNetwork]:
     """A network that is ready for a study. This forks, so call it from the main thread, before any other."""
     sources = find_sources(sites.absolute())
@@ -69,7 +75,7 @@ def local_network(
             home, sources, ports, replicas, policy, lambda done: steps.show("Enrolling", done, len(sources))
         )
         processes = Processes()
-        stack.callback(processes.stop)
+        stack.callback(processes.stop, grace_s)
         write_file(
             home / "processes.json", json.dumps(list(_start(nodes, processes, steps)), indent=1).encode()
         )
@@ -95,7 +101,7 @@ def _only_one_in(home: Path) -> Iterator[None]:
 
 def prepare_to_fork(role: str) -> None:
     """One role at a time, so that coordinators and their workers start while the sites' code loads."""
-    importlib.import_module(f"fedeffect.{role}.node")
+    importing.load(f"fedeffect.{role}.node")
     # A coordinator holds a connection or two for each site, and the usual soft limit is 1,024 files.
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
@@ -110,10 +116,11 @@ def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterato
     """Deployed coordinators have their own cores. Here a crowd of sites would starve them, so it yields."""
     crowding = 2 * len(nodes) / _cores()  # a site has two busy threads
     niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25
+    replicas = sum(node.role == "coordinator" for node in nodes)
     for done, node in enumerate(nodes):
         steps.show("Starting nodes", done, len(nodes))
-        prepare_to_fork(node.role)
-        is_site = node.role == "site"
+        if (is_site := node.role == "site") or replicas > 1:  # a lone coordinator loads its own, meanwhile
+            prepare_to_fork(node.role)
         pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
 
@@ -149,4 +156,4 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
                 if time.monotonic() > heard + FORMING_S:
                     raise
             # Asking takes cores from the sites, so ask less often while they read large tables.
-            time.sleep(0.03 + len(homes) / 4000 + min(0.2, (time.monotonic() - moved) / 50))
+            time.sleep(0.01 + len(homes) / 4000 + min(0.2, (time.monotonic() - moved) / 100))

@@ -98,16 +98,16 @@ class Processes:
                 deaths.append(Death(node, os.waitstatus_to_exitcode(status)))
         return deaths
 
-    def stop(self) -> None:
+    def stop(self, grace_s: float = GRACE_S) -> None:
         """Ask every node to stop, paused ones too, and kill those that outlast the grace period."""
         with _signals_held():
             self._signal(signal.SIGTERM)
             self._signal(signal.SIGCONT)
-            deadline = time.monotonic() + GRACE_S
+            deadline = time.monotonic() + grace_s
             while self.running:
-                if time.monotonic() > deadline:
+                if time.monotonic() >= deadline:
                     self._signal(signal.SIGKILL)
-                time.sleep(0.01)
+                time.sleep(0.002)
                 self.reap()
             for end in (self._held_end, self._lifeline, self._turns_end, self._turns):
                 os.close(end)
