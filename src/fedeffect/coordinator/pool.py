@@ -7,6 +7,7 @@ import os
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -69,7 +70,8 @@ _forked: list[_Worker] = []
 
 def fork_first_worker() -> None:
     """For `Pool.warm`. It has no code to load, as a spawned one has. Call it before any work has begun."""
-    _forked.append(_Worker("fork"))
+    with suppress(OSError):  # such as a full disk, which the node itself will report and wait out
+        _forked.append(_Worker("fork"))
 
 
 class Pool:

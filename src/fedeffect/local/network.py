@@ -156,4 +156,4 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
                 if time.monotonic() > heard + FORMING_S:
                     raise
             # Asking takes cores from the sites, so ask less often while they read large tables.
-            time.sleep(0.01 + len(homes) / 4000 + min(0.2, (time.monotonic() - moved) / 100))
+            time.sleep(0.02 + len(homes) / 4000 + min(0.2, (time.monotonic() - moved) / 50))

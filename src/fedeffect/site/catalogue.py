@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fedeffect.estimation.cohort.selection import first_rows
 from fedeffect.study.check import Offer
 from fedeffect.study.table import Labels, Table, spans
 
@@ -21,7 +22,7 @@ def offer(table: Table, column: str, min_cell: int) -> Offer:
         values, keys = table.read(column, start, stop), table.keys(start, stop)
         assert isinstance(values, Labels)
         for code in np.flatnonzero(patients < min_cell):
-            patients[code] += len(np.unique(keys[values.codes == code]))
+            patients[code] += np.count_nonzero(first_rows(keys[values.codes == code]))
         if patients.min() >= min_cell:
             break
     levels = tuple(
