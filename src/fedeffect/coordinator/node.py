@@ -43,10 +43,6 @@ DRAIN_S = 0.1
 BACKLOG = 4096
 
 
-def found(home: Path) -> None:
-    home_record.found(Home(home))
-
-
 def serve(path: Path) -> None:
     home = Home(path)
     identity = home.credential().identity
