@@ -126,7 +126,7 @@ def test_predict_follows_a_ripple_that_the_small_basis_misses(run):
     error, coverage = judged(run)
     blank = {"fourier": np.zeros_like(run.summaries["large"].arrays["fourier"])}
     without = {site: Message({}, {**each.arrays, **blank}) for site, each in run.summaries.items()}
-    assert error < 0.25 and coverage > 0.9
+    assert error < 0.12 and coverage > 0.9
     assert judged(replace(run, summaries=without))[0] > 0.4
 
 
@@ -134,7 +134,7 @@ def test_a_site_too_small_to_send_the_sums_borrows_the_ripple(run):
     assert ScoreRequest.read(run.request).basis.fourier.size > 300
     assert not run.summaries["small"].arrays["fourier"].any()
     error, coverage = judged(run, "small")
-    assert error < 0.3 and coverage > 0.9
+    assert error < 0.2 and coverage > 0.9
 
 
 def test_a_profile_that_names_a_further_subgroup_is_answered_by_the_small_basis(run):

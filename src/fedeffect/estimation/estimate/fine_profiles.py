@@ -106,8 +106,9 @@ def _fit(profiles: Profiles, weights: Floats) -> _Fit | None:
     pull = weights @ [each.scores + gap * each.mix for each, gap in zip(sums, apart, strict=True)]
     psi, gram = _small_basis(profiles, population), population.gram()
     noise = squared @ sampling * population.gram(_relative_variance(profiles, psi, population))
-    noise += gram * profiles.patient_spread() ** 2 / _GRAM_ROWS
-    noise += np.eye(len(gram)) * (squared @ (score_noise + apart * apart * mix_noise) + 1e-5 * noise.max())
+    signal = profiles.patient_spread() ** 2  # what the Gram matrix gets wrong is in proportion to it
+    white = squared @ (score_noise + (apart * apart + signal) * mix_noise) + 1e-5 * noise.max()
+    noise += gram * signal / _GRAM_ROWS + white * np.eye(len(gram))
     posterior = regress(features, gram, pull, noise, float(weights @ sampling))
     rough = _ROUGHNESS**2 * float(posterior.slope @ gram @ posterior.slope)
     return _Fit(population, replace(posterior, omitted=posterior.omitted + rough), psi, weights @ mixes)

@@ -26,6 +26,8 @@ Singles = NDArray[np.float32]
 _PATIENTS, _PILOT_PATIENTS, _PILOTS = 1 << 16, 1 << 13, 6
 """Each pilot matches only the slowest features, and hands on the correlations that it ends with."""
 _SLOWEST = 4  # of each group
+_STIFFNESS, _SMOOTHNESS = 30.0, 2.0
+"""Of the prior on the tilt, without which it would follow the noise wherever patients are few."""
 _MOST_STEPS, _CLOSE = 8, 1e-3
 _SLACK = 1e-5  # on the variance of each mean, since so few patients cannot match them all exactly
 
@@ -65,7 +67,9 @@ def matching(features: Features, margins: Sequence[Floats], mean: Floats, doubt:
                 for (group, part), table in zip(features.parts(), tables, strict=True)
             ]
         )
-        return latent, cells[: len(margins)], values, _tilted(values, start, doubt + slack)
+        speeds = [1 + np.square(group.frequencies[:most]).sum(axis=1) for group in features.groups]
+        stiffness = _STIFFNESS * np.concatenate(speeds) ** _SMOOTHNESS
+        return latent, cells[: len(margins)], values, _tilted(values, start, doubt * stiffness + slack)
 
     correlation = np.eye(len(cuts))
     for _ in range(_PILOTS):
@@ -111,23 +115,21 @@ def _correlation(latent: Floats, weights: Floats) -> Floats:
     return np.asarray(covariance / scale / scale[:, None])
 
 
-def _tilted(values: Singles, start: Floats, doubt: float) -> Floats:
-    """Newton's method on log sum exp(start + values' theta) + doubt |theta|^2 / 2, with halving."""
+def _tilted(values: Singles, start: Floats, penalty: Floats) -> Floats:
+    """Newton's method on log sum exp(start + values' theta) + sum penalty theta^2 / 2, with halving."""
 
     def judged(theta: Floats) -> tuple[float, Floats]:
         logs = start + values @ theta.astype(np.float32)
         weights = np.exp(logs - logs.max())
-        return logs.max() + math.log(weights.sum()) + doubt * theta @ theta / 2, weights / weights.sum()
+        return logs.max() + math.log(weights.sum()) + (penalty * theta) @ theta / 2, weights / weights.sum()
 
     theta = np.zeros(values.shape[1])
     loss, weights = judged(theta)
     for _ in range(_MOST_STEPS):
         rooted = values * np.sqrt(weights).astype(np.float32)[:, None]
         mean = (weights.astype(np.float32) @ values).astype(np.float64)
-        gradient = mean + doubt * theta
-        step = np.linalg.solve(
-            rooted.T @ rooted - np.outer(mean, mean) + doubt * np.eye(len(theta)), gradient
-        )
+        gradient = mean + penalty * theta
+        step = np.linalg.solve(rooted.T @ rooted - np.outer(mean, mean) + np.diag(penalty), gradient)
         for length in 0.5 ** np.arange(12):
             if (tried := judged(theta - length * step))[0] < loss:
                 theta, (loss, weights) = theta - length * step, tried
