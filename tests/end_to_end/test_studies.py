@@ -31,7 +31,10 @@ def test_a_study_is_published_exported_audited_and_used_to_predict(network, stud
     assert old == old_again
     assert old["low"] < hospitals.true_effect(85) < old["high"]
     assert old["estimate"] < young["estimate"]
-    assert unknown.keys() == {"estimate", "low", "high"}
+    assert (
+        unknown is None
+        and "profile 3. Column 'age' is blank" in fedeffect("predict", bundle, profiles).stderr
+    )
     assert fedeffect_json("predict", bundle, profiles, "--site", "north")[0] != old
     assert "'north'" in fedeffect("predict", bundle, profiles, "--site", "nort", expect=2).stderr
     profiles.write_text("weight\n80\n")

@@ -42,7 +42,9 @@ class Truths(NamedTuple):
 def finish(result: Shown, as_json: bool, truths: Truths | None = None) -> None:
     """Print a result, and exit with 1 if the study failed."""
     if as_json:
-        click.echo(result.json)
+        for piece in result.in_full():
+            click.echo(piece, nl=False)
+        click.echo()
     elif result.has_estimate:
         show(*_published(result, truths))
     else:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import msgspec
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 
@@ -57,7 +58,7 @@ class Frames:
         transfer = self._result.estimate.transfer
         sites = list(transfer.sites)
         return pd.DataFrame(
-            transfer.weights, pd.Index(sites, name="borrower"), pd.Index(sites, name="lender")
+            np.vstack([*transfer.blocks()]), pd.Index(sites, name="borrower"), pd.Index(sites, name="lender")
         )
 
     def balance(self) -> pd.DataFrame:

@@ -110,8 +110,8 @@ def heat_map(estimate: Estimate) -> HeatMap:
     member_of = np.zeros((len(names), len(bands)))
     for column, members in enumerate(bands):
         member_of[members, column] = 1
-    weights = np.array(estimate.transfer.weights).reshape(len(names), len(names))
-    merged = (member_of / member_of.sum(axis=0)).T @ weights @ member_of
+    lent = np.vstack([block @ member_of for block in estimate.transfer.blocks()])
+    merged = (member_of / member_of.sum(axis=0)).T @ lent
     labels = [names[first] + (f" +{len(rest)}" if rest else "") for first, *rest in bands]
     return HeatMap(labels, merged.tolist(), family_starts[1:], size > 1)
 

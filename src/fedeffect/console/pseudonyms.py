@@ -14,7 +14,7 @@ T = TypeVar("T")
 _NAME_FIELDS = {"site", "sites", "omitted", "required", "waiting_for", "extract_dates"}
 _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
-_NUMBER_FIELDS = {"weights"}
+_NUMBER_FIELDS = {"in_full", "factors"}
 _QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
 
 

@@ -38,9 +38,14 @@ LACKING_COLUMNS = Change(3)
 """A site that lacks a covariate is corrected by what the others measure, or is set aside."""
 SIGNED_BIAS = Change(3)
 """The bias that each site expects of its models is taken out, and intervals allow for its error."""
+FACTORED_WEIGHTS = Change(3)
+"""A large network's transfer matrix is never formed, and is stored as two factors."""
+SHARP_SITES = Change(3)
+"""A site's borrowed interval is cut to its valid one, which then need not span it."""
 UNSEEN_PROFILES = Change(3)
 """A profile unlike any patient in the study gets no effect."""
 FEWER_WARNINGS = Change(3)
-"""A check that fails only at sites with few of the patients stays in those sites' diagnostics."""
+"""A check that fails only at sites with few of the patients stays in those sites' diagnostics, and the
+models' bias fails its check only where the finding hangs on it."""
 NOISE = Change(3)
 """Every number of a Score summary has keyed noise, whose variance is in every interval."""

@@ -80,7 +80,7 @@ def log(x: ArrayLike) -> Floats:
     """Saturates below 1e-300, so that it is never infinite."""
     fraction, twos = np.frexp(np.maximum(floats(x), 1e-300))
     low = fraction < math.sqrt(0.5)
-    fraction, twos = np.where(low, 2 * fraction, fraction), twos - low
+    fraction, twos = fraction + fraction * low, (twos - low).astype(np.float64)
     ratio = (fraction - 1) / (fraction + 1)
     return twos * _LN2_HIGH + (2 * ratio * _polynomial(_ATANH_SERIES, ratio * ratio) + twos * _LN2_LOW)
 

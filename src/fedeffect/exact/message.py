@@ -9,6 +9,7 @@ import json
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any, Literal
 
 import msgspec
@@ -18,6 +19,7 @@ from numpy.typing import NDArray
 TAG = b"FEM1"
 _HEADER_START = len(TAG) + 4
 _Dtype = Literal["int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64", "float64"]
+_Layout = tuple[tuple[str, np.dtype[Any], tuple[int, ...]], ...]
 
 
 class MalformedMessage(ValueError):
@@ -60,13 +62,12 @@ class Message:
         at = _HEADER_START + int.from_bytes(data[len(TAG) : _HEADER_START], "little")
         written = data[_HEADER_START:at]
         try:
-            header = msgspec.json.decode(written, type=_Header)
-            arrays = {}
-            for name, (dtype, shape) in sorted(header.arrays.items()):
-                array = np.frombuffer(data, np.dtype(dtype).newbyteorder("<"), math.prod(shape), at)
-                arrays[name] = array.reshape(shape)
+            read = _read_bare_header if written.endswith(b'"meta":{}}') else _read_header
+            (meta, layout), arrays = read(written), {}
+            for name, dtype, shape in layout:
+                arrays[name] = array = np.frombuffer(data, dtype, math.prod(shape), at).reshape(shape)
                 at += array.nbytes
-            message = cls(header.meta, arrays)
+            message = cls(dict(meta), arrays)
             canonical = at == len(data) and message._header() == written
         except (ValueError, OverflowError, RecursionError, msgspec.DecodeError) as error:
             raise MalformedMessage("the message is damaged or cut short") from error
@@ -75,6 +76,23 @@ class Message:
         return message
 
     def _header(self) -> bytes:
-        shapes = {name: [array.dtype.name, list(array.shape)] for name, array in self.arrays.items()}
-        msgspec.convert(shapes, dict[str, tuple[_Dtype, list[int]]])
-        return canonical_json({"meta": dict(self.meta), "arrays": shapes})
+        layout = tuple((name, array.dtype, array.shape) for name, array in self.arrays.items())
+        return _write_header(layout, self.meta) if self.meta else _write_bare_header(layout)
+
+
+def _read_header(written: bytes) -> tuple[dict[str, Any], _Layout]:
+    header = msgspec.json.decode(written, type=_Header)
+    entries = sorted(header.arrays.items())
+    return header.meta, tuple(
+        (name, np.dtype(kind).newbyteorder("<"), (*shape,)) for name, (kind, shape) in entries
+    )
+
+
+def _write_header(layout: _Layout, meta: Mapping[str, Any] | None = None) -> bytes:
+    shapes = {name: [dtype.name, list(shape)] for name, dtype, shape in layout}
+    msgspec.convert(shapes, dict[str, tuple[_Dtype, list[int]]])
+    return canonical_json({"meta": dict(meta or {}), "arrays": shapes})
+
+
+# A round's summaries have no meta, and all share one header.
+_read_bare_header, _write_bare_header = lru_cache(8)(_read_header), lru_cache(8)(_write_header)

@@ -1,5 +1,6 @@
 """A study as a reader sees it: the answer to `api.SHOW`, with types."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TYPE_CHECKING
@@ -10,6 +11,8 @@ from fedeffect.wire.api import State, Status, Wire
 
 if TYPE_CHECKING:
     from fedeffect.estimation.estimate.types import Estimate
+
+_FACTORED = b'"transfer":{"factors":'  # no text can hold this, since its quotes would be escaped
 
 
 class NotPublished(ValueError):
@@ -27,7 +30,7 @@ class Publication(Wire, frozen=True):
 
 @dataclass(frozen=True)
 class Shown:
-    """Each part is decoded on first use: at 1,000 sites the estimate holds a million transfer weights."""
+    """Each part is decoded on first use: at 1,000 sites an estimate is megabytes long."""
 
     json: bytes = field(repr=False)
 
@@ -59,6 +62,15 @@ class Shown:
 
         self._require_estimate()
         return Estimate.decode(self.json)
+
+    def in_full(self) -> Iterator[bytes]:
+        """The JSON in pieces, with `transfer.weights` written out if the estimate holds their factors."""
+        head, key, rest = self.json.partition(_FACTORED)
+        if key:
+            yield head + b'"transfer":{"weights":'
+            for number, block in enumerate(self.estimate.transfer.blocks()):
+                yield (b"," if number else b"[") + msgspec.json.encode(block.tolist())[1:-1]
+        yield b'],"factors":' + rest if key else head
 
     def _require_estimate(self) -> None:
         if not self.has_estimate:

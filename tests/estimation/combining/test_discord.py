@@ -22,7 +22,7 @@ def verdict(sums):
         totals = np.array([n, 0, n * mean])
         products = np.outer(totals, totals) / n + np.diag([0, 0, n * n * variance])
         basis = SimpleNamespace(mix=sums.mix[index], gram=sums.gram[index], scores=sums.pull[index])
-        effect = Effect(int(n), Moments(totals, products), np.zeros(2), 0.0, np.zeros(1))
+        effect = Effect.of(int(n), Moments(totals, products), np.zeros(2), 0.0, np.zeros(1), 0.0)
         sites[f"{index:03}"] = SimpleNamespace(everyone=effect, basis=basis)
     request = SimpleNamespace(
         method=sums.method,
@@ -38,7 +38,7 @@ def flipped(seed):
 
 def headline_error(each):
     network = verdict(each.sums)
-    found = network.headline(lambda site: site.everyone, 0).estimate
+    found = network.headline(network.part(lambda site: site.everyone), 0).estimate
     return network, found - np.average(each.truth, weights=each.sums.rows)
 
 

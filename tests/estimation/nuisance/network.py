@@ -106,7 +106,7 @@ def predictions(shared, site):
 
 
 def allowance(request, site):
-    return nuisance.remaining_bias(site, nuisance.correct(request, site))[1]
+    return max(nuisance.remaining_bias(site, nuisance.correct(request, site)), key=abs)
 
 
 def outcome_error(shared, site):

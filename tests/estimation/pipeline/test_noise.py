@@ -14,6 +14,7 @@ from fedeffect.estimation.disclosure.score import VERDICTS
 from fedeffect.estimation.disclosure.sketch import sketch
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.moments import Effect, without
 from fedeffect.estimation.score.reading import read_summary
 from fedeffect.exact.message import Message
 from tests.estimation.pipeline.test_invariance import KINDS
@@ -62,7 +63,7 @@ def test_each_effect_is_unbiased_and_states_its_noise(kind):
     picks = [
         lambda site: site.everyone,
         lambda site: site.subgroups["old"],
-        lambda site: site.everyone.without(site.subgroups["old"]),
+        lambda site: Effect(without(site.everyone.figures[None], site.subgroups["old"].figures[None])[0]),
         lambda site: site.treated,
         lambda site: site.overlap,
         lambda site: site.controls["sprain"],

@@ -13,9 +13,10 @@ SPREADS, BIASES = Share(0.005, reads_outcome=True), Share(0.005, reads_outcome=T
 
 def knockouts(noise: Noise, exact: Floats, site: Scales) -> Floats:
     """A patient moves each spread as a regression's slope, and their product by that times the other one."""
-    weight = float(total(site.weight)) / 2
-    moves = np.sqrt([weight, float(total(site.influence)) / 2 / weight]) / float(total(site.patients))
-    spreads = noise.add(SPREADS, exact[:, 1:], moves * math.sqrt(2 * len(exact)))
+    weight, patients = float(total(site.weight)) / 2, float(total(site.patients))
+    moves = np.sqrt([weight, float(total(site.influence)) / 2 / weight]) / patients
+    spreads = noise.add(SPREADS, exact[:, 1:], moves * math.sqrt(2 * len(exact)), patients * moves * moves)
     sizes = np.abs(spreads.values)
-    bound = total(moves[::-1] * (sizes + np.sqrt(spreads.variance))) * math.sqrt(len(exact))
-    return np.column_stack([noise.add(BIASES, exact[:, 0], bound).values, spreads.values])
+    move = total(moves[::-1] * (sizes + np.sqrt(spreads.variance)))
+    biases = noise.add(BIASES, exact[:, 0], move * math.sqrt(len(exact)), patients * move * move)
+    return np.column_stack([biases.values, spreads.values])

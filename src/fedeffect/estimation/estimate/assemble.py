@@ -17,12 +17,13 @@ from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.omissions import omissions
 from fedeffect.estimation.estimate.profiles import Profiles, heterogeneity
 from fedeffect.estimation.estimate.sensitivity import calibrate, negative_controls, sensitivity
-from fedeffect.estimation.estimate.sites import site_entries, transfer_matrix
+from fedeffect.estimation.estimate.sites import site_entries
 from fedeffect.estimation.estimate.subgroups import contrasts, subgroups
 from fedeffect.estimation.estimate.tables import balance, overlap
 from fedeffect.estimation.estimate.types import Estimate, Interval
 from fedeffect.estimation.estimate.unseen import unseen
 from fedeffect.estimation.estimate.warnings import warnings
+from fedeffect.estimation.estimate.weights import published, weights_of
 from fedeffect.estimation.methods import (
     LACKING_COLUMNS,
     OMISSIONS,
@@ -60,7 +61,7 @@ def combine(
     network, files, set_aside = _read(request, summaries, method)
     bystanders = [*bystanders, *set_aside]
     headline, consensus = _headline(network)
-    profiles, weights = Profiles.of(network, headline), network.borrowing.weights()
+    profiles, weights = Profiles.of(network, headline), weights_of(network)
     sites = site_entries(network, weights, files, bystanders)
     checks = network_diagnostics(network.request, dict(zip(network.names, network.sums, strict=True)))
     calibrated = calibrate(network, headline)
@@ -99,7 +100,7 @@ def combine(
         sensitivity=sensitivity(network, headline, others.risk_ratio, calibrated),
         survival=survival(network),
         sites=sites,
-        transfer=transfer_matrix(network.names, weights),
+        transfer=published(network.names, weights),
         omissions=left_out,
     )
 
@@ -157,11 +158,11 @@ def _read(
     for name, summary in summaries.items():
         encoded = summary.encode()
         sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))
-    if SIGNED_BIAS.applies(asked.method):
-        sums = {name: corrected(site, *site.bias) for name, site in sums.items()}
     kept, reasons = lacking.screen(asked, sums) if LACKING_COLUMNS.applies(asked.method) else (sums, {})
     if not kept:
         raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")
+    if SIGNED_BIAS.applies(asked.method):
+        kept = corrected(asked, kept)
     set_aside = [
         Bystander(site=name, status="not_estimable", reason=reason, rows=sums[name].rows)
         for name, reason in reasons.items()
@@ -170,6 +171,7 @@ def _read(
 
 
 def _headline(network: Network) -> tuple[Interval, Interval]:
-    headline, consensus = network.headline(everyone, 0), network.consensus(everyone, 0)
+    part = network.part(everyone)
+    headline, consensus = network.headline(part, 0), network.consensus(part, 0)
     assert headline is not None and consensus is not None  # every summary covers some patients
     return headline, network.possible(consensus)

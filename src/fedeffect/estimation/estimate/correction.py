@@ -1,55 +1,72 @@
-"""Takes a bias out of all of a site's sums, and adds an allowance for how far off it may be."""
+"""Takes out of a site's sums the bias of its models, and that of any covariates that it lacks."""
 
+from collections.abc import Mapping
 from dataclasses import replace
 
 import numpy as np
 
-from fedeffect.estimation.score.moments import Effect, Moments
+from fedeffect.estimation.nuisance.bias import share_expected
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.moments import PRODUCTS, TOTALS, Effect
 from fedeffect.estimation.score.view import SiteSums
-from fedeffect.exact.linalg import matmul, matvec
-from fedeffect.exact.maths import total
+from fedeffect.exact.maths import Floats, total
 
 
-def corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:
-    """The allowance is a new term of `Effect.bias`, so sums can be pooled only if all have been through this.
+def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str, SiteSums]:
+    """The models' allowance is whichever of the sites' two figures is the larger over the whole network."""
+    learned, fixed = np.abs(total([site.rows * np.array(site.bias) for site in sites.values()], 0))
+    share, larger = share_expected(request.message), int(fixed > learned)
+    return {name: _corrected(site, share * site.bias[0], site.bias[larger]) for name, site in sites.items()}
 
-    It is signed: sites whose allowances point opposite ways offset one another.
-    """
 
-    def moved(effect: Effect | None, share: float = 1.0) -> Effect | None:
-        return None if effect is None else _moved(effect, share * bias, share * allowance)
+def _corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:
+    """Each allowance is a new term of `Effect.bias`. The models' is signed, and so pools as a bias does."""
+    lacking = (site.lack.bias, site.lack.allowance) if site.lack else (0.0, 0.0)
+    bias, allowances = bias + lacking[0], np.array([allowance, lacking[1]])
+    whole = [site.everyone, site.treated, site.overlap, *site.subgroups.values()]
+    shares = {effect: 1.0 for effect in whole if effect is not None} | _over_time(site)
+    figures, factors = np.array([effect.figures for effect in shares]), np.array([*shares.values()])
+    terms = (factors * figures[:, TOTALS.start])[:, None] * allowances
+    moved = dict(zip(shares, map(Effect, np.hstack([_shifted(figures, bias * factors), terms])), strict=True))
 
-    def share_of_risk(effect: Effect | None) -> float:
-        """Confounding grows with the risk that has built up."""
-        risk = float(total(site.everyone.arms))
-        return 0.0 if effect is None or risk < 1e-9 else max(float(total(effect.arms)), 0.0) / risk
+    def new(effect: Effect | None) -> Effect | None:
+        return None if effect is None else moved[effect]
 
-    basis, lost = site.basis, share_of_risk(site.time_lost)
-    if basis is not None:
-        terms = np.vstack([basis.bias, allowance * basis.mix])
+    if (basis := site.basis) is not None:
+        terms = np.vstack([basis.bias, allowances[:, None] * basis.mix])
         basis = replace(basis, scores=basis.scores - bias * basis.mix, bias=terms)
-    curve = site.curve
-    if curve is not None:
-        shares = [*map(share_of_risk, curve[:-1]), 1.0]
-        curve = tuple(
-            _moved(each, share * bias, share * allowance) for each, share in zip(curve, shares, strict=True)
-        )
     return replace(
         site,
-        everyone=_moved(site.everyone, bias, allowance),
-        subgroups={name: moved(effect) for name, effect in site.subgroups.items()},
-        treated=moved(site.treated),
-        overlap=moved(site.overlap),
-        restricted_mean=moved(site.restricted_mean, -lost),
-        time_lost=moved(site.time_lost, lost),
-        curve=curve,
+        everyone=moved[site.everyone],
+        subgroups={name: new(effect) for name, effect in site.subgroups.items()},
+        treated=new(site.treated),
+        overlap=new(site.overlap),
+        restricted_mean=new(site.restricted_mean),
+        time_lost=new(site.time_lost),
+        curve=site.curve and tuple(moved[point] for point in site.curve),
         basis=basis,
     )
 
 
-def _moved(effect: Effect, bias: float, allowance: float) -> Effect:
-    """Each arm's scores move by half of the bias."""
-    moments, change = effect.moments, np.array([[1.0, 0, 0], [bias / 2, 1, 0], [-bias / 2, 0, 1]])
-    if bias:
-        moments = Moments(matvec(change, moments.totals), matmul(matmul(change, moments.products), change.T))
-    return replace(effect, moments=moments, bias=np.append(effect.bias, allowance * effect.weight))
+def _over_time(site: SiteSums) -> dict[Effect, float]:
+    """Each survival figure's bias as a multiple of the headline's: it grows with the risk that builds up."""
+
+    def share(effect: Effect | None) -> float:
+        risk = sum(site.everyone.arms.tolist())
+        return 0.0 if effect is None or risk < 1e-9 else float(max(sum(effect.arms.tolist()), 0.0) / risk)
+
+    shares = {point: share(point) for point in site.curve or ()}
+    shares |= {site.curve[-1]: 1.0} if site.curve else {}
+    for effect, sign in ((site.time_lost, 1), (site.restricted_mean, -1)):
+        shares |= {effect: sign * share(site.time_lost)} if effect else {}
+    return shares
+
+
+def _shifted(figures: Floats, bias: Floats) -> Floats:
+    """Each arm's scores move by half of the bias, in place."""
+    move = bias[:, None] * [0.0, 0.5, -0.5]
+    products = figures[:, PRODUCTS].reshape(-1, 3, 3)
+    products = products + move[:, :, None] * products[:, None, 0]
+    figures[:, PRODUCTS] = (products + products[:, :, :1] * move[:, None]).reshape(-1, 9)
+    figures[:, TOTALS] += move * figures[:, TOTALS.start, None]
+    return figures

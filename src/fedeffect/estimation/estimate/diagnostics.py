@@ -15,7 +15,7 @@ from fedeffect.estimation.estimate import lacking
 from fedeffect.estimation.estimate.intervals import reach
 from fedeffect.estimation.estimate.tables import standardised_differences
 from fedeffect.estimation.estimate.types import Diagnostic
-from fedeffect.estimation.methods import BOUNDED_OVERLAP, LACKING_COLUMNS
+from fedeffect.estimation.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS
 from fedeffect.estimation.proximal.diagnostics import proxy_diagnostics
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.barred import FURTHEST
@@ -85,12 +85,12 @@ def _critical(tests: int) -> float:
 
 def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
     found = standardised_differences(sites)
-    if found is None or np.isnan(found[1]).all():
+    if found is None or not len(shown := np.flatnonzero(~np.isnan(found[1]))):
         return _unevaluated("balance")
     sizes, errors = np.abs(found[0][1]), found[1]
-    sure = sizes - _critical(int(np.count_nonzero(~np.isnan(sizes)))) * errors
-    passes = not np.nanmax(sure) > MOST_IMBALANCE
-    worst = int(np.nanargmax(sizes if passes else sure))
+    sure = sizes - _critical(len(shown)) * errors
+    passes = not sure[shown].max() > MOST_IMBALANCE
+    worst = int(shown[(sizes if passes else sure)[shown].argmax()])
     name = balance_terms(request.encoding)[worst].name
     finding = f"After weighting, the arms differ by {sizes[worst]:.3f} standard deviations in {name}"
     if passes:
@@ -108,10 +108,10 @@ def _support(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
     found = [(site.arm_rows, site.checks.support) for site in sites if site.checks.support is not None]
     if not found:
         return [_unevaluated(name) for name in ("equipoise", "overlap", "effective_sample_size")]
-    control, treated = np.sum([rows for rows, _ in found], axis=0).tolist()
+    control, treated = map(sum, zip(*(rows for rows, _ in found), strict=True))
     supports = [support for _, support in found]
     share = min(sum(support.equipoise for support in supports) / (control + treated), 1.0)
-    effective = np.sum([support.effective for support in supports], axis=0).tolist()
+    effective = [*map(sum, zip(*(support.effective for support in supports), strict=True))]
     return [
         _verdict(
             "equipoise",
@@ -194,11 +194,16 @@ def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
     if _is_bounded(request, sites):
         sentence = "The allowance for the models' bias is within that for poor overlap."
         return Diagnostic("model_bias", None, "not_evaluated", sentence)
-    ratio = effect.allowance / effect.standard_error
+    ratio, size = effect.allowance / effect.standard_error, abs(effect.estimate)
+    slight = ratio <= 2 or effect.allowance <= 0.1 * size
+    if not slight and FEWER_WARNINGS.applies(
+        request.method
+    ):  # unless twice the allowance would undo the finding
+        slight = not 0 < size - reach(effect) < effect.allowance
     return _verdict(
         "model_bias",
         ratio,
-        ratio <= 2 or effect.allowance <= 0.1 * abs(effect.estimate),
+        slight,
         f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias.",
         "Model error, not chance, limits this estimate, and the allowance for it is itself an estimate.",
     )

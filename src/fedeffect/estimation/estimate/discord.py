@@ -47,7 +47,7 @@ def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discord:
     if not JOINT_DISCORD.applies(evidence.method):
         unlike = _surprising(borrowing, suspect)
         return Discord(unlike, _is_minority(unlike | dissent, evidence.rows))
-    stray = borrowing.stray
+    stray = borrowing.stray if suspect.any() else np.zeros(len(gap))  # it is dear, and moves only suspects
     unlike = suspect & (stray > np.where(borrowing.family > 0, STRAY_IF_APART, STRAY))
     widest = float(np.max(gap * unlike))
     slight = (gap < SLIGHT_SHARE * widest) & ((gap < SLIGHT * unit) | (stray < SURE))

@@ -54,7 +54,7 @@ def refined(
     if not features.size or not len(rows := np.flatnonzero(_within_reach(profiles, psi, codes))):
         return found
     sizes = np.array([each.rows for each in network.sums], float)
-    shares = sizes * ~network.discordant if site is None else network.borrowing.weights()[site].clip(0.0)
+    shares = sizes * ~network.discordant if site is None else network.borrowing.low_rank().row(site).clip(0.0)
     if (fit := _fit(profiles, shares / sizes)) is None:
         return found
     reading = _over_network(profiles, fit) if site is None else _at_site(profiles, fit, site)

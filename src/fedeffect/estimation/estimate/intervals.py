@@ -1,6 +1,7 @@
 """Building and joining intervals."""
 
 import math
+from collections.abc import Sequence
 
 from numpy.typing import ArrayLike
 
@@ -35,6 +36,14 @@ def with_bias(value: ArrayLike, error: ArrayLike, allowance: ArrayLike) -> Float
 def reach(effect: Effect, quantile: float = UPPER_95) -> float:
     """Half an interval's width."""
     return float(with_bias(critical(effect, quantile), effect.standard_error, effect.allowance))
+
+
+def reaches(effects: Sequence[Effect], quantile: float = UPPER_95) -> Floats:
+    """`reach` for many at once."""
+    degrees, errors, allowances = floats(
+        [(e.degrees_of_freedom, e.standard_error, e.allowance) for e in effects]
+    ).T
+    return with_bias(t_quantile(quantile, degrees), errors, allowances)
 
 
 def interval(effect: Effect, quantile: float = UPPER_95) -> Interval:

@@ -12,7 +12,6 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fedeffect.estimation.estimate.correction import corrected
 from fedeffect.estimation.estimate.discord import MARGIN
 from fedeffect.estimation.estimate.intervals import with_bias
 from fedeffect.estimation.estimate.types import Diagnostic
@@ -30,7 +29,7 @@ _MOST_NAMED = 5
 
 
 def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[str, SiteSums], dict[str, str]]:
-    """The sites that stay, corrected; and those that are set aside, with the reason.
+    """The sites that stay, each with what it lacks; and those that are set aside, with the reason.
 
     What stays would all stay if it were screened alone, so an audit needs no summary that was set aside.
     """
@@ -38,7 +37,8 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
     while kept and any(lacks := _lacks(request, list(kept.values()))):
         names = list(kept)
         if not (leaving := _leaving(list(kept.values()), lacks)):
-            return dict(zip(names, map(_corrected, kept.values(), lacks), strict=True)), aside
+            marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
+            return kept | marked, aside
         for at in leaving:
             aside[names[at]] = _reason(lacks[at])
             del kept[names[at]]
@@ -146,7 +146,3 @@ def _reason(lack: Lack | None) -> str:
         f"{head}. By the sites that have them, leaving that out biases the effect by {lack.bias:+.2g}, give "
         f"or take {lack.allowance:.2g}, which is too much to correct. Map the column at this site."
     )
-
-
-def _corrected(site: SiteSums, lack: Lack | None) -> SiteSums:
-    return corrected(replace(site, lack=lack), *((lack.bias, lack.allowance) if lack else (0.0, 0.0)))

@@ -14,19 +14,36 @@ import numpy as np
 from fedeffect.estimation.estimate.discord import Discord, judge
 from fedeffect.estimation.estimate.intervals import UPPER_95, around, interval, reach, spanning, within
 from fedeffect.estimation.estimate.types import Interval
-from fedeffect.estimation.methods import JOINT_DISCORD
+from fedeffect.estimation.methods import FACTORED_WEIGHTS, JOINT_DISCORD
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.moments import Effect, pooled
+from fedeffect.estimation.score.moments import ROWS, Effect, pooled, pooled_figures
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.estimation.transfer.evidence import Flags, Sums
 from fedeffect.estimation.transfer.posterior import Borrowing, borrow
-from fedeffect.exact.linalg import dot
+from fedeffect.exact.linalg import dot, matmul
 from fedeffect.exact.maths import Floats, normal_quantile, total
 
 _LEAST_WEIGHT = 1e-3  # of a patient
 _LEAST_SWAY = 0.02
 
 Pick = Callable[[SiteSums], Effect | None]
+
+
+@dataclass(frozen=True)
+class Part:
+    """One estimand at every site."""
+
+    figures: Floats  # a row for each site, as in `Effect`, which is zeros where it was not released
+    released: Flags
+
+    def only(self, sites: Flags) -> "Part":
+        return Part(self.figures, self.released & sites) if (self.released & ~sites).any() else self
+
+    @cached_property
+    def pooled(self) -> Effect | None:
+        rows = self.figures[self.released & (self.figures[:, ROWS] > 0)]
+        together = pooled_figures(rows) if len(rows) else None
+        return together if together is not None and together.weight > _LEAST_WEIGHT else None
 
 
 @dataclass(frozen=True)
@@ -46,7 +63,8 @@ class Network:
         discord = judge(borrowing, [site.everyone for site in ordered])
         if JOINT_DISCORD.applies(request.method) and (out := discord.discordant).any():
             # A discordant site that sways the sound ones also sways what replaces it.
-            swaying = out & (np.max(np.abs(borrowing.weights()[~out]), 0) > _LEAST_SWAY)
+            swaying = out.copy()
+            swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_SWAY
             borrowing = borrow(stacked, barred=swaying) if swaying.any() else borrowing
         return cls(request, names, ordered, borrowing, discord)
 
@@ -54,7 +72,7 @@ class Network:
     def is_risk(self) -> bool:
         return self.request.question.outcome_type != "continuous"
 
-    @property
+    @cached_property
     def discordant(self) -> Flags:
         return self.discord.discordant
 
@@ -62,7 +80,7 @@ class Network:
     def everyone(self) -> Effect:
         return pooled([site.everyone for site in self.sums])
 
-    @property
+    @cached_property
     def agreeing(self) -> list[SiteSums]:
         return [site for site, out in zip(self.sums, self.discordant, strict=True) if not out]
 
@@ -70,29 +88,38 @@ class Network:
         """The names of the sites that fail the test."""
         return tuple(name for name, site in zip(self.names, self.sums, strict=True) if not has(site))
 
+    def named(self, sites: Flags) -> tuple[str, ...]:
+        return tuple(self.names[index] for index in np.flatnonzero(sites).tolist())
+
     def possible(self, found: Interval) -> Interval:
         return within(found, -1.0, 1.0) if self.is_risk else found
 
-    def readings(self, pick: Pick) -> list[Effect]:
+    def part(self, pick: Pick) -> Part:
+        effects = list(map(pick, self.sums))
+        blank = np.zeros_like(next(filter(None, effects), self.everyone).figures)
+        figures = np.array([blank if effect is None else effect.figures for effect in effects])
+        return Part(figures, np.array([effect is not None for effect in effects]))
+
+    def readings(self, part: Part) -> list[Effect]:
         """An estimand pooled over the agreeing sites and, if that differs, over all. Empty if none has it."""
-        found = [_pool(self.agreeing, pick), _pool(self.sums, pick) if self.discordant.any() else None]
+        found = [part.only(~self.discordant).pooled, part.pooled if self.discordant.any() else None]
         return [effect for effect in found if effect is not None]
 
     def state(self, pick: Pick, show: Callable[[Effect], Interval | None] = interval) -> Interval | None:
         """A secondary figure: the agreeing sites' estimate, in an interval that spans face value too."""
-        shown = [found for found in map(show, self.readings(pick)) if found is not None]
+        shown = [found for found in map(show, self.readings(self.part(pick))) if found is not None]
         return spanning(shown[0], shown[-1]) if shown else None
 
-    def consensus(self, pick: Pick, column: int, quantile: float = UPPER_95) -> Interval | None:
+    def consensus(self, part: Part, column: int, quantile: float = UPPER_95) -> Interval | None:
         """With discordant sites replaced by what the main family implies for the same patients.
 
         `column` is the basis's flag for those patients, with 0 for everyone.
         """
-        kept = _pool(self.agreeing, pick)
+        kept = part.only(~self.discordant).pooled
         replaced = [
-            (effect.weight, self._mix(index, column))
-            for index in np.flatnonzero(self.discordant).tolist()
-            if (effect := pick(self.sums[index])) is not None and effect.weight > 0
+            (weight, self._mix(index, column))
+            for index in np.flatnonzero(self.discordant & part.released).tolist()
+            if (weight := Effect(part.figures[index]).weight) > 0
         ]
         if not replaced:
             return None if kept is None else interval(kept, quantile)
@@ -109,9 +136,9 @@ class Network:
         margin = share * (margin + kept.allowance) + (1 - share) * reach(kept, quantile)
         return around(share * implied[0] + (1 - share) * kept.estimate, margin)
 
-    def headline(self, pick: Pick, column: int, quantile: float = UPPER_95) -> Interval | None:
+    def headline(self, part: Part, column: int, quantile: float = UPPER_95) -> Interval | None:
         """Face value, unless some sites are discordant: then the consensus, in an interval spanning both."""
-        face_value, consensus = _pool(self.sums, pick), self.consensus(pick, column, quantile)
+        face_value, consensus = part.pooled, self.consensus(part, column, quantile)
         if face_value is None or consensus is None:
             return None
         return self.possible(spanning(consensus, interval(face_value, quantile)))
@@ -134,10 +161,12 @@ class Network:
         return np.append(1.0, self.borrowing.evidence.scaling.centre[1:])
 
 
-def _pool(sites: Sequence[SiteSums], pick: Pick) -> Effect | None:
-    effects = [effect for effect in map(pick, sites) if effect is not None and effect.rows > 0]
-    together = pooled(effects) if effects else None
-    return together if together is not None and together.weight > _LEAST_WEIGHT else None
+def _between(borrowing: Borrowing, borrowers: Flags, lenders: Flags) -> Floats:
+    """A block of the transfer matrix that is off its diagonal."""
+    if not FACTORED_WEIGHTS.applies(borrowing.evidence.method):
+        return borrowing.weights()[np.ix_(borrowers, lenders)]
+    weights = borrowing.low_rank()
+    return matmul(weights.left[borrowers], weights.right[lenders].T)
 
 
 def _stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> Sums:

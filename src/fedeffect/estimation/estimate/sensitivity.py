@@ -95,11 +95,12 @@ def calibrate(network: Network, headline: Interval) -> Interval | None:
     """
     if network.request.question.proxies:
         return None
-    picks = [_control(name) for name in network.request.question.negative_controls]
+    parts = [network.part(_control(name)) for name in network.request.question.negative_controls]
     if OMISSIONS.applies(network.request.method):
-        picks = [pick for pick in picks if _speaks_for_all(network, pick)]
-    readings = [network.readings(pick) for pick in picks]
-    controls, main = [found[0] for found in readings if found], network.readings(everyone)[0]
+        # A control shows the bias of the sites that record it, which need not be that of the others.
+        parts = [part for part in parts if not holds_much(network, network.named(~part.released))]
+    readings = [network.readings(part) for part in parts]
+    controls, main = [found[0] for found in readings if found], network.readings(network.part(everyone))[0]
     if len(controls) < FEWEST_CONTROLS:
         return None
     ratios = [found for found in map(log_risk_ratio, controls) if found is not None]
@@ -114,11 +115,6 @@ def calibrate(network: Network, headline: Interval) -> Interval | None:
     bias, doubt = (_score_sd(main) * value for value in _systematic_error(*standardised.T))
     sampling = (headline.high - headline.low) / 2
     return network.possible(around(headline.estimate - bias, math.sqrt(sampling * sampling + doubt * doubt)))
-
-
-def _speaks_for_all(network: Network, control: Pick) -> bool:
-    """A control shows the bias of the sites that record it, which need not be that of the others."""
-    return not holds_much(network, network.without(lambda site: control(site) is not None))
 
 
 def _score_sd(effect: Effect) -> float:

@@ -1,4 +1,4 @@
-"""Each site's entry in an estimate, and the transfer matrix."""
+"""Each site's entry in an estimate."""
 
 from collections.abc import Mapping, Sequence
 
@@ -6,39 +6,53 @@ import numpy as np
 
 from fedeffect.estimation.estimate.attrition import attrition
 from fedeffect.estimation.estimate.diagnostics import site_diagnostics
-from fedeffect.estimation.estimate.intervals import around, interval, reach, spanning, with_bias
+from fedeffect.estimation.estimate.intervals import UPPER_95, around, reaches, spanning, with_bias
 from fedeffect.estimation.estimate.network import Network
-from fedeffect.estimation.estimate.types import Interval, Site, Transfer
+from fedeffect.estimation.estimate.types import Interval, Site
+from fedeffect.estimation.methods import SHARP_SITES
 from fedeffect.estimation.protocol import Bystander
-from fedeffect.estimation.score.moments import Effect
+from fedeffect.estimation.transfer.posterior import LowRank
 from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Z_95, Floats, total
 
-_NEAR, _FAR = 0.955, 0.995
+_QUANTILES, _SPANNING_QUANTILES = (0.973, 0.997), (0.955, 0.995)
+"""Of `_leaning`. At 97%, a borrowed interval that is cut to it still covers: journal/sharp-intervals.md."""
 
 
 def site_entries(
-    network: Network, weights: Floats, files: Mapping[str, tuple[str, int]], bystanders: Sequence[Bystander]
+    network: Network,
+    weights: Floats | LowRank,
+    files: Mapping[str, tuple[str, int]],
+    bystanders: Sequence[Bystander],
 ) -> tuple[Site, ...]:
     """Every site in the study, by name. `files` holds each summary's hash and size."""
     borrowing = network.borrowing
     bias = np.array([site.everyone.bias / site.everyone.weight for site in network.sums])
-    margins = with_bias(Z_95, np.sqrt(borrowing.variance), total(np.abs(matmul(weights, bias))))
+    lent = weights.times(bias) if isinstance(weights, LowRank) else matmul(weights, bias)
+    margins = with_bias(Z_95, np.sqrt(borrowing.variance), total(np.abs(lent)))
+    effects = [site.everyone for site in network.sums]
+    sharp = SHARP_SITES.applies(network.request.method)
+    quantiles = _QUANTILES if sharp else _SPANNING_QUANTILES
+    usual, near, far = (reaches(effects, quantile).tolist() for quantile in (UPPER_95, *quantiles))
     entries = [Site(b.site, b.status, b.reason, expected_rows=b.rows) for b in bystanders]
     for index, (name, sums) in enumerate(zip(network.names, network.sums, strict=True)):
+        own = sums.everyone.estimate
         borrowed = around(borrowing.effect[index], margins[index])
-        valid = spanning(borrowed, _leaning(sums.everyone, float(borrowing.expected[index])))
+        leaning = _leaning(own, near[index], far[index], float(borrowing.expected[index]))
+        if sharp:
+            borrowed = _cut(borrowed, leaning)
+        valid = spanning(borrowed, leaning)
         discordant = network.discordant[index]
         entries.append(
             Site(
                 site=name,
                 status="discordant" if discordant else "included",
-                reason=_discord(sums.everyone.estimate, borrowing.implied[index]) if discordant else None,
+                reason=_discord(own, borrowing.implied[index]) if discordant else None,
                 rows=sums.rows,
                 family=int(borrowing.family[index]) + 1,
                 summary=files[name][0],
                 summary_bytes=files[name][1],
-                own=network.possible(interval(sums.everyone)),
+                own=network.possible(around(own, usual[index])),
                 effect=network.possible(valid),
                 borrowed=network.possible(borrowed),
                 attrition=tuple(attrition([sums])),
@@ -48,23 +62,24 @@ def site_entries(
     return tuple(sorted(entries, key=lambda entry: entry.site))
 
 
-def transfer_matrix(names: tuple[str, ...], weights: Floats) -> Transfer:
-    """Rounded to keep a large matrix small. Rounding running sums keeps each row's total at exactly 1."""
-    scale = 1e8 if len(names) <= 200 else 1e5
-    units = np.diff(np.rint(np.add.accumulate(weights, 1) * scale), prepend=0.0, axis=1)
-    units += np.diag(scale - total(units))
-    return Transfer(names, tuple(map(tuple, (units / scale + 0.0).tolist())))
+def _leaning(centre: float, near: float, far: float, expected: float) -> Interval:
+    """An interval that keeps its level whatever the truth, and is shortest when the others predict well.
 
-
-def _leaning(own: Effect, expected: float) -> Interval:
-    """A 95% interval whatever the truth, which is shortest when the other sites predict this one well.
-
-    A candidate effect on one side of `expected` is tested with 4.5% in the tail that faces it and 0.5%
-    in the other. The prediction does not use this site's mean, so the level is exact.
+    A candidate effect on one side of `expected` is tested with nine tenths of the error in the tail
+    that faces it. The prediction does not use this site's mean, so the level is exact.
     """
-    near, far, centre = reach(own, _NEAR), reach(own, _FAR), own.estimate
     low = min(max(expected, centre - far), centre - near)
     return Interval(centre, low, max(min(expected, centre + far), centre + near))
+
+
+def _cut(borrowed: Interval, valid: Interval) -> Interval:
+    """It keeps a quarter of each side, so that its estimate stays inside it."""
+    centre, least = borrowed.estimate, (borrowed.high - borrowed.estimate) / 4
+    low, high = (
+        max(borrowed.low, min(valid.low, centre - least)),
+        min(borrowed.high, max(valid.high, centre + least)),
+    )
+    return Interval(centre, low, high)
 
 
 def _discord(own: float, implied: float) -> str:

@@ -7,33 +7,26 @@ from itertools import combinations
 import numpy as np
 from msgspec import UNSET, UnsetType
 
+from fedeffect.estimation.estimate.estimands import everyone
 from fedeffect.estimation.estimate.intervals import around, critical, spanning
-from fedeffect.estimation.estimate.network import Network, Pick
-from fedeffect.estimation.estimate.omissions import Has
+from fedeffect.estimation.estimate.network import Network, Part, Pick
 from fedeffect.estimation.estimate.profiles import Profiles
 from fedeffect.estimation.estimate.types import Contrast, Interval, Range, Subgroup
 from fedeffect.estimation.methods import OMISSIONS
-from fedeffect.estimation.score.moments import Effect
-from fedeffect.estimation.score.view import SiteSums
-from fedeffect.exact.maths import exp, log, total
+from fedeffect.estimation.score.moments import ROWS, Effect, without
+from fedeffect.exact.maths import Floats, exp, log, total
 
 Correlation = Callable[[Effect, Effect], float]
 
 
 def subgroups(network: Network) -> dict[str, Subgroup]:
-    names = sorted(network.request.question.subgroups)
+    parts, found = _parts(network), {}
     # Sidak's level holds for all the subgroups at once, however they overlap.
-    together = (1 + float(exp(log(0.95) / max(len(names), 1)))) / 2
-    found = {}
-    for name in names:
-        parts = dict(zip(network.names, map(_inside(name), network.sums), strict=True))
-        rows = sum(part.rows for part in parts.values() if part is not None)
-        omitted = tuple(site for site, part in parts.items() if part is None)
+    together = (1 + float(exp(log(0.95) / max(len(parts), 1)))) / 2
+    for name, part in parts.items():
+        rows, omitted = int(total(part.figures[:, ROWS])), network.named(~part.released)
         column = network.request.basis.subgroup_column(name)
-        one, joint = (
-            network.headline(_inside(name), column),
-            network.headline(_inside(name), column, together),
-        )
+        one, joint = network.headline(part, column), network.headline(part, column, together)
         if one is None or joint is None:
             found[name] = Subgroup(None, None, None, rows, omitted)
         else:
@@ -45,36 +38,35 @@ def subgroups(network: Network) -> dict[str, Subgroup]:
 
 def contrasts(network: Network, profiles: Profiles | None) -> tuple[Contrast, ...]:
     """Each subgroup against everyone else, and against each other subgroup."""
-    names = sorted(network.request.question.subgroups)
-    pairs = [*((name, None) for name in names), *combinations(names, 2)]
-    return tuple(filter(None, (_contrast(network, profiles, *pair) for pair in pairs)))
+    parts, whole, shared = _parts(network), network.part(everyone).figures, _shared(profiles)
+    found = []
+    for name, part in parts.items():
+        rest = Part(without(whole, part.figures), part.released)
+        found.append(_contrast(network, (name, None), part, rest, _with_the_rest))
+    for names in combinations(parts, 2):
+        correlation = _correlation(shared, *map(network.request.basis.subgroup_column, names))
+        found.append(_contrast(network, names, parts[names[0]], parts[names[1]], correlation))
+    return tuple(filter(None, found))
 
 
-def _contrast(network: Network, profiles: Profiles | None, name: str, against: str | None) -> Contrast | None:
-    """Over the sites that have both sides, or it would also compare one set of hospitals with another."""
-    sides = _inside(name), _outside(name) if against is None else _inside(against)
-    omitted: tuple[str, ...] | UnsetType = UNSET
-    if OMISSIONS.applies(network.request.method):
-
-        def has_both(site: SiteSums) -> bool:
-            return site.subgroups[name] is not None and site.subgroups[against or name] is not None
-
-        sides, omitted = (_where(has_both, sides[0]), _where(has_both, sides[1])), network.without(has_both)
-    correlation = _with_the_rest if against is None else _correlation(profiles, name, against)
-    shown = _difference(network.readings(sides[0]), network.readings(sides[1]), correlation)
-    return None if shown is None else Contrast(name, against, shown, omitted)
-
-
-def _where(has: Has, pick: Pick) -> Pick:
-    return lambda site: pick(site) if has(site) else None
+def _parts(network: Network) -> dict[str, Part]:
+    return {name: network.part(_inside(name)) for name in sorted(network.request.question.subgroups)}
 
 
 def _inside(name: str) -> Pick:
     return lambda site: site.subgroups[name]
 
 
-def _outside(name: str) -> Pick:
-    return lambda site: None if (part := site.subgroups[name]) is None else site.everyone.without(part)
+def _contrast(
+    network: Network, names: tuple[str, str | None], first: Part, second: Part, correlation: Correlation
+) -> Contrast | None:
+    """Over the sites that have both sides, or it would also compare one set of hospitals with another."""
+    omitted: tuple[str, ...] | UnsetType = UNSET
+    if OMISSIONS.applies(network.request.method):
+        both = first.released & second.released
+        first, second, omitted = first.only(both), second.only(both), network.named(~both)
+    shown = _difference(network.readings(first), network.readings(second), correlation)
+    return None if shown is None else Contrast(*names, shown, omitted)
 
 
 def _with_the_rest(inside: Effect, outside: Effect) -> float:
@@ -83,15 +75,19 @@ def _with_the_rest(inside: Effect, outside: Effect) -> float:
     return min(max(covariance / (inside.standard_error * outside.standard_error), -1.0), 0.99)
 
 
-def _correlation(profiles: Profiles | None, first: str, second: str) -> Correlation:
-    """Of two subgroups' estimates, from the patients in both. Zero, where it is unknown, is the safe side."""
+def _shared(profiles: Profiles | None) -> Floats | None:
+    """The covariance of each subgroup's sum of scores with those of the basis's terms."""
     if profiles is None:
-        return lambda a, b: 0.0
-    basis, noise = profiles.network.request.basis, profiles.sums.noise[1:]
+        return None
     sent = [site.basis.crossed for site in profiles.network.agreeing if site.basis is not None]
-    if crossed := [each[1] for each in sent if each is not None]:
-        noise = total(np.array(crossed), 0)
-    i, j = basis.subgroup_column(first), basis.subgroup_column(second)
+    crossed = [each[1] for each in sent if each is not None]
+    return total(np.array(crossed), 0) if crossed else profiles.sums.noise[1:]
+
+
+def _correlation(noise: Floats | None, i: int, j: int) -> Correlation:
+    """Of two subgroups' estimates, from the patients in both. Zero, where it is unknown, is the safe side."""
+    if noise is None:
+        return lambda a, b: 0.0
     spreads = noise[i - 1, i] * noise[j - 1, j]
     sampling = min(float(noise[i - 1, j]) / math.sqrt(spreads), 0.99) if spreads > 0 else 0.0
     return lambda a, b: (

@@ -5,15 +5,21 @@ nothing can be estimated or released; no number is ever NaN or infinite. A field
 the JSON, in an estimate whose method is older than the field.
 """
 
+from collections.abc import Iterator
+from functools import cached_property
 from typing import Literal
 
 import msgspec
+import numpy as np
 from msgspec import UNSET, UnsetType
 
+from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
 
 Status = Literal["included", "discordant", "absent", "declined", "not_estimable"]
 Verdict = Literal["pass", "fail", "not_evaluated"]
+
+_BLOCK_ROWS = 256
 
 
 class Range(msgspec.Struct, frozen=True):
@@ -103,11 +109,46 @@ class ModifierPoint(msgspec.Struct, frozen=True):
     effect: Interval
 
 
-class Transfer(msgspec.Struct, frozen=True):
-    """`weights[s][t]` is how far site s's effect moves when site t's scores all move by one."""
+class Factors(msgspec.Struct, frozen=True):
+    """Off the diagonal, a weight is `unit` times the dot product of `borrower[s]` and `lender[t]`."""
+
+    borrower: tuple[tuple[int, ...], ...]
+    lender: tuple[tuple[int, ...], ...]
+    unit: float
+
+
+class Transfer(msgspec.Struct, frozen=True, dict=True):
+    """`weights[s][t]` is how far site s's effect moves when site t's scores all move by one.
+
+    Beyond 200 sites, an estimate holds `factors` in their place. Rows sum to 1, which gives the diagonal.
+    """
 
     sites: tuple[str, ...]
-    weights: tuple[tuple[float, ...], ...]
+    in_full: tuple[tuple[float, ...], ...] | UnsetType = msgspec.field(default=UNSET, name="weights")
+    factors: Factors | UnsetType = UNSET
+
+    @cached_property
+    def weights(self) -> tuple[tuple[float, ...], ...]:
+        return tuple(tuple(row) for block in self.blocks() for row in block.tolist())
+
+    def blocks(self) -> Iterator[Floats]:
+        """The matrix, a few hundred rows at a time."""
+        if self.factors is UNSET:
+            yield np.array(self.in_full)
+            return
+        borrower, lender = np.array(self.factors.borrower, float), np.array(self.factors.lender, float)
+        for start in range(0, len(borrower), _BLOCK_ROWS):
+            # Sums of these whole numbers are exact in any order.
+            block = (borrower[start : start + _BLOCK_ROWS] @ lender.T) * self.factors.unit
+            yield rounded_rows(block, 1e6, start)
+
+
+def rounded_rows(weights: Floats, scale: float, first: int = 0) -> Floats:
+    """Rows from the `first` on. Running sums are rounded, and the diagonal makes each total exactly 1."""
+    units = np.diff(np.rint(np.add.accumulate(weights, 1) * scale), prepend=0.0, axis=1)
+    rows = np.arange(len(units))
+    units[rows, first + rows] += scale - total(units)
+    return units / scale + 0.0
 
 
 class Site(msgspec.Struct, frozen=True):

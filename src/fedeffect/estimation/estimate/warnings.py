@@ -102,7 +102,7 @@ def _failed_at_sites(network: Network, sites: Sequence[Site], checks: Sequence[D
             if check.verdict == "fail":
                 failed.setdefault(check.name, []).append(site.site)
     for name, where in sorted(failed.items()):
-        if not sparing or name in overall or holds_much(network, where):
+        if not sparing or name in overall or (name != "model_bias" and holds_much(network, where)):
             yield f"The {name.replace('_', ' ')} check failed at {_names(where)}."
 
 

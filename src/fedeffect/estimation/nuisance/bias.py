@@ -13,7 +13,7 @@ import numpy as np
 
 from fedeffect.estimation.nuisance.basis import SPARSE, linear_terms, prior_of
 from fedeffect.estimation.nuisance.correction import Predictor
-from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.design import Design, Header
 from fedeffect.estimation.nuisance.inputs import Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Gram
 from fedeffect.estimation.nuisance.newton import factorise
@@ -22,16 +22,17 @@ from fedeffect.estimation.nuisance.terms import Map
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, accumulate
 from fedeffect.exact.maths import Floats, logit, total
+from fedeffect.exact.message import Message
 
 # Fitted to simulated networks of 5,000 to 60M rows: journal/sharp-intervals.md.
 _FAINT = 8.0
 """The chi-square, in both models together, at which a term counts half."""
-_CROWD = 120.0
-"""The faintest terms count this many times, over the fourth root of the rows searched: 9 at 30,000."""
-_ERROR = 1.3
-"""The bias is from about -0.3 to 2.3 times what is expected."""
-_FIXED_SHARE = 0.2
-"""Fixed terms are shrunk rather than missed. Faint ones only hint at a crowd, so they move no estimate."""
+_CROWD = 9.0
+"""How many times the faintest terms count."""
+_USUAL_REACH = 30_000
+"""A search of more rows than this leaves less of that crowd, though by how much is unsure."""
+_BEHIND_NETWORK = 0.6
+"""The share that is left where a network was trained, since it learns much of what the terms miss."""
 _NOISE, _NOISE_PER_TERM = 300, 20
 """What chance adds to the variance of the log odds of treatment, times the rows fitted."""
 
@@ -40,7 +41,10 @@ _LOGIT_UNIT, _LARGEST, _EDGE = 2048, 15.0, 1e-6
 
 
 def remaining_bias(cohort: Cohort, predictor: Predictor) -> Floats:
-    """The bias to expect, and a signed allowance for its error, in the outcome's standardised units."""
+    """As the learned terms imply it, and as the fixed ones do, in the outcome's standardised units.
+
+    Fixed terms are shrunk rather than missed. Faint ones only hint at a shape that the search cannot follow.
+    """
     design, rows = predictor.design, cohort.read(0, _SAMPLE_ROWS)
     means = predictor.predict(rows).means
     index, (control, treated) = selection(means), means[predictor.models[1].name]
@@ -57,12 +61,21 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> Floats:
     errors = (rows.labels[1] - np.where(rows.treated, treated, control))[rows.known[1]]
     spread, weight, noise = map(_mean, (propensity * (1 - propensity), slope, errors * errors))
     squares = reach * linalg.matvec(np.square(coefficients).T, [spread / weight, weight / noise])
-    counts = _CROWD / math.sqrt(math.sqrt(reach)) / (1 + np.square(squares / _FAINT))
+    counts = _CROWD / (1 + np.square(squares / _FAINT))
     # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
     counts[: len(linear)] *= prior_of(design.columns, linear).group == SPARSE
     missed = confounded * counts * coefficients[0] * coefficients[1]
     fixed, learned = map(total, np.split(missed, [len(linear) + len(design.ladders)]))
-    return np.array([learned, _ERROR * learned + _FIXED_SHARE * fixed])
+    return np.array([learned * (_BEHIND_NETWORK if design.deep else 1.0), fixed * _shortfall(reach)])
+
+
+def share_expected(request: Message) -> float:
+    """How much of the bias that the learned terms imply is taken out of an estimate."""
+    return math.sqrt(_shortfall(Header.of(request).reach))
+
+
+def _shortfall(reach: int) -> float:
+    return math.sqrt(_USUAL_REACH / max(reach, _USUAL_REACH))
 
 
 def selection(means: Mapping[str, Floats]) -> Floats:

@@ -32,7 +32,7 @@ def effect(sums: Floats, centre: float, scale: float) -> Effect:
     """On the outcome's own scale, where a score is centre x weight + scale x its standardised form."""
     units, square = np.array([[1.0, 0, 0], [centre, scale, 0], [centre, 0, scale]]), scale * scale
     one_event = np.maximum(sums[_SQUARED_WEIGHTS] / np.maximum(sums[_ARM_ROWS], 1.0), 1e-9)
-    return Effect(
+    return Effect.of(
         int(sums[_ARM_ROWS][0] + sums[_ARM_ROWS][1]),
         _moments(sums[_TOTALS], sums[_PRODUCTS], units),
         sums[_EXPECTED] * square,

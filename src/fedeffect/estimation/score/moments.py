@@ -7,13 +7,13 @@ variance is written once, and pooling sites is adding their sums.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field
-from functools import reduce
-from operator import add
+from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
+from numpy.typing import ArrayLike
 
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 
 
 @dataclass(frozen=True)
@@ -43,72 +43,79 @@ class Moments:
         return centred / (self.weight * self.weight)
 
 
-@dataclass(frozen=True)
+# An effect's figures, in order. They lie in one row, so that a thousand sites' can be handled at once.
+ROWS, TOTALS, PRODUCTS, EXPECTED, FOURTH = 0, slice(1, 4), slice(4, 13), slice(13, 15), 15
+ONE_EVENT, NOISE, SHARED_NOISE, BIAS = slice(16, 18), slice(18, 22), 22, slice(23, None)
+
+
 class Effect:
     """One treated-against-control comparison, on the outcome's own scale. Arms run (control, treated).
 
     `expected` is the sum of squares that the models predict for each arm, and `one_event` what one more
     event would add to it. Together they are a floor under the observed sum, which is too small in just
     those samples that miss the events of the heavily weighted patients. `fourth` is roughly the sum of
-    the scores' fourth powers, which says how well the variance is known. `bias` holds signed sums that
-    estimate the models' remaining bias. `noise` is the covariance of what sites added to the arms' totals,
-    and `shared_noise` that of their difference with the headline's.
+    the scores' fourth powers, which says how well the variance is known. `bias` holds signed allowances
+    for bias. `noise` is the covariance of what sites added to the arms' totals, and `shared_noise` that of
+    their difference with the headline's.
     """
 
-    rows: int
-    moments: Moments
-    expected: Floats
-    fourth: float
-    bias: Floats
-    one_event: Floats = field(default_factory=lambda: np.zeros(2))
-    noise: Floats = field(default_factory=lambda: np.zeros((2, 2)))
-    shared_noise: float = 0.0
+    def __init__(self, figures: Floats) -> None:
+        self.figures = figures
 
-    def __add__(self, other: "Effect") -> "Effect":
-        return Effect(
-            self.rows + other.rows,
-            self.moments + other.moments,
-            self.expected + other.expected,
-            self.fourth + other.fourth,
-            self.bias + other.bias,
-            (self.rows * self.one_event + other.rows * other.one_event) / max(self.rows + other.rows, 1),
-            self.noise + other.noise,
-            self.shared_noise + other.shared_noise,
-        )
+    @classmethod
+    def of(
+        cls, rows: int, moments: Moments, expected: Floats, fourth: float, bias: Floats, one_event: ArrayLike
+    ) -> "Effect":
+        """With no noise."""
+        figures = np.zeros(BIAS.start + len(bias))
+        figures[ROWS], figures[TOTALS], figures[PRODUCTS] = rows, moments.totals, moments.products.ravel()
+        figures[EXPECTED], figures[FOURTH] = expected, fourth
+        figures[ONE_EVENT], figures[BIAS] = one_event, bias
+        return cls(figures)
 
-    def without(self, part: "Effect") -> "Effect":
-        """The headline less a subgroup. If a patient has rows on both sides, their covariance stays here."""
-        moments = Moments(
-            self.moments.totals - part.moments.totals, self.moments.products - part.moments.products
-        )
-        expected, fourth = (self.expected - part.expected).clip(0.0), abs(self.fourth - part.fourth)
-        slope = part.shared_noise / self.added if self.added else 0.0
-        noise = part.noise + np.diag(np.diag(self.noise) - self.noise[0, 1]) * (1 - 2 * slope)
-        return Effect(
-            self.rows - part.rows,
-            moments,
-            expected,
-            fourth,
-            self.bias - part.bias,
-            self.one_event,
-            np.maximum(noise, 0.0),
-            self.added - part.shared_noise,
-        )
+    @property
+    def rows(self) -> int:
+        return int(self.figures[ROWS])
+
+    @property
+    def moments(self) -> Moments:
+        return Moments(self.figures[TOTALS], self.figures[PRODUCTS].reshape(3, 3))
+
+    @property
+    def expected(self) -> Floats:
+        return self.figures[EXPECTED]
+
+    @property
+    def one_event(self) -> Floats:
+        return self.figures[ONE_EVENT]
+
+    @property
+    def noise(self) -> Floats:
+        return self.figures[NOISE].reshape(2, 2)
+
+    @property
+    def shared_noise(self) -> float:
+        return float(self.figures[SHARED_NOISE])
+
+    @property
+    def bias(self) -> Floats:
+        return self.figures[BIAS]
 
     @property
     def added(self) -> float:
         """The variance of the noise in the difference of the arms' totals."""
-        return max(float(self.noise[0, 0] + self.noise[1, 1] - 2 * self.noise[0, 1]), 0.0)
+        control, across, _, treated = self.figures[NOISE].tolist()
+        return float(max(control + treated - 2 * across, 0.0))
 
     @property
     def noise_variance(self) -> float:
         """The part of `variance` that is noise."""
         return self.added / (self.weight * self.weight)
 
-    @property
+    @cached_property
     def weight(self) -> float:
         """Nothing below can be computed unless this is positive."""
-        return self.moments.weight
+        return float(self.figures[TOTALS.start])
 
     @property
     def arms(self) -> Floats:
@@ -124,29 +131,29 @@ class Effect:
         sampling = observed + np.diag(np.maximum(self._floor - np.diag(observed), 0.0))
         return sampling + self.noise / (self.weight * self.weight)
 
-    @property
+    @cached_property
     def estimate(self) -> float:
-        return float(self.arms[1] - self.arms[0])
+        weight, control, treated = self.figures[TOTALS].tolist()
+        return float(treated / weight - control / weight)
 
-    @property
+    @cached_property
     def variance(self) -> float:
         """Never zero: a difference varies at least as much as both arms' floors together."""
-        arms = self.moments.covariance
-        sampling = max(arms[0, 0] + arms[1, 1] - 2 * arms[0, 1], self._floor[0] + self._floor[1])
-        return float(sampling) + self.noise_variance
+        ((control, across), (_, treated)), floors = self.moments.covariance.tolist(), self._floor.tolist()
+        return float(max(control + treated - 2 * across, floors[0] + floors[1])) + self.noise_variance
 
     @property
     def standard_error(self) -> float:
         return math.sqrt(self.variance)
 
-    @property
+    @cached_property
     def degrees_of_freedom(self) -> float:
         """Satterthwaite's, for a t interval: 2 (sum d^2)^2 / (sum d^4 - (sum d^2)^2 / n), at least 4."""
         squares = self.variance * self.weight * self.weight
-        excess = max(self.fourth / (squares * squares) - 1 / self.rows, 2 / self.rows)
+        excess = max(float(self.figures[FOURTH]) / (squares * squares) - 1 / self.rows, 2 / self.rows)
         return max(2 / excess, 4.0)
 
-    @property
+    @cached_property
     def allowance(self) -> float:
         """What to add to each side of an interval for the bias that the models leave."""
         return float(total(np.abs(self.bias))) / self.weight
@@ -154,4 +161,30 @@ class Effect:
 
 def pooled(effects: Sequence[Effect]) -> Effect:
     """The effect over all these sites' patients. Give them in a fixed order: the sums are floats."""
-    return reduce(add, effects)
+    return effects[0] if len(effects) == 1 else pooled_figures(floats([each.figures for each in effects]))
+
+
+def pooled_figures(figures: Floats) -> Effect:
+    """The same, from a row for each site. `one_event` is a running mean, and all else a running sum."""
+    sums = np.add.accumulate(figures, 0)[-1].copy()
+    (rows, control, treated), *others = figures[:, [ROWS, ONE_EVENT.start, ONE_EVENT.start + 1]].tolist()
+    for more, first, second in others:
+        both = rows + more or 1.0
+        control, treated = (rows * control + more * first) / both, (rows * treated + more * second) / both
+        rows += more
+    sums[ONE_EVENT] = control, treated
+    return Effect(sums)
+
+
+def without(whole: Floats, part: Floats) -> Floats:
+    """Rows of headlines less subgroups. If a patient has rows on both sides, their covariance stays here."""
+    rest, (control, across, _, treated) = whole - part, whole[:, NOISE].T
+    rest[:, EXPECTED], rest[:, FOURTH] = rest[:, EXPECTED].clip(0.0), np.abs(rest[:, FOURTH])
+    added, shared = np.maximum(control + treated - 2 * across, 0.0), part[:, SHARED_NOISE]
+    kept = 1 - 2 * np.divide(shared, added, out=np.zeros(len(whole)), where=added > 0)
+    noise = part[:, NOISE].copy()
+    noise[:, 0] += (control - across) * kept
+    noise[:, 3] += (treated - across) * kept
+    rest[:, ONE_EVENT], rest[:, NOISE] = whole[:, ONE_EVENT], np.maximum(noise, 0.0)
+    rest[:, SHARED_NOISE] = added - shared
+    return rest

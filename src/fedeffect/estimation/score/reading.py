@@ -1,6 +1,7 @@
 """Decodes a checked Score summary into the types of `view`, on the outcome's own scale."""
 
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 
@@ -8,7 +9,7 @@ from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.gaps import shares_of
 from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
-from fedeffect.estimation.score import legacy
+from fedeffect.estimation.score import legacy, moments
 from fedeffect.estimation.score import summary as at
 from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
 from fedeffect.estimation.score.moments import Effect, Moments
@@ -17,50 +18,57 @@ from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 
-def _moments(weight: float, squared_weight: float, means: Floats, squares: Floats) -> Moments:
-    """From the scores' means, and their sums of products about those."""
-    point = np.append(1.0, means)
-    products = squared_weight * point[:, None] * point
-    products[1:, 1:] += squares
-    return Moments(weight * point, products)
-
-
-def _effect(sums: Floats, centre: float, scale: float) -> Effect:
-    """On the outcome's own scale."""
-    square, (control, treated, apart) = scale * scale, sums[at.SQUARES]
+def _effects(sent: Floats, centre: Floats, scale: Floats) -> Floats:
+    """A row of figures for each effect, on the outcome's own scale. `centre` and `scale` are columns."""
+    square, (control, treated, apart) = scale * scale, sent[:, at.SQUARES].T
+    point = np.ones((len(sent), 3))
+    point[:, 1:] = centre + scale * sent[:, at.MEANS]
+    products = (sent[:, at.SQUARED_WEIGHT, None, None] * point[:, :, None] * point[:, None]).reshape(-1, 9)
     across = (control + treated - apart) / 2
-    squares = np.array([[control, across], [across, treated]]) * square
-    return Effect(
-        int(sums[at.ROWS]),
-        _moments(sums[at.WEIGHT], sums[at.SQUARED_WEIGHT], centre + scale * sums[at.MEANS], squares),
-        sums[at.EXPECTED] * square,
-        float(sums[at.FOURTH]) * square * square,
-        sums[at.BIAS] * scale,
-        np.maximum(sums[at.ONE_EVENT], 1e-9) * square,
-        (np.diag(sums[at.NOISE_BY_ARM]) + sums[at.COMMON_NOISE]) * square,
-        float(sums[at.SHARED_NOISE]) * square,
-    )
+    products[:, [4, 5, 7, 8]] += np.array([control, across, across, treated]).T * square
+    noise = np.repeat(sent[:, at.COMMON_NOISE, None], 4, 1)
+    noise[:, ::3] += sent[:, at.NOISE_BY_ARM]
+    figures = np.empty((len(sent), moments.BIAS.start + at.BIAS.stop - at.BIAS.start))
+    figures[:, moments.ROWS], figures[:, moments.PRODUCTS] = np.trunc(sent[:, at.ROWS]), products
+    figures[:, moments.TOTALS] = sent[:, at.WEIGHT, None] * point
+    figures[:, moments.EXPECTED] = sent[:, at.EXPECTED] * square
+    figures[:, moments.FOURTH] = sent[:, at.FOURTH] * (square * square)[:, 0]
+    figures[:, moments.ONE_EVENT] = np.maximum(sent[:, at.ONE_EVENT], 1e-9) * square
+    figures[:, moments.NOISE] = noise * square
+    figures[:, moments.SHARED_NOISE] = sent[:, at.SHARED_NOISE] * square[:, 0]
+    figures[:, moments.BIAS] = sent[:, at.BIAS] * scale
+    return figures
+
+
+@lru_cache(maxsize=4)
+def _units(request: ScoreRequest) -> Floats:
+    """Each effect's centre and scale."""
+    outcome, plan, units = request.encoding.outcome, request.question.follow_up, []
+    for name in request.effects:
+        if name in ("restricted mean", "time lost") and plan:
+            units.append((0.0, plan.horizon - (plan.landmark or 0.0)))
+        else:
+            units.append((0.0, 1.0) if name.startswith("control") else (outcome.centre, outcome.scale))
+    return np.array(units)
 
 
 def _sensitivity(figures: Floats, everyone: Effect, scale: float) -> Moments:
-    units, rows = np.array([scale * scale, 1.0]), everyone.weight
-    variances = np.append(everyone.variance, figures[2:] * units * units)
-    return _moments(
-        rows, rows, np.append(everyone.estimate, figures[:2] * units), np.diag(variances * rows * rows)
-    )
+    (sigma, nu, of_sigma, of_nu), square, rows = figures.tolist(), scale * scale, everyone.weight
+    point = np.array([1.0, everyone.estimate, sigma * square, nu])
+    variances = np.array([0.0, everyone.variance, of_sigma * square * square, of_nu])
+    return Moments(rows * point, rows * point[:, None] * point + np.diag(variances * (rows * rows)))
 
 
 def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     arrays, question, outcome = summary.arrays, request.question, request.encoding.outcome
     # An older method can read a newer summary, and has no use for the parts at its end.
     released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=False))
-    effects: dict[str, Effect | None] = {}
-    noisy = "count_noise" in arrays
-    for name, sums in zip(request.effects, arrays["effects"], strict=True):
-        units = (0.0, 1.0) if name.startswith("control") else (outcome.centre, outcome.scale)
-        if name in ("restricted mean", "time lost") and question.follow_up:
-            units = (0.0, question.follow_up.horizon - (question.follow_up.landmark or 0.0))
-        effects[name] = (_effect if noisy else legacy.effect)(sums, *units) if released[name] else None
+    noisy, units = "count_noise" in arrays, _units(request)
+    if noisy:
+        found = map(Effect, _effects(arrays["effects"], units[:, :1], units[:, 1:]))
+    else:
+        found = map(legacy.effect, arrays["effects"], *units.T.tolist())
+    effects = {name: e if released[name] else None for name, e in zip(request.effects, found, strict=True)}
     everyone, (control, treated) = effects["everyone"], arrays["rows"].tolist()
     assert everyone is not None
     curve = tuple(filter(None, (effects.get(f"curve {index}") for index in range(CURVE_POINTS))))

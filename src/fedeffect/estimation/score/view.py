@@ -104,7 +104,7 @@ class SiteSums:
     time_lost: Effect | None = None  # survival: time after the event, which is the area under `curve`
     checks: Checks = Checks()
     fourier: WaveSums | None = None
-    bias: tuple[float, float] = (0.0, 0.0)  # that the models are thought to leave, and an allowance for that
+    bias: tuple[float, float] = (0.0, 0.0)  # as `nuisance.remaining_bias` gives it
     filled: Floats | None = None  # the rough share of patients who have each covariate
     knockouts: Floats | None = None  # see `knockout.measure`
     lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

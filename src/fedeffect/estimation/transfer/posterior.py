@@ -54,6 +54,21 @@ class Shrinkage:
 
 
 @dataclass(frozen=True)
+class LowRank:
+    """A square matrix, as left right' + diag(own)."""
+
+    left: Floats
+    right: Floats
+    own: Floats
+
+    def times(self, columns: Floats) -> Floats:
+        return matmul(self.left, matmul(transpose(self.right), columns)) + self.own[:, None] * columns
+
+    def row(self, index: int) -> Floats:
+        return matvec(self.right, self.left[index]) + self.own * (np.arange(len(self.own)) == index)
+
+
+@dataclass(frozen=True)
 class Borrowing:
     """One entry a site, on the outcome's scale. Family 0 is the main one: it has the most sites.
 
@@ -111,6 +126,14 @@ class Borrowing:
             for start in range(0, len(left), 32):  # a few rows at a time stay in cache
                 weights[start : start + 32] += matmul(left[start : start + 32], right)
         return weights
+
+    def low_rank(self) -> LowRank:
+        """The same weights, in a size that is linear in the sites."""
+        left, right, own = zip(*(each.factors(self.evidence.mix) for each in self.shrinkages), strict=True)
+        scaled = [influence[:, None] * part for influence, part in zip(self.influence, left, strict=True)]
+        return LowRank(
+            np.hstack(scaled), np.hstack(right), 1 + total(self.influence * (np.array(own) - 1), 0)
+        )
 
     def main_function(self, psi: Floats) -> tuple[Floats, Floats]:
         """The main family's effect at rows of the basis, and its variance."""

@@ -1,0 +1,49 @@
+"""A large network's transfer matrix is stored as factors, and reads as the matrix that they stand for."""
+
+import json
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation.estimate import Estimate, combine, weights
+from fedeffect.estimation.estimate.weights import published
+from fedeffect.estimation.transfer.posterior import borrow
+from fedeffect.exact.message import canonical_json
+from fedeffect.wire.shown import Shown
+from tests.estimation.combining.studies import sound
+from tests.estimation.combining.sums import summed
+
+
+def network(sites):
+    """Two families, so that several models have a say."""
+    rows = np.geomspace(300_000, 2_000, sites)
+    return borrow(summed(0, rows, shifts=0.05 * (np.arange(sites) % 3 == 0)).sums)
+
+
+def stored(borrowing):
+    return published(tuple(f"site_{at}" for at in range(len(borrowing.effect))), borrowing.low_rank())
+
+
+def test_the_factors_give_the_weights_and_grow_with_the_sites_alone():
+    small, large = network(300), network(600)
+    found = np.array(stored(large).weights)
+    assert found == pytest.approx(large.weights(), abs=2e-4)
+    assert found.sum(axis=1) == pytest.approx(1, abs=1e-9)
+    assert large.low_rank().row(7) == pytest.approx(large.weights()[7], abs=1e-12)
+    assert len(canonical_json(stored(large))) < 3 * len(canonical_json(stored(small))) < 1_000_000
+
+
+def test_a_reader_gets_the_weights_in_full_and_the_same_estimates(monkeypatch):
+    run, in_full = sound(), sound().estimate
+    monkeypatch.setattr(weights, "MOST_IN_FULL", 5)
+    monkeypatch.setattr("fedeffect.estimation.estimate.types._BLOCK_ROWS", 4)
+    content = combine(run.request, run.summaries, []).encode()
+    assert "weights" not in json.loads(content)["transfer"]
+    head = b'{"study":"a","state":"published","title":"\\"transfer\\":{\\"factors\\":","owner":"ann",'
+    shown = json.loads(b"".join(Shown(head + content[1:]).in_full()))
+    assert np.array(shown["transfer"]["weights"]) == pytest.approx(
+        np.array(in_full.transfer.weights), abs=1e-4
+    )
+    for ours, theirs in zip(Estimate.decode(content).sites, in_full.sites, strict=True):
+        assert ours.borrowed.high == pytest.approx(theirs.borrowed.high)
+    assert b"".join(Shown(head + in_full.encode()[1:]).in_full()) == head + in_full.encode()[1:]
