@@ -157,7 +157,7 @@ def total(terms: Floats, axis: int) -> Floats:
     return reduce(np.add, np.moveaxis(terms, axis, 0))
 
 
-def look_up(table: Floats, places: Floats) -> Floats:
+def look_up(table: NDArray[Any], places: NDArray[Any]) -> Floats:
     """The entry at each place, rounded, and modulo the first power of two that is no less than the length."""
     size = 1 << (len(table) - 1).bit_length()
     padded = np.pad(maths.floats(table), (0, size - len(table)))

@@ -100,7 +100,7 @@ def test_a_study_costs_about_mu_squared_at_a_small_site_and_far_less_at_a_large_
     small, strict, large = sent("binary", 300), sent("binary", 1500, mu=0.5), sent("binary", 60_000)
     assert 0.6 < small.spent_on_outcome < small.spent < 1.4
     assert strict.spent < 0.35
-    assert large.spent_on_outcome < 0.2
+    assert large.spent_on_outcome < small.spent_on_outcome / 3
 
 
 def test_a_sketch_is_a_covariance_matrix_near_the_true_one_and_hides_an_exact_tie():

@@ -18,7 +18,7 @@ from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.estimation.disclosure.sketch import draws, sketch
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import summary as at
-from fedeffect.estimation.score.estimands import SHAPE_ROWS
+from fedeffect.estimation.score.leading import ROWS as SHAPE_ROWS
 from fedeffect.exact.linalg import cholesky, diagonal, matmul, matvec, solve, solve_lower
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message

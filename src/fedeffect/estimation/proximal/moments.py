@@ -12,9 +12,10 @@ import numpy as np
 
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.proximal.terms import Expansion, Layout
-from fedeffect.estimation.score.fixed import ONE, Integers, add_up, fixed, product, totals
+from fedeffect.estimation.score.fixed import Integers, add_up, fixed, product, totals
 from fedeffect.exact.linalg import matmul, matvec, transpose
 from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.program import ONE
 
 FOLDS = 12
 _BLOCK_ROWS, _LEAST_ARM_ROWS = 8192, 8192
@@ -85,7 +86,7 @@ def _products(values: Floats) -> Integers:
 
 def _sums(expansion: Expansion, block: Block) -> dict[str, Integers]:
     """By fold and arm. The weights for blanks stand before the terms, which can then be centred later."""
-    rows, found = expansion(block, expansion.layout.kinds), []
+    rows, found = expansion(block, expansion.means(block), expansion.layout.kinds), []
     for fold in range(FOLDS):
         for arm in (0, 1):
             inside = block.lots % FOLDS == fold

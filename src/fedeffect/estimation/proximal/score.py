@@ -7,9 +7,11 @@ subgroups, borrowing between sites and the audit are those of any other study.
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
+from fedeffect.estimation.nuisance.inputs import LOTS
 from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.proximal.bridge_round import layout_of
 from fedeffect.estimation.proximal.bridges import Index
@@ -18,8 +20,11 @@ from fedeffect.estimation.proximal.moments import FOLDS
 from fedeffect.estimation.proximal.pooling import Pool
 from fedeffect.estimation.proximal.terms import Expansion, Rows
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.scores import Scores, in_own_arm
-from fedeffect.exact.maths import Floats, total
+from fedeffect.estimation.score.scores import Means, Scores, in_own_arm
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.tracing import look_up, total
+
+_FOLD_OF_LOT = np.arange(LOTS) % FOLDS
 
 
 class ProximalScorer:
@@ -33,12 +38,12 @@ class ProximalScorer:
         self._fit = fit_bridges(self._expansion, cohort, Pool.of(request.message), limits)
         self.evidence = self._fit.evidence
 
-    def __call__(self, block: Block) -> Scores:
+    def __call__(self, block: Block, means: Means) -> Scores:
         fit, treated = self._fit, block.treated
-        rows, fold = self._expansion(block, fit.kinds), (block.lots % FOLDS).astype(np.intp)
+        rows, lots = self._expansion(block, means, fit.kinds), block.lots
         plain, scale, inverse = rows.plain, self._expansion.scales[0], in_own_arm(rows.inverse, treated)
-        shifts = scale * self._by_measure(rows, fit.sides.regressors, fit.outcome, fold)
-        tilts = in_own_arm(self._by_measure(rows, fit.sides.instruments, fit.treatment, fold), treated)
+        shifts = scale * self._by_measure(rows, fit.sides.regressors, fit.outcome, lots)
+        tilts = in_own_arm(self._by_measure(rows, fit.sides.instruments, fit.treatment, lots), treated)
         tilts *= inverse - 1
         linear = in_own_arm(rows.terms[:, : self._layout.linear], treated) * rows.weights
         tilts += fit.faint[:, None] * linear * np.where(treated, 1.0, -1.0)
@@ -55,12 +60,14 @@ class ProximalScorer:
         standing = rows.weights[0] * np.abs(1 + total(tilts, 0) / inverse)
         return Scores(rows.propensity, rows.inverse, outcome, {}, standing, plain)
 
-    def _by_measure(self, rows: Rows, terms: Index, coefficients: Floats, fold: Index) -> Floats:
+    def _by_measure(self, rows: Rows, terms: Index, coefficients: Floats, lots: NDArray[np.uint8]) -> Floats:
         """(2, 1 + measures, n): each measure's part of coefficients' x terms, as if in each arm."""
-        parts = np.zeros((2, *rows.weights.shape))
+        parts = 0 * np.stack([rows.weights] * 2)
         for term, by_fold in zip(terms, coefficients.T, strict=True):
             centred = rows.terms[:, term] - self._fit.centres[:, term, None]
-            parts[:, self._layout.owner[term]] += by_fold.take(fold, axis=1) * centred
+            parts[:, self._layout.owner[term]] += (
+                np.stack([look_up(arm[_FOLD_OF_LOT], lots) for arm in by_fold]) * centred
+            )
         return parts * rows.weights
 
     def _product(self, tilts: Floats, errors: Floats, block: Block) -> Floats:
@@ -69,4 +76,4 @@ class ProximalScorer:
             return total(tilts, 0) * total(errors, 0)
         owners = np.unique(self._layout.owner[self._fit.sides.instruments])
         pairs = (in_own_arm(self._fit.pairs[:, owner, :, None], block.treated) for owner in owners)
-        return total(tilts[owners] * np.array([total(errors * pair, 0) for pair in pairs]), 0)
+        return total(tilts[owners] * np.stack([total(errors * pair, 0) for pair in pairs]), 0)

@@ -93,9 +93,7 @@ def bounded(scores: Scores, barred: Mask, *, risk: bool) -> Scores:
     def widened(response: Response) -> Response:
         means = response.means
         furthest = np.maximum(means, 1 - means) if risk else FURTHEST + np.abs(means)
-        bias = response.bias.copy()
-        bias[-1] += furthest[0] * barred[0] + furthest[1] * barred[1]
-        return replace(response, bias=bias)
+        return replace(response, bias=response.bias + furthest[0] * barred[0] + furthest[1] * barred[1])
 
     return replace(
         scores,

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +14,8 @@ from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.score.basis_plan import MOST_LEVELS, TURN_BITS, BasisPlan, Term
 from fedeffect.estimation.score.fourier import Features
 from fedeffect.exact.maths import Floats, cos
-from fedeffect.exact.rows import Shorts, look_up
+from fedeffect.exact.rows import Shorts
+from fedeffect.exact.tracing import look_up
 from fedeffect.study.conditions import Mask
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -25,6 +27,7 @@ UNIT = 256
 _REACH = 6.0
 LARGEST = _REACH * UNIT
 _TABLE_BITS = 10
+_PLACE = 2.0 ** (_TABLE_BITS - TURN_BITS)  # in the table of cosines, for each unit of phase
 _COSINE = np.rint(UNIT * cos(2 * math.pi * np.arange(1 << _TABLE_BITS) / (1 << _TABLE_BITS))).astype(np.int16)
 
 
@@ -82,33 +85,28 @@ class Basis:
         return codes[term.source] == (BLANK if term.kind == "blank" else term.level)
 
     def units(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Floats:
-        return self.shorts(codes, subgroups, levelled).astype(np.float64)
-
-    def shorts(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Shorts:
-        """UNIT x psi, as (size, rows). `levelled` columns take the given constant, and leave the waves."""
-        psi = np.empty((self.size, subgroups.shape[1]), np.int16)
-        psi[0], scores = UNIT, {}
+        """UNIT x psi, as (size, rows), in whole numbers. `levelled` flags take the given constant, and leave
+        the waves. The Score pass traces this."""
+        ones, scores = np.ones(subgroups.shape[1]), {}
+        psi: list[NDArray[Any]] = [UNIT * ones]
         for column, term in enumerate(self.terms, 1):
             if column in levelled:
-                psi[column] = round(UNIT * levelled[column])
+                psi.append(round(UNIT * levelled[column]) * ones)
             elif term.kind == "number":
-                code = codes[term.source] * (codes[term.source] != BLANK)
-                scores[term.source] = code.astype(np.int32)
-                look_up(self._lines[term.source], code + np.int16(CODE_LIMIT), psi[column])
+                scores[term.source] = np.where(codes[term.source] == BLANK, 0.0, codes[term.source] * ones)
+                psi.append(look_up(self._lines[term.source], scores[term.source] + CODE_LIMIT))
             else:
-                np.multiply(self.flag(column, codes, subgroups), np.int16(UNIT), out=psi[column])
-        for column, (left, right) in enumerate(self.products, 1 + len(self.terms)):
-            exact = np.multiply(psi[left], psi[right], dtype=np.float32) / UNIT  # LARGEST^2 < 2^24
-            psi[column] = np.rint(np.clip(exact, -LARGEST, LARGEST))
-        for column, wave in enumerate(self.waves, self.size - len(self.waves)):
-            phase = np.full(psi.shape[1], wave.phase, np.int32)
+                psi.append(self.flag(column, codes, subgroups) * float(UNIT))
+        for left, right in self.products:
+            psi.append(np.rint(np.clip(psi[left] * (1 / UNIT) * psi[right], -LARGEST, LARGEST)) + 0.0)
+        for wave in self.waves:
+            place = ((wave.phase + 0.5) * _PLACE - 0.5) * ones  # so that to round is to take the whole part
             for covariate, frequency in zip(wave.covariates, wave.frequencies, strict=True):
-                phase += frequency * scores.get(covariate, 0)
+                place = place + frequency * _PLACE * scores[covariate]
             if wave.flag and wave.flag not in levelled:
-                phase += np.int32(wave.shift) * self.flag(wave.flag, codes, subgroups)
-            phase >>= TURN_BITS - _TABLE_BITS
-            look_up(_COSINE, phase.astype(np.int16), psi[column])
-        return psi
+                place = place + wave.shift * _PLACE * self.flag(wave.flag, codes, subgroups)
+            psi.append(look_up(_COSINE, place))
+        return np.stack(psi)
 
     def codes(self, profiles: Table) -> dict[int, Codes]:
         """Each modifier's, by its place among the covariates."""

@@ -11,11 +11,10 @@ from fedeffect.estimation.cohort.encoding import Category, Encoding
 from fedeffect.estimation.cohort.selection import Census, Ending
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT
 from fedeffect.estimation.protocol import Limits
-from fedeffect.estimation.score.estimands import by_patient
-from fedeffect.estimation.score.fixed import ALONE, ONE, Integers, product, product_totals
+from fedeffect.estimation.score.estimands import ByPatient
+from fedeffect.estimation.score.fixed import Integers, product
 from fedeffect.estimation.score.scores import Scores, in_own_arm, least_propensities
 from fedeffect.exact.maths import Floats, total
-from fedeffect.study.conditions import Mask
 
 BINS = 20
 BALANCE_ROWS = 1 << 18
@@ -30,6 +29,7 @@ _UNLIKELY = 0.02
 """An arm is all but closed to a patient whose chance of it is under this, or in proportion for a rare arm."""
 
 _BALANCE_LEVELS = 16
+_FOURTH_SCALE = 1024.0  # so that the fourth power of a weight of 2,000 is still small enough for the kernel
 
 
 @dataclass(frozen=True)
@@ -60,8 +60,10 @@ def _terms(encoding: Encoding) -> Iterator[BalanceTerm]:
         yield from [BalanceTerm(f"{column.name} is blank", index, len(column.labels) - 1)] * column.blanks
 
 
-def support_sums(block: Block, scores: Scores, census: Census, survival: bool) -> dict[str, Integers]:
-    """The preference score is the propensity moved to where it would be if half were treated."""
+def support_terms(
+    block: Block, scores: Scores, census: Census, by_patient: ByPatient, *, survival: bool
+) -> dict[str, Floats]:
+    """Traced. The preference score is the propensity moved to where it would be if half were treated."""
     e, treated, share = scores.propensity, block.treated, census.rows[1] / sum(census.rows)
     low, high = (p * share / (p * share + (1 - p) * (1 - share)) for p in (0.3, 0.7))
     least = least_propensities(census)
@@ -71,32 +73,28 @@ def support_sums(block: Block, scores: Scores, census: Census, survival: bool) -
         1 - e < _UNLIKELY * min(2 - 2 * share, 1),
         (1 - e < least[0]) | (e < least[1]),
     ]
-    arms = np.array([~treated, treated])
+    arms = np.stack([~treated, treated])
     events = block.ending == Ending.EVENT if survival else block.outcome == 1
-    bins = np.minimum((e * BINS).astype(np.intp), BINS - 1) + BINS * treated
     weight, outcome = in_own_arm(scores.inverse, treated), scores.regression or scores.outcome
     mean = in_own_arm(outcome.means, treated)
     terms = [weight, weight * weight, (treated - e) * (treated - e), outcome.squared, mean + outcome.residual]
     terms.append(mean * (mean + 2 * outcome.residual))  # with `squared`, this makes the outcome's square
-    terms += [outcome.squared * outcome.squared / np.maximum(scores.standing, 1.0), total(scores.inverse, 0)]
-    squares = np.square(by_patient(arms * (weight * scores.standing), block.first))
+    terms += [
+        outcome.squared * outcome.squared / np.maximum(scores.standing, 1.0),
+        scores.inverse[0] + scores.inverse[1],
+    ]
+    squares = np.square(by_patient(arms * (weight * scores.standing)))
     return {
-        "groups": np.array([np.count_nonzero(group) for group in groups]),
-        "events": np.array([_patients(events & arm, block.first) for arm in arms]),
-        "histogram": np.bincount(bins, minlength=2 * BINS).reshape(2, BINS),
-        "arms": product_totals(np.array(terms), [(at, ALONE) for at in range(len(terms))], arms)[1:],
-        "patients' weights": product_totals(squares, [(0, ALONE), (1, ALONE), (0, 0), (1, 1)])[0],
+        "groups": np.stack(groups),
+        "events": by_patient(arms * events) > 0,
+        "arms": arms[:, None] * np.stack(terms),
+        "patients' weights": np.stack([squares, np.square(squares * (1 / _FOURTH_SCALE))]),
     }
-
-
-def _patients(rows: Mask, first: Mask) -> int:
-    """How many patients these rows belong to."""
-    return int(np.count_nonzero(rows)) if first.all() else len(np.unique(np.cumsum(first)[rows]))
 
 
 def residuals(sums: dict[str, Floats], census: Census) -> Floats:
     """By arm: their mean square, and their kurtosis."""
-    squares, fourths = sums["arms"][:, [3, 6]].T / ONE / np.array(census.rows)
+    squares, fourths = sums["arms"][:, [3, 6]].T / np.array(census.rows)
     return np.array([squares, fourths / np.maximum(squares * squares, 1e-12)])
 
 
@@ -105,16 +103,16 @@ def weights(sums: dict[str, Floats], census: Census) -> Floats:
 
     The score for nu^2 is 2 (1/e + 1/(1 - e)) - alpha^2, which a small error in e does not move.
     """
-    squares, fourths = sums["patients' weights"].reshape(2, 2) / ONE
+    squares, fourths = sums["patients' weights"] * [[1.0], [_FOURTH_SCALE * _FOURTH_SCALE]]
     squares, rows = np.maximum(squares, 1.0), np.array(census.rows)
-    weight, squared, tilt, inverses = sums["arms"][:, [0, 1, 2, 7]].T / ONE
+    weight, squared, tilt, inverses = sums["arms"][:, [0, 1, 2, 7]].T
     both = np.array([max(float(total(2 * inverses - squared)), 0.0), total(tilt)]) / total(rows)
     return np.array([squares / census.patients, fourths / squares, weight * weight / (squared * rows), both])
 
 
 def explained(sums: dict[str, Floats], census: Census) -> Floats:
     """The share of the treatment's and the outcome's variance that the models predict."""
-    rows, (treatment, squared, mean, rest) = sum(census.rows), total(sums["arms"][:, 2:6], 0) / ONE
+    rows, (treatment, squared, mean, rest) = sum(census.rows), total(sums["arms"][:, 2:6], 0)
     errors = np.array([treatment, squared])
     variations = np.array([census.rows[0] * census.rows[1] / rows, squared + rest - mean * mean / rows])
     varies = variations > 1e-6 * rows
@@ -122,7 +120,7 @@ def explained(sums: dict[str, Floats], census: Census) -> Floats:
     return np.clip(shares, -9.0, 1.0)
 
 
-def balance_sums(block: Block, scores: Scores, encoding: Encoding, start: int) -> dict[str, Integers]:
+def balance_sums(block: Block, weight: Floats, encoding: Encoding, start: int) -> dict[str, Integers]:
     """By arm: sums over patients, over rows, and over weighted rows, of 1 and each term. Then the squares."""
     rows, terms = slice(0, BALANCE_ROWS - start), balance_terms(encoding)
     treated = block.treated[rows]
@@ -135,7 +133,7 @@ def balance_sums(block: Block, scores: Scores, encoding: Encoding, start: int) -
         else:
             row[:] = holds = codes == term.code
             squares.append(int(np.count_nonzero(holds)))
-    weight = np.rint(256 * in_own_arm(scores.inverse[:, rows], treated))
+    weight = np.rint(256 * weight[rows])
     weights = np.array(
         [arm * each for each in (block.first[rows], 1.0, weight) for arm in (~treated, treated)]
     )

@@ -9,12 +9,12 @@ from numpy.typing import NDArray
 
 from fedeffect.exact import whole
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.program import ONE
 from fedeffect.study.conditions import Mask
 
 Integers = NDArray[Any]
 """Python integers, which have no largest value."""
 
-ONE = float(1 << 26)
 ALONE = -1
 
 

@@ -11,8 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.selection import Ending
-from fedeffect.exact import linalg
-from fedeffect.exact.maths import Floats, exp, log, total
+from fedeffect.exact import linalg, tracing
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.tracing import exp, log
 from fedeffect.study.conditions import Mask
 
 CELLS = 1000
@@ -37,7 +38,7 @@ def last_at_risk_of_censoring(cells: Cells, ending: NDArray[np.uint8]) -> Cells:
 def implied_log_hazards(chances: Floats) -> Floats:
     """With constant hazards, the total is -log P(no ending), and it is shared as the chances are."""
     floored = np.maximum(chances, 1e-9)
-    ended = total(floored, 0)
+    ended = tracing.total(floored, 0)
     return log(floored * (-log(np.maximum(1 - ended, 0.02)) / ended))
 
 
@@ -54,7 +55,7 @@ class Hazard:
 
 
 def _ratio(slopes: Floats, centred: Floats) -> Floats:
-    return exp(np.clip(total(slopes[:, None] * centred, 0), -_REACH, _REACH))
+    return exp(np.clip(tracing.total(slopes[:, None] * centred, 0), -_REACH, _REACH))
 
 
 def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int) -> Hazard:

@@ -5,22 +5,21 @@ cells: if the halves' residuals rise and fall together over the cells, that is e
 A and B their sums in a cell of a + b = n rows, sum(A B / n) / sum(a b / n) estimates its variance.
 """
 
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping
 from itertools import combinations
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.encoded import Block
-from fedeffect.estimation.disclosure import coarse
 from fedeffect.estimation.methods import OFF_BASIS
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_UNIT
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.basis import LARGEST, UNIT, Basis
-from fedeffect.estimation.score.fixed import ONE, fixed, product
+from fedeffect.estimation.score.basis import LARGEST, UNIT
+from fedeffect.estimation.score.fixed import fixed, product
 from fedeffect.exact.linalg import solve
 from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.program import ONE
 from fedeffect.exact.rows import Shorts
 from fedeffect.exact.whole import gram
 from fedeffect.study.conditions import Mask
@@ -30,21 +29,6 @@ ROWS = 1 << 16
 LEAST_ROWS, ROWS_PER_TERM = 300, 8
 _MOST_SINGLES, _MOST_PAIRS = 6, 10
 _FINE, _COARSE = 36, 12  # a number's cells, from -2.4 to 2.4 normal scores. One more holds the blanks
-_BITS = 4
-
-
-@dataclass(frozen=True)
-class Scored:
-    """Rows as `measure` needs them. The last axis of each array runs over them."""
-
-    codes: Shorts  # of the basis's covariates
-    subgroups: Mask
-    half: Mask
-    effect: Floats
-
-    @classmethod
-    def of(cls, block: Block, effect: Floats, basis: Basis) -> "Scored":
-        return cls(block.codes[basis.covariates], block.subgroups, block.lots % 2 == 0, effect)
 
 
 def grids(request: ScoreRequest) -> list[tuple[int, ...]]:
@@ -58,18 +42,18 @@ def grids(request: ScoreRequest) -> list[tuple[int, ...]]:
     return [*singles, *((sources[first], sources[second]) for first, second in pairs)]
 
 
-def measure(request: ScoreRequest, parts: Sequence[Scored], levelled: Mapping[int, float]) -> Floats:
-    """(grid, 2): the variance that is missed and its standard error, to four bits; or zeros, if withheld."""
-    basis, asked = request.basis, grids(request)
-    coded, subgroups, half, effect = (
-        np.concatenate([getattr(part, name) for part in parts], -1)[..., :ROWS]
-        for name in ("codes", "subgroups", "half", "effect")
-    )
-    # What a site hides from the basis stays out of the grids. A hidden number would show in them all.
-    if len(effect) < max(LEAST_ROWS, ROWS_PER_TERM * basis.size) or set(levelled) - set(basis.flag_columns):
+def measure(
+    request: ScoreRequest, block: Block, psi: Shorts, effect: Floats, levelled: Mapping[int, float]
+) -> Floats:
+    """(grid, 2): the variance that is missed and its standard error; or zeros, if withheld.
+
+    The block has only the basis's covariates.
+    """
+    basis, asked, half = request.basis, grids(request), block.lots % 2 == 0
+    if len(effect) < max(LEAST_ROWS, ROWS_PER_TERM * basis.size):
         return np.zeros((len(asked), 2))
-    codes = dict(zip(basis.covariates, coded, strict=True))
-    psi, residual = basis.shorts(codes, subgroups, levelled), np.empty(len(effect))
+    codes = dict(zip(basis.covariates, block.codes, strict=True))
+    residual = np.empty(len(effect))
     for members in (half, ~half):
         residual[members] = _residuals(psi.compress(members, 1), effect[members])
     numbers = {term.source for term in basis.terms if term.kind == "number"}
@@ -78,7 +62,7 @@ def measure(request: ScoreRequest, parts: Sequence[Scored], levelled: Mapping[in
         _agreement(_cells(grid, codes, numbers), half, residual) if hidden.isdisjoint(grid) else (0.0, 0.0)
         for grid in asked
     ]
-    return coarse(np.clip(found, -1e100, 1e100), _BITS)
+    return np.clip(found, -1e100, 1e100)
 
 
 def _residuals(psi: Shorts, effect: Floats) -> Floats:

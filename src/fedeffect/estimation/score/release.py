@@ -17,7 +17,6 @@ from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import checks, knockout, off_basis, summary
 from fedeffect.estimation.score.basis import UNIT
 from fedeffect.estimation.score.estimands import BIAS, EXPECTED, PRODUCTS, ROWS, TOTALS
-from fedeffect.estimation.score.fixed import ONE
 from fedeffect.estimation.score.moments import Moments
 from fedeffect.estimation.score.scores import BIAS_TERMS
 from fedeffect.estimation.score.survey import Survey
@@ -29,6 +28,7 @@ from fedeffect.study.roles import uses
 _AFTER_VECTORS = {"matrices", "regressions", "off_basis"}
 _AS_SUMMED = (
     "events",
+    "vectors",
     "groups",
     "histogram",
     "barred",
@@ -125,7 +125,7 @@ def draft(
     effects = np.zeros((len(request.effects), summary.BIAS.stop))
     for name, effect in zip(request.effects, effects, strict=True):
         if name in released and sums[name][ROWS]:
-            _describe(effect, sums[name] / ONE)
+            _describe(effect, sums[name])
             if continuous and not name.startswith("control"):
                 effect[summary.EXPECTED] *= residuals[0]
     levelled = np.zeros(request.basis.size, np.uint8)
@@ -144,7 +144,6 @@ def draft(
         "effects": effects,
         "weights": checks.weights(sums, census),
         "gram": sums["gram"] / (UNIT * UNIT),
-        "vectors": sums["vectors"] / (UNIT * ONE),
         "explained": checks.explained(sums, census),
         "balance": checks.balance(sums, checks.balance_terms(request.encoding), limits),
     }

@@ -1,21 +1,21 @@
 """What each row contributes to a doubly robust estimate, before any estimand is chosen.
 
 Arm a's score is m_a(x) + 1{T = a} residual / e_a(x). An estimator is a way to get those pieces: its
-`Scorer` turns a block of rows into `Scores`, and everything after that is shared.
+`Scorer` turns a block of rows and their predictions into `Scores`, and everything after that is shared.
+A scorer is traced (see `exact/tracing.py`), so it may use only arithmetic within a row.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.cohort.selection import Census
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats, log
-from fedeffect.exact.rows import choose
+from fedeffect.exact.tracing import choose
 from fedeffect.study.conditions import Mask
 
 BIAS_TERMS = 1
@@ -27,13 +27,9 @@ class Response:
 
     means: Floats  # (2, n): m_a(x)
     residual: Floats  # has mean E(Y | x, T) - m_T(x), whatever was missing or censored
-    variance: (
-        Floats  # (2, n): of the residual; for a continuous outcome, in units of the arm's mean `squared`
-    )
+    variance: Floats  # (2, n): of the residual; if that is continuous, over the arm's mean `squared`
     squared: Floats  # has mean E((Y - m_T)^2 | x, T)
-    bias: (
-        Floats  # (terms, n): allowances for what the row cannot show: an arm that is closed, or weak proxies
-    )
+    bias: Floats  # (terms, n): allowances for what the row cannot show: a closed arm, or weak proxies
 
 
 @dataclass(frozen=True)
@@ -46,7 +42,10 @@ class Scores:
     regression: Response | None = None  # for the checks, where `outcome` is not the plain regression's
 
 
-Scorer = Callable[[Block], Scores]
+Means = Mapping[str, Floats]
+"""The models' predictions, by name."""
+
+Scorer = Callable[[Block, Means], Scores]
 
 
 def in_own_arm(pair: Floats, treated: Mask) -> Floats:
@@ -65,7 +64,7 @@ def least_propensities(census: Census) -> Floats:
 
 
 def inverse_propensities(propensity: Floats, census: Census) -> Floats:
-    return 1 / np.maximum(np.array([1 - propensity, propensity]), least_propensities(census)[:, None])
+    return 1 / np.maximum(np.stack([1 - propensity, propensity]), least_propensities(census)[:, None])
 
 
 def no_bias(rows: int) -> Floats:
@@ -82,7 +81,7 @@ def observed_response(
     return Response(means, residual, variance, residual * error, no_bias(len(error)))
 
 
-def control_responses(block: Block, predictions: nuisance.Predictions, survey: Survey) -> dict[str, Response]:
+def control_responses(block: Block, means: Means, survey: Survey) -> dict[str, Response]:
     """One model serves both arms, as it should if the treatment cannot affect the control."""
     responses = {}
     for index in np.flatnonzero(survey.controls):
@@ -91,18 +90,16 @@ def control_responses(block: Block, predictions: nuisance.Predictions, survey: S
             block.controls[index].astype(float),
             block.controls_known[index],
             block.treated,
-            np.broadcast_to(predictions.means[name], (2, rows)),
+            np.broadcast_to(means[name], (2, rows)),
             survey.controls_known[:, index, None],
             risk=True,
         )
     return responses
 
 
-def plain_response(
-    block: Block, predictions: nuisance.Predictions, cohort: EncodedCohort
-) -> tuple[Response, Floats]:
+def plain_response(block: Block, means: Means, cohort: EncodedCohort) -> tuple[Response, Floats]:
     """A binary or continuous outcome, and its chance of being recorded in each arm."""
-    census, means = cohort.census, predictions.means
+    census = cohort.census
     chance = 1 - np.array(census.unknown)[:, None] / np.array(census.rows)[:, None]
     if "observed" in means and any(census.unknown):
         chance = np.maximum(means["observed"], least_chance(cohort.rows) * 2 * chance)
@@ -113,17 +110,13 @@ def plain_response(
     return outcome, chance
 
 
-def plain_scorer(cohort: EncodedCohort, predictor: nuisance.Predictor, survey: Survey) -> Scorer:
+def plain_scorer(cohort: EncodedCohort, survey: Survey) -> Scorer:
     """For a binary or continuous outcome, with no hidden confounding."""
 
-    def score(block: Block) -> Scores:
-        predictions = predictor.predict(block.labelled(cohort.models))
-        (plain, chance), propensity = (
-            plain_response(block, predictions, cohort),
-            predictions.means["treatment"],
-        )
+    def score(block: Block, means: Means) -> Scores:
+        (plain, chance), propensity = plain_response(block, means, cohort), means["treatment"]
         inverse = inverse_propensities(propensity, cohort.census)
         standing = block.known / in_own_arm(chance, block.treated)
-        return Scores(propensity, inverse, plain, control_responses(block, predictions, survey), standing)
+        return Scores(propensity, inverse, plain, control_responses(block, means, survey), standing)
 
     return score

@@ -21,6 +21,7 @@ from fedeffect.estimation.request import CURVE_POINTS
 from fedeffect.estimation.score import hazards
 from fedeffect.estimation.score.hazards import CELLS, Hazard
 from fedeffect.estimation.score.scores import (
+    Means,
     Response,
     Scorer,
     Scores,
@@ -31,7 +32,8 @@ from fedeffect.estimation.score.scores import (
     no_bias,
 )
 from fedeffect.estimation.score.survey import Survey
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.tracing import look_up, total
 
 _FIT_ROWS, _FIT_BLOCK = 1 << 18, 4096
 _MODELS = {Ending.EVENT: "outcome", Ending.COMPETING: "competing", Ending.CENSORED: "censored"}
@@ -41,33 +43,30 @@ _TIME_LEFT = (1 - (np.arange(CURVE_POINTS) + 0.5) / CURVE_POINTS)[:, None]
 Hazards = dict[Ending, Hazard]
 
 
-def survival_scorer(cohort: EncodedCohort, predictor: nuisance.Predictor, survey: Survey) -> Scorer:
-    fitted, most_weight = _fit(predictor, cohort), 1 / least_chance(cohort.rows)
-
-    def score(block: Block) -> Scores:
-        predictions = predictor.predict(block.labelled(cohort.models))
-        course = _course(block, _indices(predictions), fitted, most_weight)
-        propensity = predictions.means["treatment"]
+def survival_scorer(cohort: EncodedCohort, fitted: list[Hazards], survey: Survey) -> Scorer:
+    def score(block: Block, means: Means) -> Scores:
+        course = _course(block, _indices(means), fitted, 1 / least_chance(cohort.rows))
+        propensity = means["treatment"]
         inverse = inverse_propensities(propensity, cohort.census)
-        others = _responses(block, course) | control_responses(block, predictions, survey)
+        others = _responses(block, course) | control_responses(block, means, survey)
         return Scores(propensity, inverse, others[f"curve {CURVE_POINTS - 1}"], others, course.standing)
 
     return score
 
 
-def _indices(predictions: nuisance.Predictions) -> Floats:
+def _indices(means: Means) -> Floats:
     """(causes, arms, rows)"""
-    chances = [predictions.means[name] for name in _MODELS.values() if name in predictions.means]
-    return hazards.implied_log_hazards(np.array(chances))
+    chances = [means[name] for name in _MODELS.values() if name in means]
+    return hazards.implied_log_hazards(np.stack(chances))
 
 
-def _fit(predictor: nuisance.Predictor, cohort: EncodedCohort) -> list[Hazards]:
+def fit_hazards(predictor: nuisance.Predictor, cohort: EncodedCohort) -> list[Hazards]:
     """On the leading rows, and further only if an arm is scarce there."""
     kept: list[list[Floats]] = [[], []]
     wanted = [min(rows, _FIT_ROWS // 2) for rows in cohort.census.rows]
     for start in range(0, cohort.rows, _FIT_BLOCK):
         block = cohort.block(start, start + _FIT_BLOCK)
-        indices = _indices(predictor.predict(block.labelled(cohort.models)))
+        indices = _indices(predictor.predict(block.labelled(cohort.models)).means)
         for arm in (0, 1):
             rows = np.flatnonzero(block.treated == arm)[: wanted[arm]]
             cells = hazards.cells_of(block.outcome[rows], block.known[rows])
@@ -93,12 +92,14 @@ def _fit_arm(sample: Floats, causes: list[Ending]) -> Hazards:
 
 def _growth(hazard: Floats) -> Floats:
     """Near enough exp(hazard), at a third of the cost: within 0.01% up to 1, and 0.5% up to 3."""
-    quarter = hazard / 4
-    return np.square(np.square(1 + quarter * (1 + quarter * (1 / 2 + quarter * (1 / 6 + quarter / 24)))))
+    quarter = hazard * 0.25
+    return np.square(
+        np.square(1 + quarter * (1 + quarter * (1 / 2 + quarter * (1 / 6 + quarter * (1 / 24)))))
+    )
 
 
 def _running(steps: Floats) -> Floats:
-    """Running sums down the rows, which `np.cumsum` does twenty times more slowly."""
+    """Running sums over the intervals."""
     sums = steps.copy()
     for before, row in pairwise(sums):
         row += before
@@ -118,26 +119,30 @@ class _Course:
 
 
 def _course(block: Block, indices: Floats, fitted: list[Hazards], most_weight: float) -> _Course:
-    rows = len(block.treated)
-    events, alive = np.empty((2, CURVE_POINTS, rows)), np.ones((2, CURVE_POINTS + 1, rows))
+    shares, staying = [], []
     for arm, causes in enumerate(fitted):
         steps = [
             np.diff(hazard.baseline[_EDGES])[:, None] * hazard.ratio(indices[:, arm])
             for cause, hazard in causes.items()
             if cause != Ending.CENSORED
         ]
-        leaving = total(steps, 0)
-        alive[arm, 1:] = 1 / _growth(_running(np.minimum(leaving, 5.0)))
-        events[arm] = steps[0] / np.maximum(leaving, 1e-300)
+        leaving = total(np.stack(steps), 0)
+        staying.append(
+            np.vstack([np.ones(len(block.treated)), 1 / _growth(_running(np.minimum(leaving, 5.0)))])
+        )
+        shares.append(steps[0] / np.maximum(leaving, 1e-300) if len(steps) > 1 else np.ones_like(leaving))
+    alive = np.stack(staying)
     exits = alive[:, :-1] - alive[:, 1:]
-    events *= exits
+    events = np.stack(shares) * exits
 
     censoring = [causes[Ending.CENSORED] for causes in fitted]
-    ratio = in_own_arm(np.array([h.ratio(indices[:, arm]) for arm, h in enumerate(censoring)]), block.treated)
+    ratio = in_own_arm(np.stack([h.ratio(indices[:, arm]) for arm, h in enumerate(censoring)]), block.treated)
     cells = hazards.cells_of(block.outcome, block.known)
-    until = np.minimum(_EDGES[:, None], hazards.last_at_risk_of_censoring(cells, block.ending))
-    baselines = np.concatenate([hazard.baseline for hazard in censoring])
-    inverse = np.minimum(_growth(ratio * baselines.take(until + (CELLS + 1) * block.treated)), most_weight)
+    last = hazards.last_at_risk_of_censoring(cells, block.ending)
+    baselines = np.array([hazard.baseline for hazard in censoring])
+    in_all = look_up(baselines.ravel(), np.maximum(last, 0) + (CELLS + 1) * block.treated)
+    so_far = np.minimum(in_own_arm(baselines[:, _EDGES, None], block.treated), in_all)
+    inverse = np.minimum(_growth(ratio * so_far), most_weight)
     # 1/G grows while a patient is at risk; at censoring, the martingale's jump cancels all of it.
     standing = inverse * ((block.ending != Ending.CENSORED) | (_EDGES[:, None] < cells))
     own = in_own_arm(alive, block.treated)
@@ -149,8 +154,8 @@ def _course(block: Block, indices: Floats, fitted: list[Hazards], most_weight: f
 
 def _responses(block: Block, course: _Course) -> dict[str, Response]:
     had_event, cells = block.ending == Ending.EVENT, hazards.cells_of(block.outcome, block.known)
-    risks = np.array([_running(arm) for arm in course.events])
-    imputed = in_own_arm(course.events, block.treated) * (course.earlier + course.during / 2)
+    risks = np.stack([_running(arm) for arm in course.events])
+    imputed = in_own_arm(course.events, block.treated) * (course.earlier + course.during * 0.5)
     pseudo = course.weight * (had_event & (cells <= _EDGES[1:, None])) + _running(imputed)
     responses = {}
     for point in range(CURVE_POINTS):

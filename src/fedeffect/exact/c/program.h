@@ -24,14 +24,26 @@ INLINE Doubles blend(Longs mask, Doubles set, Doubles clear) { return (Doubles)(
 INLINE double entry_of(Operand operand, Size row) { return ((const double *)operand.at)[row * operand.stride]; }
 INLINE Raw raw(Doubles x) { return (Raw)x; }
 
-#define EVERY_VECTOR(statement)                                                                               \
-    _Pragma("GCC unroll 8") for (int j = 0; j < SLICE_VECTORS; j++) {                                          \
-        const Doubles a __attribute__((unused)) = first.at[j * first.stride];                                 \
-        const Doubles b __attribute__((unused)) = second.at[j * second.stride];                               \
-        const Doubles c __attribute__((unused)) = third.at[j * third.stride];                                 \
+#define WITH_STRIDES(down_a, down_b, down_c, statement)                                                       \
+    _Pragma("GCC unroll 8") for (int j = 0; j < SLICE_VECTORS; j++) {                                         \
+        const Doubles a __attribute__((unused)) = down_a ? first.at[j] : fixed_a;                             \
+        const Doubles b __attribute__((unused)) = down_b ? second.at[j] : fixed_b;                            \
+        const Doubles c __attribute__((unused)) = down_c ? third.at[j] : fixed_c;                             \
         statement;                                                                                            \
-    }                                                                                                         \
-    break
+    }
+
+/* A loop for each choice of which operands are constants, so that those stay in registers. */
+#define WITH_FIRST_TWO(down_c, statement)                                                                     \
+    if (first.stride && second.stride) WITH_STRIDES(1, 1, down_c, statement)                                  \
+    else if (first.stride) WITH_STRIDES(1, 0, down_c, statement)                                              \
+    else if (second.stride) WITH_STRIDES(0, 1, down_c, statement)                                             \
+    else WITH_STRIDES(0, 0, down_c, statement)
+
+#define EVERY_VECTOR(statement)                                                                               \
+    {                                                                                                         \
+        const Doubles fixed_a = *first.at, fixed_b = *second.at, fixed_c = *third.at;                         \
+        if (third.stride) WITH_FIRST_TWO(1, statement) else WITH_FIRST_TWO(0, statement)                      \
+    }
 
 #define LOAD(source)                                                                                          \
     for (Size i = 0; i < count; i++) values[i] = (source)[at + i];                                            \
@@ -43,10 +55,8 @@ INLINE Raw sum_tile(Operand first, Operand second, Size count, Raw *beyond) {
     const Doubles rounder = ROUNDER - (Doubles){0};
     Raw sum = {0}, seen = {0};
     if (count == SLICE) {
-        _Pragma("GCC unroll 8") for (int j = 0; j < SLICE_VECTORS; j++) {
-            const Raw raised = raw(first.at[j * first.stride] * second.at[j * second.stride] + rounder);
-            sum += raised, seen |= raised ^ raw(rounder);
-        }
+        const Operand third = {first.at, 0};
+        EVERY_VECTOR(const Raw raised = raw(a * b + rounder); sum += raised; seen |= raised ^ raw(rounder));
         sum -= raw(rounder) * SLICE_VECTORS;
     } else
         for (Size i = 0; i < count; i++) {
@@ -68,18 +78,18 @@ INLINE void run_step(const Program *program, Step *step, Size row, Size count, R
     case LOAD_NUMBER: LOAD(program->numbers);
     case LOAD_SHORT: LOAD(program->shorts);
     case LOAD_BYTE: LOAD(program->bytes);
-    case ADD: EVERY_VECTOR(target[j] = a + b);
-    case SUBTRACT: EVERY_VECTOR(target[j] = a - b);
-    case MULTIPLY: EVERY_VECTOR(target[j] = a * b);
-    case DIVIDE: EVERY_VECTOR(target[j] = a / b);
-    case MULTIPLY_ADD: EVERY_VECTOR(target[j] = a * b + c);
-    case LESSER: EVERY_VECTOR(target[j] = blend(a < b, a, b));
-    case GREATER: EVERY_VECTOR(target[j] = blend(a > b, a, b));
-    case LESS: EVERY_VECTOR(target[j] = blend(a < b, one, zero));
-    case EQUAL: EVERY_VECTOR(target[j] = blend(a == b, one, zero));
-    case SELECT: EVERY_VECTOR(target[j] = blend(a != 0, b, c));
-    case POWER: EVERY_VECTOR(target[j] = (Doubles)((raw(a + WHOLE) + 1023) << 52));
-    case EXPONENT: EVERY_VECTOR(target[j] = (Doubles)((raw(a) >> 52 & 2047) + raw(zero + WHOLE)) - (WHOLE + 1023));
+    case ADD: EVERY_VECTOR(target[j] = a + b) break;
+    case SUBTRACT: EVERY_VECTOR(target[j] = a - b) break;
+    case MULTIPLY: EVERY_VECTOR(target[j] = a * b) break;
+    case DIVIDE: EVERY_VECTOR(target[j] = a / b) break;
+    case MULTIPLY_ADD: EVERY_VECTOR(target[j] = a * b + c) break;
+    case LESSER: EVERY_VECTOR(target[j] = blend(a < b, a, b)) break;
+    case GREATER: EVERY_VECTOR(target[j] = blend(a > b, a, b)) break;
+    case LESS: EVERY_VECTOR(target[j] = blend(a < b, one, zero)) break;
+    case EQUAL: EVERY_VECTOR(target[j] = blend(a == b, one, zero)) break;
+    case SELECT: EVERY_VECTOR(target[j] = blend(a != 0, b, c)) break;
+    case POWER: EVERY_VECTOR(target[j] = (Doubles)((raw(a + WHOLE) + 1023) << 52)) break;
+    case EXPONENT: EVERY_VECTOR(target[j] = (Doubles)((raw(a) >> 52 & 2047) + raw(zero + WHOLE)) - (WHOLE + 1023)) break;
     case ROOT:
         for (Size i = 0; i < SLICE; i++) values[i] = sqrt(entry_of(first, i));
         break;

@@ -1,0 +1,98 @@
+"""From a block's predictions to its sums over every row, in one traced function that the kernels run."""
+
+from dataclasses import dataclass, fields, replace
+from functools import partial
+
+import numpy as np
+
+from fedeffect.estimation.cohort.encoded import Block
+from fedeffect.estimation.cohort.selection import Census
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score import checks, estimands
+from fedeffect.estimation.score.barred import Barred, bounded
+from fedeffect.estimation.score.basis import UNIT
+from fedeffect.estimation.score.fixed import Integers
+from fedeffect.estimation.score.scores import Means, Scorer, in_own_arm
+from fedeffect.estimation.score.survey import Survey
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.rows import Shorts
+from fedeffect.exact.tracing import Arrays, Function, Outputs, runs, total
+
+_FACTS = (
+    "treated",
+    "known",
+    "outcome",
+    "ending",
+    "lots",
+    "subgroups",
+    "controls",
+    "controls_known",
+    "proxies",
+)
+"""The fields of a block that a scorer may read."""
+
+_MODEL = "model: "
+
+
+@dataclass(frozen=True)
+class Scored:
+    """What is kept of each row, for the sums that need several rows at once."""
+
+    psi: Shorts
+    effect: Floats  # its score
+    variance: Floats  # that the models expect of the score
+    weight: Floats  # in the row's own arm
+    propensity: Floats
+
+
+class RowSums:
+    def __init__(
+        self, request: ScoreRequest, census: Census, survey: Survey, scorer: Scorer, closed: Barred
+    ) -> None:
+        self._request, self._census, self._survey, self._scorer = request, census, survey, scorer
+        self._closed, self._functions = closed, dict[bool, Function]()
+
+    def __call__(self, block: Block, means: Means) -> tuple[dict[str, Integers], Scored]:
+        """Blocks in which no patient has two rows get a shorter program, with the same results."""
+        inputs = {name: getattr(block, name) for name in _FACTS} | {
+            _MODEL + name: means[name] for name in means
+        }
+        inputs["codes"] = block.codes[self._request.basis.covariates]
+        if self._closed:
+            inputs["unseen"] = self._closed.among(block, means["treatment"])
+        if repeats := not block.first.all():
+            inputs["last"] = np.append(block.first[1:], True)
+        if repeats not in self._functions:
+            self._functions[repeats] = Function(partial(self._outputs, block), inputs)
+        found = self._functions[repeats](inputs)
+        return dict(found.summed), Scored(**found.kept_short, **found.kept)
+
+    def _outputs(self, example: Block, rows: Arrays) -> Outputs:
+        request, basis = self._request, self._request.basis
+        block = replace(example, **{each.name: rows.get(each.name) for each in fields(Block)})  # type: ignore[arg-type]
+        means = {name.removeprefix(_MODEL): rows[name] for name in rows if name.startswith(_MODEL)}
+        scores, unseen = self._scorer(block, means), rows.get("unseen", np.zeros((2, 1), bool))
+        if self._closed:
+            scores = bounded(scores, unseen, risk=request.question.outcome_type != "continuous")
+
+        def by_patient(values: Floats) -> Floats:
+            """Each patient's total, so that variances are clustered."""
+            return runs(values, rows["last"]) if "last" in rows else values
+
+        effect = estimands.effect_scores(block, scores)
+        psi = basis.units(
+            dict(zip(basis.covariates, rows["codes"], strict=True)), block.subgroups, self._survey.levelled
+        )
+        summed = estimands.effect_terms(block, scores, self._survey, by_patient)
+        summed |= checks.support_terms(block, scores, self._census, by_patient, survival=bool(request.times))
+        summed |= {
+            "barred": unseen,
+            "vectors": psi * (np.vstack([effect, scores.outcome.bias]) * (1 / UNIT))[:, None],
+        }
+        kept = {
+            "effect": effect,
+            "variance": total(scores.inverse * scores.outcome.variance, 0),
+            "weight": in_own_arm(scores.inverse, block.treated),
+            "propensity": scores.propensity,
+        }
+        return Outputs(summed, kept, {"psi": psi})
