@@ -11,6 +11,8 @@ import time
 from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
+from unittest.mock import patch
 
 import click
 import numpy as np
@@ -18,7 +20,6 @@ import threadpoolctl
 
 from fedeffect import estimation, synth
 from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort.encoded import encoded_cohort
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import header_of
 from fedeffect.exact.message import Message
@@ -40,12 +41,18 @@ def hospital(name: str, seed: int, place: int) -> MemoryTable:
 
 def judged(request: Message, table: MemoryTable, workspace: Workspace) -> tuple[float, ...]:
     """Core-seconds, terms, the bias, and the errors in the propensity and the standardised outcome."""
-    header = header_of(request)
+    header, correct, seen = header_of(request), nuisance.correct, []
     assert header.encoding
-    with encoded_cohort(header.question, header.encoding, table, Limits(), workspace) as cohort:
+
+    def watched(models: Message, cohort: Any) -> nuisance.Predictor:
         began = time.process_time()
-        predictor = nuisance.correct(request, cohort)
-        seconds, rows = time.process_time() - began, cohort.read(0, min(cohort.rows, JUDGED_ROWS))
+        predictor = correct(models, cohort)
+        seen.append((predictor, time.process_time() - began, cohort.read(0, min(cohort.rows, JUDGED_ROWS))))
+        return predictor
+
+    with patch.object(nuisance, "correct", watched):
+        estimation.answer(request, "site", table, Limits(), workspace)
+    predictor, seconds, rows = seen[0]
     means, outcome = predictor.predict(rows).means, header.encoding.outcome
     chance, *arms = (np.asarray(table.read(f"true_{truth}", 0, len(rows.lots))) for truth in TRUTHS)
     fitted, errors = means["treatment"], (np.array(arms) - outcome.centre) / outcome.scale - means["outcome"]
