@@ -40,9 +40,9 @@ def added(add: Callable[..., None], arguments: tuple[Any, ...], *shape: int) -> 
 
 def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     columns = Columns([Covariate(levels=0 if j < 25 else 2, blanks=False) for j in range(50)])
-    fmap = columns.compile(seeded_terms(columns, FEATURES, 0)).outer
+    fmap = columns.compile(seeded_terms(columns, FEATURES, 0))
     codes = np.vstack([rng.normal(0, 400, (25, ROWS)), rng.integers(0, 2, (26, ROWS))]).astype(np.int16)
-    block = exact.features(fmap, codes)
+    block = fmap.features(codes)
     head, most, parents = block[:600], block[:1600], block[600:664]
     coefficients, residuals = (rng.integers(-32767, 32768, (MODELS, n), np.int16) for n in (FEATURES, ROWS))
     weights, covariate = rng.integers(0, 256, ROWS, np.int16), np.arange(64, dtype=np.int32) % 25
@@ -51,9 +51,10 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     binned = codes, covariate, parents, residuals, residuals
     return {
         "take, half of 51 covariates' rows": lambda: exact.take(codes, half),
-        "features, 4,000": lambda: exact.features(fmap, codes),
+        "features, 4,000": lambda: fmap.features(codes),
         "predict, 4,000 x 3": lambda: exact.predict(block, coefficients),
-        "predict_codes, 4,000 x 3": lambda: exact.predict_codes(fmap, codes, coefficients),
+        "predict_codes, 4,000 x 3": lambda: fmap.predict(codes, coefficients),
+        "accumulate_codes, 4,000 x 3": lambda: fmap.accumulate(codes, residuals),
         "accumulate, 4,000 x 3": lambda: exact.accumulate(block, residuals),
         "curvature, 600 x 600, symmetric": added(exact.curvature, (head, head), 600, 600),
         "curvature, 1,600 x 1,600, symmetric": added(exact.curvature, (most, most), 1600, 1600),

@@ -77,14 +77,21 @@ def main(worlds: tuple[str, ...], seed: int) -> None:
                 summaries, task = {}, step.request.meta.get("nuisance", {}).get("task", "profile")
                 for site in step.asked or tables:
                     began = time.process_time()
-                    summaries[site] = estimation.answer(step.request, site, tables[site], Limits(), spaces[site])
+                    summaries[site] = estimation.answer(
+                        step.request, site, tables[site], Limits(), spaces[site]
+                    )
                     spent[task].append(time.process_time() - began)
                 step = estimation.next_step(step, {site: each.summary for site, each in summaries.items()})
-            found = np.array([judged(step.request, tables[f"site_{at}"], spaces[f"site_{at}"]) for at in JUDGED])
+            found = np.array(
+                [judged(step.request, tables[f"site_{at}"], spaces[f"site_{at}"]) for at in JUDGED]
+            )
         rounds = " ".join(f"{task} {np.mean(each):.2f}" for task, each in spent.items() if task != "profile")
         fits, terms, *figures = found.T
         bias, chance, outcome = (" ".join(f"{x:6.2f}" for x in row) for row in figures * np.c_[[1, 100, 100]])
-        print(f"{name:14} bias {bias} | propensity, % {chance} | outcome, % {outcome} | {terms[0]:.0f} terms", end="")
+        print(
+            f"{name:14} bias {bias} | propensity, % {chance} | outcome, % {outcome} | {terms[0]:.0f} terms",
+            end="",
+        )
         print(f" | {rounds} fit {' '.join(f'{x:.2f}' for x in fits)}", flush=True)
 
 

@@ -1,12 +1,11 @@
 """The integer primitives against plain arithmetic on Python's and NumPy's wide types."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from fedeffect.exact import features as exact
-from fedeffect.exact.features import BINS, NUMBER, FeatureMap, Shape
+from fedeffect.exact.feature_map import FeatureMap, atom, features
+from fedeffect.exact.features import BINS, NUMBER, Shape
 
 rng = np.random.default_rng(0)
 
@@ -15,30 +14,27 @@ def one_atom(shape, start, width, level=NUMBER):
     return FeatureMap(
         covariate=np.array([0], np.int32),
         level=np.array([level], np.int32),
-        mixed=np.zeros(0, np.int32),
         weights=np.zeros((0, 0), np.int16),
+        atoms=np.array([atom(shape, start, width, level != NUMBER)], np.int16),
         source=np.array([0], np.int32),
-        shape=np.array([shape], np.uint8),
-        start=np.array([start], np.float32),
-        slope=np.array([1 / width], np.float32),
-        factors=np.array([[1, 0, 0], [0, 0, 0], [1, 1, 1]], np.int32),
-        gain=np.full(3, 127, np.float32),
+        factors=np.array([[0, -1, -1], [-1, -1, -1], [0, 0, 0]], np.int32),
+        gain=np.full(3, 127, np.int16),
     )
 
 
 @pytest.mark.parametrize(
     ("shape", "function", "slack"),
     [
-        (Shape.LINE, lambda t: t.clip(-1, 1), 0.501),
-        (Shape.RAMP, lambda t: t.clip(0, 1), 0.501),
-        (Shape.WAVE, lambda t: np.sin(2 * np.pi * t), 0.65),
+        (Shape.LINE, lambda t: t.clip(-1, 1), 0.51),
+        (Shape.RAMP, lambda t: t.clip(0, 1), 0.51),
+        (Shape.WAVE, lambda t: np.sin(2 * np.pi * t), 0.7),
         (Shape.SIGMOID, lambda t: (1 + np.tanh(t)) / 2, 2.1),
         (Shape.BUMP, lambda t: np.exp(-16.5 * t * t), 2.1),
     ],
 )
 def test_atoms_have_their_shapes_at_every_code(shape, function, slack):
     codes = np.arange(-2047, 2048, dtype=np.int16)
-    single, constant, cube = exact.features(one_atom(shape, 100, -700), codes[None])
+    single, constant, cube = features(one_atom(shape, 100, -700), codes[None])
     value = function((codes - 100) / -700)
     assert np.abs(single - 127 * value).max() < slack
     assert np.abs(cube - 127 * value**3).max() < 3 * slack
@@ -47,8 +43,8 @@ def test_atoms_have_their_shapes_at_every_code(shape, function, slack):
 
 def test_a_blank_is_zero_as_a_number_and_can_be_indicated():
     codes = np.array([[-32768, 0, 512]], np.int16)
-    assert exact.features(one_atom(Shape.LINE, 0, 512), codes)[0].tolist() == [0, 0, 127]
-    assert exact.features(one_atom(Shape.RAMP, 0, 512, level=-32768), codes)[0].tolist() == [127, 0, 0]
+    assert features(one_atom(Shape.LINE, 0, 512), codes)[0].tolist() == [0, 0, 127]
+    assert features(one_atom(Shape.RAMP, 0, 512, level=-32768), codes)[0].tolist() == [127, 0, 0]
 
 
 @pytest.mark.parametrize("extreme", [False, True])
@@ -90,18 +86,3 @@ def test_histogram_sums_each_feature_by_its_own_covariate():
         (1, 0): [1270, 127**2],
         (1, 2047): [127 * 32768, 127**2 * 32767],
     }
-
-
-@pytest.mark.parametrize(
-    "change",
-    [
-        {"start": np.array([np.nan], np.float32)},
-        {"slope": np.array([np.inf], np.float32)},
-        {"gain": np.full(3, -1e9, np.float32)},
-        {"shape": np.array([len(Shape)], np.uint8)},
-        {"mixed": np.zeros(2, np.int32), "weights": np.array([[-32768, 1]], np.int16)},
-    ],
-)
-def test_a_map_that_could_round_differently_is_refused(change):
-    with pytest.raises(ValueError, match="feature map"):
-        replace(one_atom(Shape.WAVE, 0, 512), **change)

@@ -13,7 +13,9 @@ from fedeffect.estimation.score.fixed import product_totals
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg, lines, maths, native
 from fedeffect.exact import whole as products
-from fedeffect.exact.features import BINS, NUMBER, WEIGHT_BUDGET, FeatureMap, Shape
+from fedeffect.exact import feature_map
+from fedeffect.exact.feature_map import FeatureMap, Gate, atom
+from fedeffect.exact.features import BINS, NUMBER, Shape
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.rows import choose, look_up
 
@@ -79,32 +81,39 @@ def codes_of(rng, covariates, rows):
 
 
 def map_of(rng, covariates, features):
-    columns, mixes, directions = rng.integers(1, 12), rng.integers(0, 9), rng.integers(0, 6)
-    atoms, heaviest = rng.integers(0, 2 * features + 2), WEIGHT_BUDGET // max(mixes, 1)
-    weights = whole(rng, (directions, mixes), np.int16, -heaviest, heaviest)
-    widths = rng.choice([1 / 64, 1, 2, 3, 512, 700, 2048], atoms) * rng.choice([-1, 1], atoms)
-    factors = rng.integers(0, atoms + 1, (features, 3)) * (rng.random((features, 3)) < 0.6)
+    """Atoms as studies make them, or any numbers at all."""
+    columns, directions, atoms = rng.integers(1, 12), rng.integers(0, 6), rng.integers(0, 2 * features + 2)
+    weights = whole(rng, (directions, 2 * rng.integers(0, columns // 2 + 1)), np.int16, -1024, 1024)
+    table = whole(rng, (atoms, 6), np.int16)
+    table[:, 0] = rng.integers(0, max(Gate) + 1, atoms)
+    for row in table[: atoms * rng.integers(2)]:
+        width = int(rng.choice([1, 2, 3, 256, 512, 700, 2048, 32767]) * rng.choice([-1, 1]))
+        row[:] = atom(
+            row[0] % len(Shape), int(rng.choice([0, 1, 256, -300, -32768])), width, rng.random() < 0.5
+        )
+    factors = (rng.integers(0, atoms + 1, (features, 3)) * (rng.random((features, 3)) < 0.6) - 1).astype(
+        np.int32
+    )
+    late = np.append(table[:, 0] >= Gate.ABOVE, 2)[factors]
     return FeatureMap(
         covariate=rng.integers(0, covariates, columns, np.int32),
         level=rng.choice(np.array([NUMBER, NUMBER, NUMBER, 0, 1, -32768], np.int32), columns),
-        mixed=rng.integers(0, columns, mixes, np.int32),
-        weights=weights * (rng.random(weights.shape) < 0.8),
+        weights=weights * (rng.random(weights.shape) < 0.6),
+        atoms=table,
         source=rng.integers(0, columns + directions, atoms, np.int32),
-        shape=rng.integers(0, len(exact.Shape), atoms, np.uint8),
-        start=rng.choice([0, 1, -300.5, 1000, 2**16], atoms, p=[0.3, 0.2, 0.2, 0.2, 0.1]).astype(np.float32),
-        slope=(1 / widths).astype(np.float32),
-        factors=factors.astype(np.int32),
-        gain=rng.choice(np.array([127, 127, 254, -508, 0.5, 2.5, 2**16], np.float32), features),
+        factors=np.take_along_axis(factors, late.argsort(1), 1),
+        gain=rng.choice(np.array([127, 127, 254, -508, 1, 32767], np.int16), features),
     )
 
 
 @thorough
-@given(generators, FEATURES, sizes(32, 64, 128, 700, 2048), MODELS)
+@given(generators, FEATURES, sizes(32, 64, 256, 700, 4096, 4400), MODELS)
 def test_features(rng, features, rows, models):
-    fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows)
-    coefficients = sparse(rng, whole(rng, (models, features), np.int16))
-    assert_twins(lambda: exact.features(fmap, codes))
-    assert_twins(lambda: exact.predict_codes(fmap, codes, coefficients))
+    fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows + 3)[:, 1:-2]
+    coefficients, residuals = (sparse(rng, whole(rng, (models, n), np.int16)) for n in (features, rows))
+    assert_twins(lambda: feature_map.features(fmap, codes))
+    assert_twins(lambda: feature_map.predict_codes(fmap, codes, coefficients))
+    assert_twins(lambda: feature_map.accumulate_codes(fmap, codes, residuals))
 
 
 @thorough
@@ -121,39 +130,6 @@ def test_take_of_any_rows_in_any_order(rng, covariates, rows, share, dtype):
     jostled = (chosen + rng.integers(-3, 4, len(chosen))).clip(0, rows - 1)
     for order in (chosen, jostled, rng.permutation(chosen), np.repeat(chosen, 3)):
         assert_twins(lambda order=order: exact.take(codes, order))
-
-
-@thorough
-@given(generators, FEATURES, sizes(64, 128, 700), MODELS)
-def test_features_that_share_steps_signs_and_bases(rng, features, rows, models):
-    """The kernels make these in bytes. Some atoms here only just fail to be such."""
-    ramps = [
-        (0, 512),
-        (512, -512),
-        (1, 1),
-        (1, -1),
-        (0, 0.5),
-        (-3, 1),
-        (0.5, 1),
-        (1, 2),
-        (0, 700),
-        (32767, -1),
-    ]
-    stock = [(Shape.RAMP, *each) for each in ramps] + [(shape, 5, 300) for shape in Shape]
-    stock += [(Shape.LINE, *each) for each in ((256, 256), (256, -256), (0, -512), (0, 512), (1, 1))]
-    shape, start, width = np.array(stock)[rng.integers(len(stock), size=12)].T
-    fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows)
-    fmap = replace(
-        fmap,
-        source=rng.integers(0, len(fmap.level) + len(fmap.weights), 12, np.int32),
-        shape=shape.astype(np.uint8),
-        start=start.astype(np.float32),
-        slope=(1 / width).astype(np.float32),
-        factors=rng.integers(0, 13, (features, 3), np.int32),
-    )
-    coefficients = sparse(rng, whole(rng, (models, features), np.int16))
-    assert_twins(lambda: exact.features(fmap, codes))
-    assert_twins(lambda: exact.predict_codes(fmap, codes, coefficients))
 
 
 @thorough
@@ -342,20 +318,20 @@ def test_codes(rng, count, rows):
 @thorough
 @given(
     generators,
-    st.sampled_from(["covariate", "mixed", "source", "factors"]),
-    st.sampled_from([-1, -(2**31), 2**31 - 1, None]),
+    st.sampled_from(["covariate", "source", "factors"]),
+    st.sampled_from([-2, -(2**31), 2**31 - 1, None]),
 )
 def test_an_index_beyond_its_array_is_refused(rng, name, wrong):
     fmap, codes = map_of(rng, 5, 9), codes_of(rng, 5, 40)
     sources = len(fmap.level) + len(fmap.weights)
-    limit = {"covariate": 5, "mixed": len(fmap.level), "source": sources, "factors": len(fmap.source) + 1}
+    limit = {"covariate": 5, "source": sources, "factors": len(fmap.source)}
     indices = getattr(fmap, name).reshape(-1)
     assume(len(indices))
     indices[rng.integers(len(indices))] = limit[name] if wrong is None else wrong
     with pytest.raises(IndexError):
-        exact.features(fmap, codes)
+        feature_map.features(fmap, codes)
     with pytest.raises(IndexError):
-        exact.predict_codes(fmap, codes, np.ones((1, 9), np.int16))
+        feature_map.predict_codes(fmap, codes, np.ones((1, 9), np.int16))
 
 
 @pytest.mark.parametrize(("code", "covariate"), [(2048, 0), (-2049, 0), (0, 1), (0, -1)])
@@ -381,7 +357,7 @@ def test_arrays_of_the_wrong_kind_are_refused():
             exact.curvature(block, right, sums)
     fmap = map_of(np.random.default_rng(0), 5, 9)
     with pytest.raises(ValueError, match="wrong type, shape or layout"):
-        exact.features(replace(fmap, gain=fmap.gain[:8]), np.ones((5, 3), np.int16))
+        feature_map.features(replace(fmap, gain=fmap.gain[:8]), np.ones((5, 3), np.int16))
     assert not total.any()
 
 
@@ -390,7 +366,7 @@ def test_threads_do_not_disturb_one_another():
     fmap, blocks = map_of(rng, 5, 300), [codes_of(rng, 5, 2000) for _ in range(16)]
 
     def work(codes):
-        block, total = exact.features(fmap, codes), np.zeros((300, 300), np.int64)
+        block, total = feature_map.features(fmap, codes), np.zeros((300, 300), np.int64)
         exact.curvature(block, block, total)
         return total.tobytes()
 

@@ -18,17 +18,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_UNIT, Covariate
-from fedeffect.exact.features import (
-    FULL_SCALE,
-    INDICATOR,
-    NUMBER,
-    WEIGHT_BUDGET,
-    WEIGHT_UNIT,
-    FeatureMap,
-    Shape,
-    features,
-    predict_codes,
-)
+from fedeffect.exact import feature_map as exact
+from fedeffect.exact.feature_map import FeatureMap, Gate
+from fedeffect.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_BUDGET, WEIGHT_UNIT, Shape
 
 MOST_ATOMS = 3
 """In one product of the kernels."""
@@ -71,13 +63,20 @@ class Map:
         return len(self.outer)
 
     def features(self, codes: NDArray[np.int16]) -> NDArray[np.int8]:
-        return features(self.outer, self._extended(codes))
+        return exact.features(self.outer, self._extended(codes))
 
     def predict(self, codes: NDArray[np.int16], coefficients: NDArray[np.int16]) -> NDArray[np.int64]:
-        return predict_codes(self.outer, self._extended(codes), coefficients)
+        return exact.predict_codes(self.outer, self._extended(codes), coefficients)
+
+    def accumulate(self, codes: NDArray[np.int16], residuals: NDArray[np.int16]) -> NDArray[np.int64]:
+        return exact.accumulate_codes(self.outer, self._extended(codes), residuals)
 
     def _extended(self, codes: NDArray[np.int16]) -> NDArray[np.int16]:
-        return codes if self.units is None else np.vstack([codes, features(self.units, codes) * self.scales])
+        return (
+            codes
+            if self.units is None
+            else np.vstack([codes, exact.features(self.units, codes) * self.scales])
+        )
 
 
 class Columns:
@@ -114,28 +113,36 @@ class Columns:
 
     def compile(self, terms: Sequence[Term]) -> Map:
         gains, terms = [gain(term) for term in terms], list(map(_folded, terms))
-        atoms = _numbered((atom for term in terms for atom in term), 1)
+        atoms = _numbered(chain.from_iterable(terms))
         directions = _numbered(atom.source for atom in atoms if len(atom.source) > 1)
         mixed = _numbered(index for source in directions for index, _ in source)
         used = _numbered([*mixed, *(atom.source[0][0] for atom in atoms)])
-        weights = np.zeros((len(directions), len(mixed)), np.int16)
+        order = [*used, *list(used)[: len(mixed) % 2]]  # directions take their columns in pairs
+        weights = np.zeros((len(directions), len(mixed) + len(mixed) % 2), np.int16)
         for source, row in directions.items():
             weights[row, [mixed[index] for index, _ in source]] = [weight for _, weight in source]
         sources = {column(index): at for index, at in used.items()}
-        sources |= {source: len(used) + row for source, row in directions.items()}
-        factors = [[atoms[atom] for atom in term] + [0] * (MOST_ATOMS - len(term)) for term in terms]
+        sources |= {source: len(order) + row for source, row in directions.items()}
         units = _numbered((index for index in used if index >= _FIRST_UNIT), int(self.covariate[-1]) + 1)
+        levels = [NUMBER if i in units else int(self.level[i]) for i in order]
+        places = [sources[atom.source] for atom in atoms]
+        indicators = [level != NUMBER for level in levels] + [False] * len(directions)
+        table = np.array(
+            [exact.atom(*atom[1:], indicators[place]) for atom, place in zip(atoms, places, strict=True)],
+            np.int16,
+        ).reshape(-1, 6)
+        factors = np.array(
+            [[atoms[atom] for atom in term] + [-1] * (MOST_ATOMS - len(term)) for term in terms], np.int32
+        ).reshape(-1, MOST_ATOMS)
+        late = np.append(table[:, 0] >= Gate.ABOVE, 2)[factors]
         outer = FeatureMap(
-            covariate=np.array([units[i] if i in units else self.covariate[i] for i in used], np.int32),
-            level=np.array([NUMBER if i in units else self.level[i] for i in used], np.int32),
-            mixed=np.arange(len(mixed), dtype=np.int32),
+            covariate=np.array([units[i] if i in units else self.covariate[i] for i in order], np.int32),
+            level=np.array(levels, np.int32),
             weights=weights,
-            source=np.array([sources[atom.source] for atom in atoms], np.int32),
-            shape=np.array([atom.shape for atom in atoms], np.uint8),
-            start=np.array([atom.start for atom in atoms], np.float32),
-            slope=np.array([1 / atom.width for atom in atoms], np.float32),
-            factors=np.array(factors, np.int32).reshape(-1, MOST_ATOMS),
-            gain=FULL_SCALE * np.array(gains, np.float32),
+            atoms=table,
+            source=np.array(places, np.int32),
+            factors=np.take_along_axis(factors, late.argsort(axis=1, kind="stable"), 1),
+            gain=FULL_SCALE * np.array(gains, np.int16),
         )
         inner = self.compile(list(map(_term_of, units))).outer if units else None
         return Map(outer, inner, np.array([_unit_scale(index) for index in units], np.int16)[:, None])

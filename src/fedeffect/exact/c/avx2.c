@@ -10,15 +10,20 @@
 
 INLINE Floats lesser(Floats a, Floats b) { return _mm256_min_ps(a, b); }
 INLINE Floats greater(Floats a, Floats b) { return _mm256_max_ps(a, b); }
-INLINE Floats fraction(Floats t) { return t - _mm256_round_ps(t, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC); }
-INLINE Floats add_exact_product(Floats sum, Floats a, Floats b) { return _mm256_fmadd_ps(a, b, sum); }
 
-INLINE Bytes rounded(const Floats v[4]) {
-    __m256i low = _mm256_packs_epi32(_mm256_cvtps_epi32(v[0]), _mm256_cvtps_epi32(v[1]));
-    __m256i high = _mm256_packs_epi32(_mm256_cvtps_epi32(v[2]), _mm256_cvtps_epi32(v[3]));
-    __m256i order = _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7);
-    __m256i bytes = _mm256_permutevar8x32_epi32(_mm256_packs_epi16(low, high), order);
-    return (Bytes)_mm256_max_epi8(bytes, _mm256_set1_epi8(-FULL_SCALE));
+INLINE Shorts short_min(Shorts a, Shorts b) { return (Shorts)_mm256_min_epi16((__m256i)a, (__m256i)b); }
+INLINE Shorts short_max(Shorts a, Shorts b) { return (Shorts)_mm256_max_epi16((__m256i)a, (__m256i)b); }
+INLINE Shorts short_abs(Shorts a) { return (Shorts)_mm256_abs_epi16((__m256i)a); }
+INLINE Shorts high_product(Shorts a, Shorts b) { return (Shorts)_mm256_mulhi_epi16((__m256i)a, (__m256i)b); }
+INLINE Shorts times(Shorts a, Shorts b) { return (Shorts)_mm256_mulhrs_epi16((__m256i)a, (__m256i)b); }
+INLINE Shorts unzipped(Ints first, Ints second) { return (Shorts)_mm256_packs_epi32((__m256i)first, (__m256i)second); }
+
+INLINE Shorts zipped(Shorts a, Shorts b, int half) {
+    return (Shorts)(half ? _mm256_unpackhi_epi16((__m256i)a, (__m256i)b) : _mm256_unpacklo_epi16((__m256i)a, (__m256i)b));
+}
+
+INLINE Bytes narrowed(Shorts a, Shorts b) {
+    return (Bytes)_mm256_permute4x64_epi64(_mm256_packs_epi16((__m256i)a, (__m256i)b), 0xd8);
 }
 
 INLINE Ints add_pairs(Ints sum, Shorts a, Shorts b) { return sum + (Ints)_mm256_madd_epi16((__m256i)a, (__m256i)b); }

@@ -10,15 +10,20 @@
 
 INLINE Floats lesser(Floats a, Floats b) { return _mm512_min_ps(a, b); }
 INLINE Floats greater(Floats a, Floats b) { return _mm512_max_ps(a, b); }
-INLINE Floats fraction(Floats t) { return _mm512_reduce_ps(t, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC); }
-INLINE Floats add_exact_product(Floats sum, Floats a, Floats b) { return _mm512_fmadd_ps(a, b, sum); }
 
-INLINE Bytes rounded(const Floats v[4]) {
-    __m512i low = _mm512_packs_epi32(_mm512_cvtps_epi32(v[0]), _mm512_cvtps_epi32(v[1]));
-    __m512i high = _mm512_packs_epi32(_mm512_cvtps_epi32(v[2]), _mm512_cvtps_epi32(v[3]));
-    __m512i order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
-    __m512i bytes = _mm512_permutexvar_epi32(order, _mm512_packs_epi16(low, high));
-    return (Bytes)_mm512_max_epi8(bytes, _mm512_set1_epi8(-FULL_SCALE));
+INLINE Shorts short_min(Shorts a, Shorts b) { return (Shorts)_mm512_min_epi16((__m512i)a, (__m512i)b); }
+INLINE Shorts short_max(Shorts a, Shorts b) { return (Shorts)_mm512_max_epi16((__m512i)a, (__m512i)b); }
+INLINE Shorts short_abs(Shorts a) { return (Shorts)_mm512_abs_epi16((__m512i)a); }
+INLINE Shorts high_product(Shorts a, Shorts b) { return (Shorts)_mm512_mulhi_epi16((__m512i)a, (__m512i)b); }
+INLINE Shorts times(Shorts a, Shorts b) { return (Shorts)_mm512_mulhrs_epi16((__m512i)a, (__m512i)b); }
+INLINE Shorts unzipped(Ints first, Ints second) { return (Shorts)_mm512_packs_epi32((__m512i)first, (__m512i)second); }
+
+INLINE Shorts zipped(Shorts a, Shorts b, int half) {
+    return (Shorts)(half ? _mm512_unpackhi_epi16((__m512i)a, (__m512i)b) : _mm512_unpacklo_epi16((__m512i)a, (__m512i)b));
+}
+
+INLINE Bytes narrowed(Shorts a, Shorts b) {
+    return (Bytes)_mm512_permutexvar_epi64(_mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7), _mm512_packs_epi16((__m512i)a, (__m512i)b));
 }
 
 /* Assembly, because GCC 12 copies the sum to another register around each of the intrinsics. */

@@ -1,127 +1,244 @@
-/* Features, a tile of rows at a time. A base's first atom stays in registers if no other base has it.
- * The columns, the directions, the gates and the other atoms are stored for the tile. */
+/* Twins of feature_map.py, a tile of rows at a time. A feature stays in registers from its atoms to its use. */
 
-enum { BATCH = 64 }; /* features that `predict_codes` makes before it uses them */
+enum {
+    DEPTH = 8, /* vectors in a tile */
+    SHORTS = WIDTH / 2,
+    TILE = DEPTH * SHORTS,
+    BATCH = 32,     /* features that `predict_codes` makes before it uses them */
+    SAFE_TILES = 16 /* over which a lane of 32 bits can sum a feature times a short */
+};
 
-INLINE void atom_values(const Work *work, Size atom, Floats t[DEPTH]) {
-    const FeatureMap *map = work->map;
-    const Tile *source = work->sources + map->source[atom - 1];
-    EACH(j, DEPTH) t[j] = (source->part[j] - map->start[atom - 1]) * map->slope[atom - 1];
-    const int shape = map->shape[atom - 1];
-    if (shape == WAVE) EACH(j, DEPTH) {
-        Floats f = fraction(t[j]), p = f * (0.5f - magnitude(f));
-        t[j] = p * (magnitude(p) * 57.6f + 12.4f);
-    } else if (shape == SIGMOID) EACH(j, DEPTH) {
-        Floats held = lesser(greater(t[j], all(-3)), all(3)), square = held * held;
-        t[j] = held * (square + 27.0f) / (square * 18.0f + 54.0f) + 0.5f;
-    } else if (shape == BUMP) EACH(j, DEPTH) {
-        Floats held = lesser(magnitude(t[j]), all(0.875f));
-        t[j] = 1.0f - held * held;
-        EACH(k, 4) t[j] *= t[j];
-    } else EACH(j, DEPTH) t[j] = lesser(greater(t[j], all(shape == LINE ? -1 : 0)), all(1));
+typedef struct {
+    Shorts part[DEPTH];
+} Tile;
+
+/* Two tiles' rows side by side, or their sums: part[j][h] has the half h of every eight rows of vector j. */
+typedef struct {
+    Ints part[DEPTH][2];
+} Wide;
+
+typedef struct {
+    const FeatureMap *map;
+    Tile *sources, *stored; /* the columns and then the directions; the stored atoms */
+    Wide *pairs;            /* of mixed columns */
+    int32_t *place;         /* for each atom, 1 + its place in `stored`, or 0 if it is made where it is used */
+} Work;
+
+INLINE Shorts every(int16_t x) { return x + (Shorts){0}; }
+INLINE Shorts plus(Shorts a, Shorts b) { return (Shorts)((Halves)a + (Halves)b); } /* these may wrap round */
+INLINE Shorts minus(Shorts a, Shorts b) { return (Shorts)((Halves)a - (Halves)b); }
+INLINE Shorts low_product(Shorts a, Shorts b) { return (Shorts)((Halves)a * (Halves)b); }
+INLINE Shorts held(Shorts x, int16_t low, int16_t high) { return short_min(short_max(x, every(low)), every(high)); }
+
+/* A curve that several features share is stored. */
+INLINE int start_work(Work *work, const FeatureMap *map) {
+    const Size sources = map->columns + map->directions;
+    int32_t *place = zeros((map->atom_count + 1) * sizeof *place), stored = 0;
+    for (Size i = 0; place && i < 3 * map->features; i++) place[map->factors[i] < 0 ? map->atom_count : map->factors[i]]++;
+    for (Size a = 0; place && a < map->atom_count; a++) place[a] = place[a] > 1 && map->atoms[a].kind < ABOVE ? ++stored : 0;
+    Tile *tiles = scratch((sources + stored + map->mixes) * sizeof(Tile));
+    *work = (Work){map, tiles, tiles + sources, (Wide *)(tiles + sources + stored), place};
+    return tiles && place;
 }
 
-INLINE const int16_t *whole_tile(const int16_t *code, Size count, int16_t padded[TILE]) {
-    return count < TILE ? memcpy(memset(padded, 0, TILE * sizeof *code), code, count * sizeof *code) : code;
-}
+INLINE void end_work(Work *work) { free(work->sources), free(work->place); }
 
-INLINE void mark(const Gate gate, const int16_t *restrict code, int8_t *restrict marks) {
-    for (int i = 0; i < TILE; i++) {
-        const int16_t value = code[i] == BLANK ? gate.blank : code[i];
-        marks[i] = (int8_t)-((uint16_t)(value - gate.low) <= gate.span) ^ gate.flip;
+INLINE void curve(const Work *work, Size number, Shorts t[DEPTH]) {
+    const Atom *atom = work->map->atoms + number;
+    const Tile *source = work->sources + work->map->source[number];
+    if (atom->kind == WAVE) EACH(j, DEPTH) t[j] = source->part[j];
+    else EACH(j, DEPTH) t[j] = held(source->part[j], atom->low, atom->high);
+    const Shorts whole = every(atom->whole), part = every(atom->part), offset = every(atom->offset);
+    if (atom->part) EACH(j, DEPTH) t[j] = plus(plus(low_product(t[j], whole), high_product(t[j], part)), offset);
+    else EACH(j, DEPTH) t[j] = plus(low_product(t[j], whole), offset);
+    if (atom->kind == WAVE) EACH(j, DEPTH) {
+        const Shorts y = (Shorts)((Halves)times(t[j], minus(every(32760), short_abs(t[j]))) << 2);
+        t[j] = times(y, times(short_abs(y), every(7373)) + 25395);
+    } else if (atom->kind == SIGMOID) EACH(j, DEPTH) {
+        Shorts e = minus(every(ONE), short_abs(t[j]));
+        EACH(k, 2) e = times(e, e);
+        const Shorts tail = plus(e, times(e, minus(every(ONE), e)) >> 2) >> 1;
+        t[j] = tail ^ ((t[j] > 0) & ONE);
+    } else if (atom->kind == BUMP) EACH(j, DEPTH) {
+        t[j] = minus(every(ONE), times(t[j], t[j]));
+        EACH(k, 4) t[j] = times(t[j], t[j]);
     }
 }
 
-/* Fill `sources` and the gates' marks from `count` rows of the codes, whose covariates are `rows` apart. */
-KERNEL void read_tile(const Work *work, const int16_t *codes, Size rows, Size count) {
+KERNEL void read_columns(const Work *work, Codes codes, Size row, Size count) {
     const FeatureMap *map = work->map;
-    int16_t padded[TILE];
-    for (const Gate *gate = work->gates; gate < work->gates + work->gate_count; gate++)
-        mark(*gate, whole_tile(codes + gate->covariate * rows, count, padded), (int8_t *)(work->marks + gate->place));
     for (Size c = 0; c < map->columns; c++) {
-        if (!work->is_read[c]) continue;
-        const int16_t *code = whole_tile(codes + map->covariate[c] * rows, count, padded);
-        float *column = (float *)(work->sources + c);
-        const int16_t level = (int16_t)map->level[c];
-        if (map->level[c] == NUMBER)
-            for (int i = 0; i < TILE; i++) column[i] = code[i] & -(code[i] != BLANK);
-        else
-            for (int i = 0; i < TILE; i++) column[i] = INDICATOR & -(code[i] == level);
+        const Shorts *code = (const Shorts *)(codes.at + map->covariate[c] * codes.stride + row);
+        Tile *column = work->sources + c;
+        if (count < TILE) code = memcpy(memset(column, 0, sizeof *column), code, count * sizeof(int16_t));
+        else for (Size at = 0; at < DEPTH * WIDTH; at += 64) __builtin_prefetch((const char *)(code + DEPTH) + at, 0, 2);
+        if (map->level[c] == NUMBER) EACH(j, DEPTH) column->part[j] = code[j] & (code[j] != BLANK);
+        else EACH(j, DEPTH) column->part[j] = (code[j] == (int16_t)map->level[c]) & INDICATOR;
     }
-    for (Size d = 0, at = 0; d < map->directions; d++) {
-        Floats sum[DEPTH] = {0};
-        for (; at < work->ends[d]; at++) {
-            const Term term = work->terms[at];
-            EACH(j, DEPTH) sum[j] = add_exact_product(sum[j], all(term.weight), work->sources[term.column].part[j]);
-        }
-        EACH(j, DEPTH) work->sources[map->columns + d].part[j] = sum[j];
-    }
-    for (Size atom = 1; atom <= map->atoms; atom++)
-        if (work->stored[atom] >= 0) {
-            Floats t[DEPTH];
-            atom_values(work, atom, t);
-            EACH(j, DEPTH) work->sources[work->stored[atom]].part[j] = t[j];
+}
+
+KERNEL void mix_columns(const Work *work) {
+    enum { SOME = REGISTERS / 4 };
+    const FeatureMap *map = work->map;
+    const Size pairs = map->mixes / 2;
+    for (Size p = 0; p < pairs; p++) EACH(j, DEPTH) EACH(h, 2)
+        work->pairs[p].part[j][h] = (Ints)zipped(work->sources[2 * p].part[j], work->sources[2 * p + 1].part[j], h);
+    for (Size d = 0; d < map->directions; d++)
+        for (int first = 0; first < DEPTH; first += SOME) {
+            Ints sums[SOME][2];
+            EACH(j, SOME) EACH(h, 2) sums[j][h] = WEIGHT_UNIT / 2 + (Ints){0};
+            for (Size p = 0; p < pairs; p++) {
+                int32_t both;
+                memcpy(&both, map->weights + 2 * (d * pairs + p), sizeof both);
+                if (both) EACH(j, SOME) EACH(h, 2)
+                    sums[j][h] = add_pairs(sums[j][h], (Shorts)work->pairs[p].part[first + j][h], (Shorts)(both + (Ints){0}));
+            }
+            EACH(j, SOME) work->sources[map->columns + d].part[first + j] = unzipped(sums[j][0] >> 8, sums[j][1] >> 8);
         }
 }
 
-/* One feature's values in the tile that was read last. Features must be taken in order. */
-INLINE void write_feature(const Work *work, const Recipe *recipe, int8_t values[TILE]) {
-    Bytes bytes[DEPTH / 4];
-    Marks *marks = work->marks;
-    if (recipe->is_made) EACH(j, DEPTH / 4) bytes[j] = marks[recipe->base].part[j];
-    else {
-        const int32_t *atoms = recipe->atoms;
-        Floats product[DEPTH];
-        if (atoms[0] == 0) EACH(j, DEPTH) product[j] = all(1);
-        else if (work->stored[atoms[0]] < 0) atom_values(work, atoms[0], product);
-        else EACH(j, DEPTH) product[j] = work->sources[work->stored[atoms[0]]].part[j];
-        EACH(k, 2) if (atoms[k + 1]) EACH(j, DEPTH) product[j] *= work->sources[work->stored[atoms[k + 1]]].part[j];
-        EACH(j, DEPTH) product[j] *= recipe->gain;
-        EACH(j, DEPTH / 4) bytes[j] = rounded(product + 4 * j);
-        if (recipe->base) EACH(j, DEPTH / 4) marks[recipe->base].part[j] = bytes[j];
-    }
-    if (recipe->is_gated) EACH(j, DEPTH / 4) {
-        const Bytes sign = marks[recipe->sign].part[j];
-        EACH(k, 3) bytes[j] &= marks[recipe->masks[k]].part[j];
-        bytes[j] = (bytes[j] ^ sign) - sign;
-    }
-    EACH(j, DEPTH / 4) ((Bytes *)values)[j] = bytes[j];
+KERNEL void read_tile(const Work *work, Codes codes, Size row, Size count) {
+    read_columns(work, codes, row, count);
+    mix_columns(work);
+    for (Size a = 0; a < work->map->atom_count; a++)
+        if (work->place[a]) {
+            Shorts t[DEPTH];
+            Tile *stored = work->stored + work->place[a] - 1;
+            curve(work, a, t);
+            EACH(j, DEPTH) stored->part[j] = t[j];
+        }
 }
 
-KERNEL Status features(const FeatureMap *map, const int16_t *codes, Size rows, int8_t *block) {
+/* One feature's values in the tile that was read last. */
+INLINE void feature(const Work *work, Size f, Shorts values[DEPTH]) {
+    const FeatureMap *map = work->map;
+    const int32_t *factor = map->factors + 3 * f, *first = factor, *end = factor + 3;
+    EACH(j, DEPTH) values[j] = every(ONE);
+    for (; factor < end && *factor >= 0 && map->atoms[*factor].kind < ABOVE; factor++) {
+        Shorts t[DEPTH];
+        const int32_t place = work->place[*factor];
+        if (place) EACH(j, DEPTH) t[j] = work->stored[place - 1].part[j];
+        else curve(work, *factor, t);
+        if (factor == first) EACH(j, DEPTH) values[j] = t[j];
+        else EACH(j, DEPTH) values[j] = times(values[j], t[j]);
+    }
+    const int16_t gain = map->gain[f];
+    EACH(j, DEPTH) values[j] = times(values[j], every(gain));
+    if (gain != FULL_SCALE) EACH(j, DEPTH) values[j] = held(values[j], -FULL_SCALE, FULL_SCALE);
+    for (; factor < end && *factor >= 0; factor++) {
+        const Atom *gate = map->atoms + *factor;
+        const Tile *source = work->sources + map->source[*factor];
+        const Shorts cut = every(gate->low);
+        if (gate->kind == ABOVE) EACH(j, DEPTH) values[j] &= source->part[j] > cut;
+        else if (gate->kind == BELOW) EACH(j, DEPTH) values[j] &= source->part[j] < cut;
+        else EACH(j, DEPTH) {
+            const Shorts below = source->part[j] < cut;
+            values[j] = (values[j] ^ below) - below;
+        }
+    }
+}
+
+KERNEL Status features(const FeatureMap *map, Codes codes, int8_t *block) {
     Work work;
-    const Status status = prepare(&work, map, NULL, 0);
-    for (Size row = 0; status == DONE && row < rows; row += TILE) {
-        const Size count = least(TILE, rows - row);
-        read_tile(&work, codes + row, rows, count);
+    const Status status = start_work(&work, map) ? DONE : NO_MEMORY;
+    for (Size row = 0; status == DONE && row < codes.rows; row += TILE) {
+        const Size count = least(TILE, codes.rows - row);
+        read_tile(&work, codes, row, count);
         for (Size f = 0; f < map->features; f++) {
-            int8_t last[TILE], *values = block + f * rows + row;
-            write_feature(&work, work.recipes + f, count == TILE ? values : last);
-            if (count < TILE) memcpy(values, last, count);
+            Shorts values[DEPTH];
+            int8_t last[TILE], *bytes = block + f * codes.rows + row;
+            feature(&work, f, values);
+            EACH(j, DEPTH / 2) ((Bytes *)(count == TILE ? bytes : last))[j] = narrowed(values[2 * j], values[2 * j + 1]);
+            if (count < TILE) memcpy(bytes, last, count);
         }
     }
-    release(&work);
+    end_work(&work);
     return status;
 }
 
-KERNEL Status predict_codes(const FeatureMap *map, const int16_t *codes, Size rows, const int16_t *coefficients,
-                            Size models, int64_t *total) {
+/* Add a batch's terms to the sums of so many models, at most four. `paired` is (pairs, every model). */
+INLINE void predict_batch(const Tile *batch, Size pairs, const int32_t *paired, Size stride, const int models, Wide *sums) {
+    const int some = REGISTERS / (models > 2 ? 16 : 8);
+    for (int first = 0; first < DEPTH; first += some) {
+        Ints part[4][4][2];
+        EACH(m, models) EACH(j, some) EACH(h, 2) part[m][j][h] = sums[m].part[first + j][h];
+        for (Size p = 0; p < pairs; p++) EACH(j, some) EACH(h, 2) {
+            const Shorts both = zipped(batch[2 * p].part[first + j], batch[2 * p + 1].part[first + j], h);
+            EACH(m, models) part[m][j][h] = add_pairs(part[m][j][h], both, (Shorts)(paired[p * stride + m] + (Ints){0}));
+        }
+        EACH(m, models) EACH(j, some) EACH(h, 2) sums[m].part[first + j][h] = part[m][j][h];
+    }
+}
+
+KERNEL void predict_models(const Tile *batch, Size pairs, const int32_t *paired, Size models, Wide *sums) {
+    for (Size m = 0; m < models; m += 4) EACH(more, 4) if (least(models - m, 4) == more + 1)
+        predict_batch(batch, pairs, paired + m, models, more + 1, sums + m);
+}
+
+/* Move one model's sums into its row of the totals. */
+INLINE void flush_wide(Wide *sums, Size count, int64_t *total) {
+    int32_t ordered[TILE];
+    EACH(j, DEPTH) EACH(h, 2) EACH(i, LANES / 4)
+        *(Four *)(ordered + j * SHORTS + 8 * i + 4 * h) = ((const Four *)&sums->part[j][h])[i];
+    for (Size i = 0; i < count; i++) total[i] += ordered[i];
+    memset(sums, 0, sizeof *sums);
+}
+
+KERNEL Status predict_codes(const FeatureMap *map, Codes codes, const int16_t *coefficients, Size models, int64_t *total) {
     Work work;
-    const int ready = prepare(&work, map, coefficients, models) == DONE;
-    Strip *strips = ready ? strips_of(coefficients, map->features, models, work.wanted, work.count) : NULL;
-    int32_t *sums = zeros(models * TILE * sizeof *sums);
-    const Status status = strips && sums ? DONE : NO_MEMORY;
-    for (Size row = 0; status == DONE && row < rows; row += TILE) {
-        const Size count = least(TILE, rows - row);
-        read_tile(&work, codes + row, rows, count);
-        for (Size at = 0; at < work.count; at += BATCH) {
-            _Alignas(64) int8_t batch[BATCH * TILE];
-            const Size some = least(BATCH, work.count - at);
-            for (Size f = 0; f < some; f++) write_feature(&work, work.recipes + at + f, batch + f * TILE);
-            predict_strips(batch, some, TILE, strips + at / (2 * PAIRS) * models, models, sums);
-            if ((at + some) % SAFE_TERMS == 0 || at + some == work.count) flush(sums, count, models, total + row, rows);
+    int16_t *paired = zeros(round_up(map->features, 2) * models * sizeof *paired);
+    Wide *sums = zeros(models * sizeof *sums);
+    _Alignas(64) Tile batch[BATCH] = {0};
+    const Status status = start_work(&work, map) && paired && sums ? DONE : NO_MEMORY;
+    for (Size m = 0; status == DONE && m < models; m++)
+        for (Size f = 0; f < map->features; f++) paired[2 * (f / 2 * models + m) + f % 2] = coefficients[m * map->features + f];
+    for (Size row = 0; status == DONE && row < codes.rows; row += TILE) {
+        const Size count = least(TILE, codes.rows - row);
+        read_tile(&work, codes, row, count);
+        for (Size at = 0; at < map->features; at += BATCH) {
+            const Size some = least(BATCH, map->features - at);
+            for (Size f = 0; f < some; f++) {
+                Shorts values[DEPTH];
+                feature(&work, at + f, values);
+                EACH(j, DEPTH) batch[f].part[j] = values[j];
+            }
+            predict_models(batch, (some + 1) / 2, (const int32_t *)paired + at / 2 * models, models, sums);
+            if ((at + some) % (2 * SAFE_TERMS) == 0 || at + some == map->features)
+                for (Size m = 0; m < models; m++) flush_wide(sums + m, count, total + m * codes.rows + row);
         }
     }
-    release(&work), free(strips), free(sums);
+    end_work(&work), free(paired), free(sums);
+    return status;
+}
+
+KERNEL Status accumulate_codes(const FeatureMap *map, Codes codes, const int16_t *residuals, Size models, int64_t *total) {
+    Work work;
+    Ints *sums = zeros(map->features * models * sizeof *sums);
+    Tile *tiles = scratch(models * sizeof *tiles);
+    const Status status = start_work(&work, map) && sums && tiles ? DONE : NO_MEMORY;
+    for (Size row = 0; status == DONE && row < codes.rows; row += TILE) {
+        const Size count = least(TILE, codes.rows - row);
+        read_tile(&work, codes, row, count);
+        if (count < TILE) memset(tiles, 0, models * sizeof *tiles);
+        for (Size m = 0; m < models; m++) memcpy(tiles + m, residuals + m * codes.rows + row, count * sizeof *residuals);
+        for (Size f = 0; f < map->features; f++) {
+            Shorts values[DEPTH];
+            feature(&work, f, values);
+            for (Size m = 0; m < models; m++) {
+                Ints chains[2] = {sums[f * models + m]};
+                EACH(j, DEPTH) chains[j % 2] = add_pairs(chains[j % 2], values[j], tiles[m].part[j]);
+                sums[f * models + m] = chains[0] + chains[1];
+            }
+        }
+        if ((row / TILE + 1) % SAFE_TILES && row + count < codes.rows) continue;
+        for (Size f = 0; f < map->features; f++)
+            for (Size m = 0; m < models; m++) {
+                const int32_t *lanes = (const int32_t *)(sums + f * models + m);
+                int64_t sum = 0;
+                for (int i = 0; i < LANES; i++) sum += lanes[i];
+                total[m * map->features + f] += sum, sums[f * models + m] = (Ints){0};
+            }
+    }
+    end_work(&work), free(sums), free(tiles);
     return status;
 }

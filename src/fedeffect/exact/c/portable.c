@@ -1,4 +1,4 @@
-/* The kernels for any little-endian processor, in the compiler's own 16-byte vectors. Three operations that
+/* The kernels for any little-endian processor, in the compiler's own 16-byte vectors. Operations that
  * compilers do badly use the instructions that every x86-64 or 64-bit Arm processor has. */
 #if defined(__x86_64__) && !defined(PLAIN_C)
 #define SSE2
@@ -17,28 +17,57 @@
 INLINE Floats either(Ints first, Floats a, Floats b) { return (Floats)((first & (Ints)a) | (~first & (Ints)b)); }
 INLINE Floats lesser(Floats a, Floats b) { return either(a < b, a, b); }
 INLINE Floats greater(Floats a, Floats b) { return either(a > b, a, b); }
-INLINE Floats add_exact_product(Floats sum, Floats a, Floats b) { return sum + a * b; }
 
-/* A float of 2**23 or more is a whole number, so adding that much rounds to even. */
-INLINE Floats fraction(Floats t) {
-    Floats large = (Floats)(((Ints)t & INT32_MIN) | (Ints)all(0x1p23f));
-    return (Floats)((magnitude(t) < 0x1p23f) & (Ints)(t - ((t + large) - large)));
+#define BY_LANE(name, value)                                                                                  \
+    INLINE Shorts name(Shorts a, Shorts b) {                                                                  \
+        EACH(i, 8) a[i] = (int16_t)(value);                                                                   \
+        return a;                                                                                             \
+    }
+
+#if defined(SSE2)
+INLINE Shorts short_min(Shorts a, Shorts b) { return (Shorts)_mm_min_epi16((__m128i)a, (__m128i)b); }
+INLINE Shorts short_max(Shorts a, Shorts b) { return (Shorts)_mm_max_epi16((__m128i)a, (__m128i)b); }
+INLINE Shorts high_product(Shorts a, Shorts b) { return (Shorts)_mm_mulhi_epi16((__m128i)a, (__m128i)b); }
+INLINE Shorts unzipped(Ints first, Ints second) { return (Shorts)_mm_packs_epi32((__m128i)first, (__m128i)second); }
+INLINE Bytes narrowed(Shorts a, Shorts b) { return (Bytes)_mm_packs_epi16((__m128i)a, (__m128i)b); }
+#elif defined(NEON)
+INLINE Shorts short_min(Shorts a, Shorts b) { return vminq_s16(a, b); }
+INLINE Shorts short_max(Shorts a, Shorts b) { return vmaxq_s16(a, b); }
+INLINE Shorts high_product(Shorts a, Shorts b) {
+    return vshrn_high_n_s32(vshrn_n_s32(vmull_s16(vget_low_s16(a), vget_low_s16(b)), 16), vmull_high_s16(a, b), 16);
+}
+INLINE Shorts unzipped(Ints first, Ints second) { return vqmovn_high_s32(vqmovn_s32(first), second); }
+INLINE Bytes narrowed(Shorts a, Shorts b) { return vmovn_high_s16(vmovn_s16(a), b); }
+#else
+BY_LANE(short_min, a[i] < b[i] ? a[i] : b[i])
+BY_LANE(short_max, a[i] > b[i] ? a[i] : b[i])
+BY_LANE(high_product, a[i] * b[i] >> 16)
+
+INLINE Shorts unzipped(Ints first, Ints second) {
+    Shorts both = {0};
+    EACH(i, 8) {
+        const int32_t sum = i < 4 ? first[i % 4] : second[i % 4];
+        both[i] = (int16_t)(sum < INT16_MIN ? INT16_MIN : sum > INT16_MAX ? INT16_MAX : sum);
+    }
+    return both;
 }
 
-INLINE Bytes rounded(const Floats v[4]) {
-#if defined(SSE2)
-    __m128i half[2], least = _mm_set1_epi16(-FULL_SCALE);
-    EACH(h, 2) half[h] = _mm_packs_epi32(_mm_cvtps_epi32(v[2 * h]), _mm_cvtps_epi32(v[2 * h + 1]));
-    return (Bytes)_mm_packs_epi16(_mm_max_epi16(half[0], least), _mm_max_epi16(half[1], least));
-#elif defined(NEON)
-    int16x8_t half[2];
-    EACH(h, 2) half[h] = vqmovn_high_s32(vqmovn_s32(vcvtnq_s32_f32(v[2 * h])), vcvtnq_s32_f32(v[2 * h + 1]));
-    return vmaxq_s8(vqmovn_high_s16(vqmovn_s16(half[0]), half[1]), vdupq_n_s8(-FULL_SCALE));
-#else
-    Bytes bytes;
-    EACH(i, WIDTH) bytes[i] = (int8_t)rintf(fminf(fmaxf(v[i / LANES][i % LANES], -FULL_SCALE), FULL_SCALE));
-    return bytes;
+INLINE Bytes narrowed(Shorts a, Shorts b) {
+    Bytes both = {0};
+    EACH(i, 8) both[i] = (int8_t)a[i], both[8 + i] = (int8_t)b[i];
+    return both;
+}
 #endif
+
+INLINE Shorts short_abs(Shorts a) { return short_max(a, (Shorts)-(Halves)a); }
+
+INLINE Shorts times(Shorts a, Shorts b) {
+    return (Shorts)(((Halves)high_product(a, b) << 1) + ((((Halves)a * (Halves)b >> 14) + 1) >> 1));
+}
+
+INLINE Shorts zipped(Shorts a, Shorts b, int half) {
+    return half ? (Shorts){a[4], b[4], a[5], b[5], a[6], b[6], a[7], b[7]}
+                : (Shorts){a[0], b[0], a[1], b[1], a[2], b[2], a[3], b[3]};
 }
 
 INLINE Ints add_pairs(Ints sum, Shorts a, Shorts b) {

@@ -1,9 +1,12 @@
 /* Vectors of WIDTH bytes. A path defines these few operations on them, and then includes table.h:
  *
  *   lesser, greater     lane by lane
- *   fraction            t - rint(t)
- *   add_exact_product   sum + a b, where nothing rounds, so that it may be fused
- *   rounded             four vectors of floats as one of bytes: to even, and within FULL_SCALE
+ *   short_min, short_max, short_abs
+ *   high_product        (a b) >> 16, lane by lane
+ *   times               (a b + 2**14) >> 15, wrapping round
+ *   zipped              a's and b's shorts in turn, from the first or the second half of every eight
+ *   unzipped            undoes that order for two vectors of 32-bit sums, held within 16 bits
+ *   narrowed            two vectors of small shorts as one of bytes
  *   add_pairs           adds to each 32-bit lane the products of its two 16-bit halves
  *   add_quads           likewise for its four bytes, the first operand's being unsigned (optional)
  *   shuffle_window      copies 16 bytes in the given order (optional)
