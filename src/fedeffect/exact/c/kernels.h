@@ -5,22 +5,30 @@
 typedef ptrdiff_t Size;
 
 enum { BINS = 4096, CODE_LIMIT = 2047, BLANK = -32768 };
-enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127 };
-enum { LINE, RAMP, WAVE, SIGMOID, BUMP, SHAPES };
+enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127, ONE = 32767 };
+enum { LINE, RAMP, WAVE, SIGMOID, BUMP, ABOVE, BELOW, SIGN };
 enum { LAYER_ROWS = 64, LAYER_LANES = 16 };
 
 typedef enum { DONE, NO_MEMORY, OUT_OF_RANGE } Status;
 
 typedef struct {
-    Size columns, mixes, directions, atoms, features; /* `atoms` leaves out the constant */
-    const int32_t *covariate, *level, *mixed;
+    int16_t kind, low, high, whole, part, offset;
+} Atom;
+
+typedef struct {
+    Size columns, mixes, directions, atom_count, features;
+    const int32_t *covariate, *level;
     const int16_t *weights;
-    const int32_t *source;
-    const uint8_t *shape;
-    const float *start, *slope;
-    const int32_t *factors;
-    const float *gain;
+    const Atom *atoms;
+    const int32_t *source, *factors;
+    const int16_t *gain;
 } FeatureMap;
+
+/* A range of rows, whose covariates are `stride` apart. */
+typedef struct {
+    const int16_t *at;
+    Size stride, rows;
+} Codes;
 
 /* A matrix in any layout: entry (i, k) is at[i * down + k * across]. */
 typedef struct {
@@ -46,9 +54,9 @@ typedef struct {
 } Program;
 
 typedef struct {
-    Status (*features)(const FeatureMap *, const int16_t *codes, Size rows, int8_t *block);
-    Status (*predict_codes)(const FeatureMap *, const int16_t *codes, Size rows, const int16_t *coefficients,
-                            Size models, int64_t *total);
+    Status (*features)(const FeatureMap *, Codes, int8_t *block);
+    Status (*predict_codes)(const FeatureMap *, Codes, const int16_t *coefficients, Size models, int64_t *total);
+    Status (*accumulate_codes)(const FeatureMap *, Codes, const int16_t *residuals, Size models, int64_t *total);
     Status (*predict)(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
                       int64_t *total);
     Status (*accumulate)(const int8_t *block, Size features, Size rows, const int16_t *residuals, Size models,

@@ -6,7 +6,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 7, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 8, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -79,25 +79,36 @@ static int all_below(const int32_t *indices, Size count, Size limit) {
     return sound;
 }
 
-#define MAP_AND_CODES "ic ic ix hdx ia Ba fa fa if3 ff hvr "
+#define MAP_AND_CODES "ic ic hdx ha6 ia if3 hf hvr~ "
 
-static int read_map(Call *call, FeatureMap *map) {
+static int read_map(Call *call, FeatureMap *map, Codes *codes) {
     *map = (FeatureMap){SIZE('c'), SIZE('x'), SIZE('d'), SIZE('a'), SIZE('f'), ARRAY(0), ARRAY(1), ARRAY(2),
-                        ARRAY(3),  ARRAY(4),  ARRAY(5),  ARRAY(6),  ARRAY(7),  ARRAY(8), ARRAY(9)};
-    return all_below(map->covariate, map->columns, SIZE('v')) && all_below(map->mixed, map->mixes, map->columns) &&
-           all_below(map->source, map->atoms, map->columns + map->directions) &&
-           all_below(map->factors, 3 * map->features, map->atoms + 1);
+                        ARRAY(3),  ARRAY(4),  ARRAY(5),  ARRAY(6)};
+    *codes = (Codes){ARRAY(7), call->array[7].strides[0] / 2, SIZE('r')};
+    int sound = map->mixes % 2 == 0 && map->mixes <= map->columns;
+    for (Size i = 0; i < 3 * map->features; i++) sound &= (map->factors[i] >= -1) & (map->factors[i] < SIZE('a'));
+    return sound && (SIZE('r') < 2 || call->array[7].strides[1] == 2) && all_below(map->covariate, map->columns, SIZE('v')) &&
+           all_below(map->source, SIZE('a'), map->columns + map->directions);
 }
 
 FUNCTION(features, MAP_AND_CODES "bfr!") {
     FeatureMap map;
-    return read_map(call, &map) ? kernels->features(&map, ARRAY(10), SIZE('r'), ARRAY(11)) : OUT_OF_RANGE;
+    Codes codes;
+    return read_map(call, &map, &codes) ? kernels->features(&map, codes, ARRAY(8)) : OUT_OF_RANGE;
 }
 
 FUNCTION(predict_codes, MAP_AND_CODES "hmf qmr!") {
     FeatureMap map;
-    if (!read_map(call, &map)) return OUT_OF_RANGE;
-    return kernels->predict_codes(&map, ARRAY(10), SIZE('r'), ARRAY(11), SIZE('m'), ARRAY(12));
+    Codes codes;
+    if (!read_map(call, &map, &codes)) return OUT_OF_RANGE;
+    return kernels->predict_codes(&map, codes, ARRAY(8), SIZE('m'), ARRAY(9));
+}
+
+FUNCTION(accumulate_codes, MAP_AND_CODES "hmr qmf!") {
+    FeatureMap map;
+    Codes codes;
+    if (!read_map(call, &map, &codes)) return OUT_OF_RANGE;
+    return kernels->accumulate_codes(&map, codes, ARRAY(8), SIZE('m'), ARRAY(9));
 }
 
 FUNCTION(predict, "bfr hmf qmr!") {
@@ -297,7 +308,7 @@ static PyMethodDef methods[] = {
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
     METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logistic_errors),
-    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(run_program), {NULL},
+    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(run_program), {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -2,8 +2,6 @@
 #include "sums.h"
 
 #include "curvature.h"
-#include "recipes.h"
-
 #include "feature_map.h"
 #include "layers.h"
 #include "linalg.h"
@@ -13,7 +11,7 @@
 #include "whole.h"
 
 const Kernels KERNELS = {
-    features, predict_codes, predict, accumulate, curvature, weigh, histogram,
+    features, predict_codes, accumulate_codes, predict, accumulate, curvature, weigh, histogram,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logistic_errors, encode,
     take, look_up, choose, rounded_sums, short_product, short_gram,
     layer_forward, layer_backward, layer_products, run_program,
