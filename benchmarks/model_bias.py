@@ -3,7 +3,7 @@
     python benchmarks/model_bias.py [--seed 0] WORLD...
 
 Eight hospitals of a world go through the rounds before Score, and four of them then fit and predict. The bias
-is in the standard errors of a study of 60M rows, before any probe removes some. Any release's Python can run it.
+is in the standard errors of a study of 60M rows, before any allowance. Any release's Python can run it.
 """
 
 import tempfile

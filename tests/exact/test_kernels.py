@@ -10,10 +10,9 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from fedeffect.estimation.score.fixed import product_totals
+from fedeffect.exact import feature_map, linalg, lines, maths, native
 from fedeffect.exact import features as exact
-from fedeffect.exact import linalg, lines, maths, native
 from fedeffect.exact import whole as products
-from fedeffect.exact import feature_map
 from fedeffect.exact.feature_map import FeatureMap, Gate, atom
 from fedeffect.exact.features import BINS, NUMBER, Shape
 from fedeffect.exact.logistic import logistic_errors

@@ -1,7 +1,7 @@
 """Integer features of coded rows. The NumPy code is the definition, and the compiled kernels are its twins.
 
 All the arithmetic is in 16 bits, which a processor does on twice as many rows at once as single precision. A
-fraction is held in units of 2**-15. Sums and low products wrap round, so any map gives the same bits everywhere.
+fraction is in units of 2**-15. Sums and low products wrap round, so every map has the same bits anywhere.
 """
 
 from collections.abc import Callable, Iterator

@@ -1,4 +1,4 @@
-"""Blocks of integer features, which `feature_map.py` makes, and the exact sums that a regression takes of them.
+"""Blocks of the features that `feature_map.py` makes, and the exact sums that a regression takes of them.
 
 The NumPy code is the definition, and the compiled kernels are its twins. Each routine works on one block
 of rows, held feature by feature, so that a block is (features, rows).
