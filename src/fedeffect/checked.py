@@ -74,20 +74,24 @@ class Checksums:
                     return found
         raise Damaged(path)
 
-    def read(self, path: Path, offset: int, length: int) -> Bytes:
-        """Bytes of the file that these are the checksums of."""
+    def read(self, path: Path, offset: int, length: int, into: Bytes | None = None) -> Bytes:
+        """Bytes of the file that these are the checksums of. Whole blocks go `into` an array with no copy."""
         if length <= 0:
             return np.empty(0, np.uint8)
         first, last = offset // BLOCK_BYTES, -(-(offset + length) // BLOCK_BYTES)
         start = first * BLOCK_BYTES
         if offset + length > self.size:
             raise ValueError(f"{path} has only {self.size} bytes")
-        blocks = np.empty(min(last * BLOCK_BYTES, self.size) - start, np.uint8)
+        size = min(last * BLOCK_BYTES, self.size) - start
+        blocks = into if into is not None and size == length else np.empty(size, np.uint8)
         with _opened(path) as file:
             is_whole = os.preadv(file, [blocks.data], start) == len(blocks)
         if not is_whole or _sums(blocks.data) != self.blocks[first * _SUM_BYTES : last * _SUM_BYTES]:
             raise Damaged(path)
-        return blocks[offset - start : offset - start + length]
+        wanted = blocks[offset - start : offset - start + length]
+        if into is not None and into is not blocks:
+            into[:] = wanted
+        return wanted
 
     def _footer(self, path: Path) -> bytes:
         """It depends on the file's name, so that one sound file cannot pass for another."""

@@ -1,13 +1,14 @@
 """Passes over a site's rows, on the site's threads and in bounded memory."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 from fedeffect.estimation.protocol import Workspace
 
 Result = TypeVar("Result")
+Item = TypeVar("Item")
 Span = tuple[int, int]
 
 BLOCK_ROWS = 32_768
@@ -37,3 +38,8 @@ def each_block(
                 yield running.popleft().result()
         while running:
             yield running.popleft().result()
+
+
+def each(work: Callable[[Item], Result], items: Sequence[Item], workspace: Workspace) -> Iterator[Result]:
+    """Likewise for any items, such as columns."""
+    return each_block(lambda at, _: work(items[at]), ((at, at) for at in range(len(items))), workspace)

@@ -1,7 +1,5 @@
 """The part of a table that one study may read."""
 
-from collections.abc import Iterable
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,7 +10,7 @@ from fedeffect.study.check import check_at_site
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
-from fedeffect.study.table import Flagged, Values, fold
+from fedeffect.study.table import Values, fold
 
 
 class Permitted:
@@ -38,5 +36,5 @@ class Permitted:
             raise ColumnMismatch("The request reads a column that its question does not name.")
         return self._snapshot.read(column, start, stop)
 
-    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
-        return self._snapshot.flags((name for name in columns if name in self.kinds), start, rows)
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        return self._snapshot.flag(column, start, stop) if fold(column) in self.kinds else None

@@ -43,6 +43,8 @@ _OUTBOX_SHARE = 10
 _ROOM_EVERY_S = 2.0
 """Measuring the working files takes as long as a short round, and few can be written in this time."""
 
+_REGISTRATION = "registration"  # stands for a study's id
+
 
 class Held(Exception):
     """The study waits for the hospital's approval."""
@@ -74,7 +76,12 @@ class Responder:
         if key not in self._offers:
             offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
             columns = tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())
-            profile = standing_profile(table, allowed, min_cell)
+            lent = self._workspaces.lend(_REGISTRATION, table.version, policy.resources, lambda: True)
+            workspace = Workspace(lent.folder, lent.threads, common=lent.common)
+            try:
+                profile = standing_profile(table, allowed, min_cell, workspace)
+            except OSError:  # the common files only save time, and a full disk must not keep a site out
+                profile = standing_profile(table, allowed, min_cell, Workspace(workspace.folder))
             self._offers = {key: api.Registration(rows=table.rows, columns=columns, profile=profile)}
             give_back()  # a new table has been read
         return replace(self._offers[key], extract_date=table.extract_date.isoformat())

@@ -1,6 +1,6 @@
 """A table held in memory, for simulations and tests."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,7 +12,7 @@ from fedeffect.exact.random import Keys
 from fedeffect.study.dates import Temporal, as_numbers, kind_of
 from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes
 from fedeffect.study.model import IDENTIFIER
-from fedeffect.study.table import Flagged, Kind, Labels, Values, fold, to_precision
+from fedeffect.study.table import Kind, Labels, Values, fold, to_precision
 
 
 @dataclass(frozen=True, eq=False)
@@ -53,10 +53,9 @@ class MemoryTable:
     def read(self, column: str, start: int, stop: int) -> Values:
         return _widened(self.columns[fold(column)][start:stop])
 
-    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
-        for name in columns:
-            if isinstance(values := self.columns.get(name), np.ndarray) and values.dtype == bool:
-                yield name, values[start:][rows]
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        values = self.columns[fold(column)]
+        return values[start:stop] if isinstance(values, np.ndarray) and values.dtype == bool else None
 
 
 def _widened(values: NDArray[Any] | Labels) -> Values:

@@ -40,8 +40,6 @@ class Labels:
 Values = NDArray[np.float64] | Labels
 """Numbers are finite, or NaN for a blank."""
 
-Flagged = Iterable[tuple[str, NDArray[np.bool_]]]
-
 
 def is_blank(values: Values) -> NDArray[np.bool_]:
     return values.codes < 0 if isinstance(values, Labels) else np.isnan(values)
@@ -87,11 +85,8 @@ class Table(Protocol):
     def read(self, column: str, start: int, stop: int) -> Values:
         """Safe to call from several threads. The name is folded first; `stop` may be past the end."""
 
-    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
-        """A short cut past `read`, for those columns that the table keeps as bits, which may be none.
-
-        Gives each with its values at `rows`, which rise and count from `start`.
-        """
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        """A short cut past `read` for a column that the table keeps as bits, and None for any other."""
 
 
 def spans(table: Table, block_rows: int = BLOCK_ROWS) -> Iterator[tuple[int, int]]:

@@ -1,5 +1,7 @@
 """A standing profile bounds any cohort from above, and closely where the condition reads one column."""
 
+from pathlib import Path
+
 import msgspec
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from fedeffect.estimation.cohort.bound import most_rows
 from fedeffect.estimation.cohort.selection import select
 from fedeffect.estimation.cohort.standing import ColumnProfile, standing_profile
+from fedeffect.estimation.protocol import Workspace
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import study
@@ -39,7 +42,7 @@ def hospital(rows, seed=0):
 
 
 def registered(table):
-    sent = msgspec.json.encode(standing_profile(table, table.kinds, 11))
+    sent = msgspec.json.encode(standing_profile(table, table.kinds, 11, Workspace(Path())))
     return msgspec.json.decode(sent, type=dict[str, ColumnProfile])
 
 

@@ -5,21 +5,25 @@ import pytest
 
 from fedeffect import estimation
 from fedeffect.estimation import blocks
-from fedeffect.estimation.cohort import common, distinct, packing
+from fedeffect.estimation.cohort import columns, common, distinct, masks, membership, packing
+from fedeffect.estimation.cohort.selection import first_rows, select
+from fedeffect.estimation.cohort.standing import standing_profile
 from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.exact.rows import unpack
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 
 ROWS = 2503
 COVARIATES = ("age", "lab", "score", "ward", "smoker", "sex", "absent")
+LISTED = tuple(name for name in COVARIATES if name != "score")
 
 
-def hospital(seed, units=1.0):
+def hospital(seed, units=1.0, patients=2000):
     """Patients with several rows, so that chunks do not start on whole bytes of bits."""
     rng = np.random.default_rng(seed)
     age = np.sort(rng.integers(10, 95, ROWS)).astype(float)
     columns = {
-        "patient_id": rng.integers(0, 2000, ROWS),
+        "patient_id": rng.integers(0, patients, ROWS),
         "age": age,
         "lab": np.where(rng.random(ROWS) < 0.1, np.nan, units * np.round(rng.normal(9, 1, ROWS), 1)),
         "score": rng.normal(size=ROWS),
@@ -33,8 +37,8 @@ def hospital(seed, units=1.0):
     return MemoryTable.of(columns | ({} if units != 1 else {"absent": rng.integers(9, size=ROWS)}))
 
 
-def question(cohort, outcome, outcome_type):
-    parts = {"covariates": COVARIATES, "modifiers": ("age", "lab", "sex"), "subgroups": {"old": "age > 60"}}
+def question(cohort, outcome, outcome_type, covariates=COVARIATES):
+    parts = {"covariates": covariates, "modifiers": ("age", "lab", "sex"), "subgroups": {"old": "age > 60"}}
     return Question(treatment="drug", outcome=outcome, outcome_type=outcome_type, cohort=cohort, **parts)
 
 
@@ -44,7 +48,8 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
     studies = [
         ("age >= 18", "died", "binary"),
         ("age > 40", "days", "continuous"),
-        ("age >= 18", "died", "binary"),
+        ("age >= 18", "died", "binary", LISTED),
+        ("age > 80", "died", "binary", LISTED),
     ]
     for number, study in enumerate(studies):
         step = estimation.first_step(question(*study))
@@ -58,6 +63,8 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
                 patch.setattr(common, "LEAST_ROWS", 0)
                 patch.setattr(common, "_ROWS", 1000)
                 patch.setattr(distinct, "MOST_VALUES", 512)
+                patch.setattr(masks, "_ROWS", 640)
+                patch.setattr(columns, "_ROWS", 256)
                 patch.setattr(packing, "FIT_ROWS", 500)
                 patch.setattr(blocks, "BLOCK_ROWS", 101)
                 workspace = Workspace(folder / "reusing", threads, common=shared)
@@ -67,5 +74,28 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
                 break
             step = estimation.next_step(step, {site: afresh[site] for site in step.asked or tables})
     kinds = [path.name.partition("-")[0] for path in shared.iterdir()]
-    assert {"flag", "condition"} < set(kinds)
-    assert (kinds.count("values"), kinds.count("places")) == (4, 3), "`score` has too many values to list"
+    assert {"bits", "lots"} < set(kinds)
+    assert kinds.count("values") == kinds.count("places") + 1, "`score` has too many values to list"
+
+
+def test_the_standing_profile_is_the_same_from_the_common_files(tmp_path, monkeypatch):
+    table = hospital(0)
+    afresh = standing_profile(table, table.kinds, 11, Workspace(tmp_path))
+    monkeypatch.setattr(common, "LEAST_ROWS", 0)
+    assert standing_profile(table, table.kinds, 11, Workspace(tmp_path, 2, common=tmp_path)) == afresh
+    assert any(tmp_path.glob("places-*"))
+
+
+@pytest.mark.parametrize("cohort", [None, "age > 80", "lab > 9"])
+@pytest.mark.parametrize("patients", [9, 2000])
+def test_patients_are_counted_from_bits_as_from_their_keys(cohort, patients, monkeypatch):
+    monkeypatch.setattr(membership, "_CENSUS_ROWS", 128)
+    table, asked = hospital(0, patients=patients), question(cohort, "died", "binary")
+    rows, keys = select(asked, table, 0, ROWS), table.keys(0, ROWS)
+    members, expected = membership.Membership(asked, table), np.zeros(ROWS, bool)
+    expected[rows.kept] = first_rows(keys[rows.kept])
+    for start in range(0, ROWS - 100, 64):
+        first = members.read(start, start + 100)[1](lambda rows: rows.kept)
+        np.testing.assert_array_equal(unpack(first, 0, 100), expected[start : start + 100])
+    assert members.census().eligible_patients == len(set(keys[rows.kept]))
+    assert members.census().lost_patients[0] == len(set(keys[~rows.passed[0]]))

@@ -9,8 +9,8 @@ import pytest
 
 from fedeffect.checked import Damaged
 from fedeffect.estimation.cohort.encoding import Category
-from fedeffect.estimation.cohort.flags import Flags
-from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.cohort.packing import flag_masks
+from fedeffect.exact.rows import unpack
 from fedeffect.site.database import Database
 from fedeffect.site.pins import Pins, token
 from fedeffect.site.tables import ordering, permutation, readers, spill
@@ -124,8 +124,7 @@ def test_stored_flags_are_encoded_as_if_they_had_been_read(tmp_path, levels):
     columns |= {"gaps": random.choice([0, 1, np.nan], 500), "word": random.choice(["yes", "no"], 500)}
     table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
     wanted = [Category(name, levels, len(levels) == 1, False, 1) for name in [*reversed(columns), "flag 3"]]
-    kept = np.flatnonzero(random.random(300) < 0.7)
-    assert [name for name, _ in table.flags(["word", "flag 9", "gaps"], 0, kept)] == ["flag 9"]
-    flags = Flags(wanted, table, Workspace(tmp_path, threads=1, checkpoint=lambda: None))
-    expected = [column.encode(table.read(column.name, 13, 313))[kept] for column in wanted]
-    np.testing.assert_array_equal(flags.packed(13, 313, kept), np.packbits(expected, axis=1))
+    assert [table.flag(name, 0, 9) is None for name in ("word", "flag 9", "gaps")] == [True, False, True]
+    for column in wanted:
+        expected = column.encode(table.read(column.name, 64, 313))
+        np.testing.assert_array_equal(unpack(flag_masks(column, table).read(64, 313)[0], 0, 249), expected)

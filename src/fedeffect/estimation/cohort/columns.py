@@ -1,65 +1,74 @@
 """The codes of a study's numbers and categories, for any rows of the table."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
-from fedeffect.estimation.cohort import distinct
-from fedeffect.estimation.cohort.common import Common
-from fedeffect.estimation.cohort.encoder import Encoder
-from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
+from fedeffect.estimation.cohort.distinct import Distinct, Places
+from fedeffect.estimation.cohort.encoding import Codes
 from fedeffect.estimation.protocol import Workspace
-from fedeffect.exact.features import take
-from fedeffect.exact.rows import look_up
-from fedeffect.study.table import Table
+from fedeffect.exact.rows import Bytes, decode
+from fedeffect.study.table import Table, Values
 
-_AT_ONCE = 12  # columns whose rows are chosen together
+Coder = tuple[str, Callable[[Values], Codes]]
+"""A column of the table, and what turns its values into codes."""
 
-
-def prepare_numbers(encoding: Encoding, table: Table, workspace: Workspace) -> None:
-    """Listing a column's values costs more than encoding it once, so it waits for a second study."""
-    if not (common := Common.of(table, workspace)):
-        return
-    if (used := common.folder / "used").exists():
-        names = [column.name for column in encoding.described if isinstance(column, Number)]
-        spans = [(at, at) for at in range(len(names))]
-        list(blocks.each_block(lambda at, _: distinct.prepare(names[at], table, common), spans, workspace))
-    used.touch()
+_ROWS, _BYTES = 1 << 17, 1 << 23  # the most places that are held at once
 
 
 class Columns:
-    def __init__(self, encoder: Encoder, table: Table, workspace: Workspace) -> None:
-        self._encoder, self._table, self._described = encoder, table, encoder.encoding.described
-        self._listed: dict[int, tuple[distinct.Distinct, Codes]] = {}
-        common = Common.of(table, workspace)
-        for index, column in enumerate(self._described):
-            if (
-                isinstance(column, Number)
-                and common
-                and (listed := distinct.Distinct.of(column.name, common))
-            ):
-                codes = np.zeros(distinct.MOST_VALUES, np.int16)
-                codes[: len(listed.values)] = encoder.encode(index, listed.values)
-                self._listed[index] = listed, codes
+    def __init__(self, coders: Sequence[Coder], table: Table, workspace: Workspace) -> None:
+        self._coders, self._table = coders, table
+        found = blocks.each(lambda coder: Distinct.of(coder[0], table), coders, workspace)
+        self._places: dict[int, Places] = {}
+        self._plans, tables, offset = np.zeros((len(coders), 5), np.int64), [np.zeros(0, np.int16)], 0
+        for at, distinct in enumerate(found):
+            if distinct:
+                codes = coders[at][1](distinct.values)
+                tables.append(np.pad(codes, (0, max(256, 1 << len(codes).bit_length()) - len(codes))))
+                self._places[at], self._plans[at, 1:4] = (
+                    distinct.places,
+                    (distinct.places.width, offset, len(tables[-1])),
+                )
+                offset += len(tables[-1])
+        self._tables = np.concatenate(tables)
+        self._step = min(_ROWS, 1 << (_BYTES // max(int(self._plans[:, 1].sum()), 1)).bit_length() - 1)
+        self._held = lru_cache(maxsize=2)(self._read)
 
-    def fill(
-        self, outputs: Sequence[Codes], indices: Sequence[int], start: int, kept: NDArray[np.intp]
-    ) -> None:
-        """Each of `outputs` gets a column's codes for the `kept` rows, which rise and count from `start`."""
-        length = int(kept[-1]) + 1
-        for first in range(0, len(indices), _AT_ONCE):
-            some = indices[first : first + _AT_ONCE]
-            every = np.empty((len(some), length), np.int16)
-            for row, index in zip(every, some, strict=True):
-                if index in self._listed:
-                    self._listed[index][0].read(start, row)
-                else:
-                    values = self._table.read(self._described[index].name, start, start + length)
-                    row[:] = self._encoder.encode(index, values)
-            for output, row, index in zip(outputs[first:], take(every, kept), some, strict=False):
-                if index in self._listed:
-                    look_up(self._listed[index][1], row, output)
-                else:
-                    output[:] = row
+    @property
+    def are_listed(self) -> bool:
+        """Whether every code is a look-up."""
+        return len(self._places) == len(self._coders)
+
+    def close(self) -> None:
+        self._held.cache_clear()
+
+    def fill(self, out: Codes, at: int, targets: dict[int, int], rows: NDArray[np.int64]) -> None:
+        """For the table's `rows`, which rise. `targets` maps coders to rows of `out`, filled from `at` on."""
+        listed = tuple(coder for coder in targets if coder in self._places)
+        plans = self._plans[list(listed)]
+        plans[:, 4] = [targets[coder] * out.shape[1] + at for coder in listed]
+        done = 0
+        while done < len(rows):
+            start = int(rows[done]) // self._step * self._step
+            stop, end = min(start + self._step, self._table.rows), int(rows.searchsorted(start + self._step))
+            some = rows[done:end]
+            if listed:
+                plans[:, 0] = (np.cumsum(plans[:, 1]) - plans[:, 1]) * (stop - start)
+                within = np.subtract(some, start, dtype=np.int32, casting="unsafe")
+                decode(self._held(listed, start, stop), self._tables, plans, within, out.reshape(-1)[done:])
+            for coder in targets.keys() - self._places.keys():
+                name, encode = self._coders[coder]
+                values = self._table.read(name, int(some[0]), int(some[-1]) + 1)
+                out[targets[coder], at + done : at + end] = encode(values[some - some[0]])
+            done = end
+
+    def _read(self, coders: tuple[int, ...], start: int, stop: int) -> Bytes:
+        ends = np.cumsum([self._places[coder].width * (stop - start) for coder in coders]).tolist()
+        held = np.empty(ends[-1], np.uint8)
+        for coder, low, high in zip(coders, [0, *ends], ends, strict=False):
+            self._places[coder].read(start, stop, held[low:high])
+        return held

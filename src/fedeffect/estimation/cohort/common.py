@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from fedeffect import checked
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.study.table import Table
+from fedeffect.exact.random import Keys
+from fedeffect.study.table import Table, Values
 
 LEAST_ROWS = 50_000
 """With fewer, opening a file takes about as long as the work that it saves."""
@@ -34,6 +35,10 @@ class Common:
         workspace.common.mkdir(parents=True, exist_ok=True)
         return cls(workspace.common, table.rows)
 
+    @classmethod
+    def behind(cls, table: Table) -> "Common | None":
+        return table.common if isinstance(table, WithCommon) else None
+
     def path(self, kind: str, key: object) -> Path:
         return self.folder / f"{kind}-{sha256(canonical_json(key))[:32]}"
 
@@ -43,6 +48,18 @@ class Common:
         checked.write(path, (piece(start, min(start + _ROWS, self.rows)) for start in starts))
 
 
-def read_into(array: NDArray[Any], path: Path, offset: int) -> None:
-    """Fills the array from `offset` bytes into the file. Raises `Damaged`."""
-    np.copyto(array, checked.read(path, offset, array.nbytes).view(array.dtype).reshape(array.shape))
+class WithCommon:
+    """A table, with the folder that keeps what is worked out from it."""
+
+    def __init__(self, table: Table, common: Common | None) -> None:
+        self._table, self.common = table, common or Common.behind(table)
+        self.rows, self.kinds = table.rows, table.kinds
+
+    def keys(self, start: int, stop: int) -> Keys:
+        return self._table.keys(start, stop)
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        return self._table.read(column, start, stop)
+
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        return self._table.flag(column, start, stop)

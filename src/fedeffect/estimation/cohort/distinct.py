@@ -1,68 +1,75 @@
-"""A numeric column as its few distinct values, and each row's place among them.
+"""A column as its few distinct values, and each row's place among them, kept for every study of the table.
 
-Ages, scores and laboratory results are recorded to a fixed precision. So a study can encode a few hundred
-values and look each row up, which takes a fifth of the time of encoding every row.
+Ages, scores and laboratory results are recorded to a fixed precision. So a study encodes a few hundred
+values, and looks up a byte or two for each row of its cohort.
 """
 
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect import checked
-from fedeffect.estimation.cohort.common import Common, read_into
-from fedeffect.exact.maths import Floats
-from fedeffect.exact.random import GOLDEN
-from fedeffect.exact.rows import Shorts
-from fedeffect.study.table import Labels, Table
+from fedeffect.estimation.cohort.common import Common
+from fedeffect.exact.rows import Bytes, Numbering
+from fedeffect.study.table import Labels, Table, Values
 
-MOST_VALUES = 8192
-_SLOT_BITS = 18
+MOST_VALUES = 1 << 15
+
+
+@dataclass(frozen=True)
+class Places:
+    """A file with one or two bytes for each row."""
+
+    path: Path
+    sums: checked.Checksums
+    width: int
+
+    @classmethod
+    def at(cls, path: Path, rows: int) -> "Places":
+        sums = checked.Checksums.stored_in(path)
+        return cls(path, sums, sums.size // rows)
+
+    def read(self, start: int, stop: int, into: Bytes | None = None) -> Bytes:
+        return self.sums.read(self.path, start * self.width, (stop - start) * self.width, into)
 
 
 @dataclass(frozen=True)
 class Distinct:
-    values: Floats
-    _places: Path
+    values: Values
+    counts: NDArray[np.int64]  # the rows with each
+    places: Places
 
     @classmethod
-    def of(cls, column: str, common: Common) -> "Distinct | None":
-        """None unless `prepare` has found the column suitable."""
-        listing = common.path("values", column)
-        values = checked.read(listing).view(np.float64) if listing.exists() else np.zeros(0)
-        return cls(values, common.path("places", column)) if len(values) else None
+    def of(cls, column: str, table: Table) -> "Distinct | None":
+        """None for a small table, or a column with too many values."""
+        if not (common := Common.behind(table)):
+            return None
+        if not (listing := common.path("values", column)).exists():
+            checked.write(listing, _list(column, table, common))
+        values, counts = checked.read(listing).view(np.int64).reshape(2, -1)
+        if not len(values):
+            return None
+        numbers, places = values.view(np.float64), Places.at(common.path("places", column), table.rows)
+        if table.kinds[column] == "text" and isinstance(first := table.read(column, 0, 1), Labels):
+            return cls(Labels(numbers.astype(np.int32), first.levels), counts, places)
+        return cls(numbers, counts, places)
 
-    def read(self, start: int, places: Shorts) -> None:
-        read_into(places, self._places, start * places.itemsize)
 
+def _list(column: str, table: Table, common: Common) -> list[NDArray[np.generic]]:
+    """Writes the places, in single bytes if it can, and returns the values with their counts."""
+    for room, dtype in ((256, np.uint8), (MOST_VALUES, np.int16)):
+        numbering = Numbering(room)
 
-class _Unsuitable(Exception):
-    pass
+        def places(start: int, stop: int, numbering: Numbering = numbering, dtype: type = dtype) -> Bytes:
+            values = table.read(column, start, stop)
+            numbers = values.codes.astype(np.float64) if isinstance(values, Labels) else values
+            return numbering.places(numbers).astype(dtype, copy=False)
 
-
-def prepare(column: str, table: Table, common: Common) -> None:
-    """The list of values is written last. It is empty for a column of text, or one with too many."""
-    if (listing := common.path("values", column)).exists():
-        return
-    found: dict[int, int] = {0: 0}  # each value's bits, to its place
-    likely = np.zeros(1 << _SLOT_BITS, np.intp)  # by a hash of those bits
-
-    def places(start: int, stop: int) -> Shorts:
-        if isinstance(values := table.read(column, start, stop), Labels):
-            raise _Unsuitable
-        bits = values.view(np.uint64)
-        slots = (bits * GOLDEN >> np.uint64(64 - _SLOT_BITS)).view(np.int64)
-        place = likely.take(slots)
-        missed = np.flatnonzero(np.fromiter(found, np.uint64).take(place) != bits)
-        others, which = np.unique(bits[missed], return_inverse=True)
-        numbered = [found.setdefault(value, len(found)) for value in others[: MOST_VALUES + 1].tolist()]
-        if len(found) > MOST_VALUES:
-            raise _Unsuitable
-        likely[slots[missed]] = place[missed] = np.array(numbered, np.intp)[which]
-        return place.astype(np.int16)
-
-    try:
-        common.write(common.path("places", column), places)
-    except _Unsuitable:
-        found.clear()
-    common.write(listing, lambda start, _: np.fromiter(() if start else found, np.uint64))
+        try:
+            common.write(common.path("places", column), places)
+        except OverflowError:
+            continue
+        return [numbering.values, numbering.counts]
+    return []

@@ -13,20 +13,21 @@ from fedeffect.estimation.cohort import rates, spill
 from fedeffect.estimation.cohort.columns import Columns
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
+from fedeffect.estimation.cohort.membership import Membership
 from fedeffect.estimation.cohort.packing import (
     BYTES,
+    CODES,
     FACTS,
     FLAGS,
-    LEVELS,
+    KEPT,
     MEASURES,
-    NUMBERS,
-    PLACES,
-    RATES,
+    SPAN,
     Packer,
-    fields_of,
+    coders,
+    is_flag,
 )
-from fedeffect.estimation.cohort.sample import Sample
-from fedeffect.estimation.cohort.selection import Census, Ending, take_census
+from fedeffect.estimation.cohort.sample import CHECKED_PATIENTS, Sample
+from fedeffect.estimation.cohort.selection import Census, Ending
 from fedeffect.estimation.cohort.vetting import vet
 from fedeffect.estimation.extremes import cohort_fence
 from fedeffect.estimation.nuisance.inputs import (
@@ -44,12 +45,12 @@ from fedeffect.estimation.request import Header
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import hash64
-from fedeffect.exact.rows import look_up
+from fedeffect.exact.rows import look_up, spread_bits, unpack
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
-from fedeffect.study.table import Table, spans
+from fedeffect.study.table import Table
 
-_FORMAT = 4
+_FORMAT = 5
 
 
 def problem(question: Question, encoding: Encoding) -> Problem:
@@ -132,14 +133,19 @@ class EncodedCohort:
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
-        self._crowded = len(encoding.crowded)
         self.models = problem(question, encoding).models
-        self._question, self._stored, self._fields = question, stored, np.array(fields_of(encoding), int)
-        self._columns = Columns(note.encoder, table, workspace)
+        self._question, self._stored = question, stored
+        self._columns = Columns(coders(note.encoder), table, workspace)
         self._lines = {index: _line(encoding, index) for index in encoding.plain}
-        self._places = np.zeros(len(self._fields), int)
-        for field in (FLAGS, LEVELS, NUMBERS):
-            self._places[self._fields == field] = np.arange(np.count_nonzero(self._fields == field))
+        self._is_flag = list(map(is_flag, encoding.described)) + [False] * len(encoding.crowded)
+        self._places = (
+            np.where(self._is_flag, np.cumsum(self._is_flag), np.cumsum(~np.array(self._is_flag, bool))) - 1
+        )
+        self._described, self._has_repeats = (
+            len(encoding.described),
+            self.rows > self.census.eligible_patients,
+        )
+        self._latest: tuple[int, NDArray[np.int64]] = (-1, np.zeros(0, np.int64))
 
     def read(self, start: int, stop: int) -> Rows:
         self.checkpoint()
@@ -147,43 +153,37 @@ class EncodedCohort:
 
     def spans(self) -> Iterator[blocks.Span]:
         """Blocks that never split a patient."""
-        start, length = 0, blocks.block_rows(len(self._fields))
+        start, length = 0, blocks.block_rows(self._described)
         while start < self.rows:
             stop = min(start + length, self.rows)
-            while stop < self.rows and not self.block(stop, stop + 1, ()).first[0]:
+            while self._has_repeats and stop < self.rows and not self.block(stop, stop + 1, ()).first[0]:
                 stop += 1
             yield start, stop
             start = stop
 
     def block(self, start: int, stop: int, columns: Sequence[int] | None = None) -> Block:
         """With `columns`, only those covariates are read, in that order."""
-        stop = min(stop, self.rows)
-        chosen = np.arange(len(self._fields)) if columns is None else np.array(columns, int)
-        members = {field: np.flatnonzero(self._fields[chosen] == field) for field in (FLAGS, LEVELS, NUMBERS)}
-        groups, controls = len(self._question.subgroups), len(self._question.negative_controls)
+        question, stop = self._question, min(stop, self.rows)
+        chosen = range(len(self._is_flag)) if columns is None else columns
+        flags = {int(self._places[index]): at for at, index in enumerate(chosen) if self._is_flag[index]}
+        others = {int(self._places[index]): at for at, index in enumerate(chosen) if not self._is_flag[index]}
+        groups, controls = len(question.subgroups), len(question.negative_controls)
         codes = np.empty((len(chosen), stop - start), np.int16)
         facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
-        small, outcome = np.empty((2, stop - start), np.uint8), np.empty(stop - start)
-        plain = np.empty((len(self._lines) + self._crowded, stop - start), np.int16)
+        small, outcome = np.zeros((2, stop - start), np.uint8), np.empty(stop - start)
         for rows, piece in self._stored.pieces(start, stop):
-            plain[len(self._lines) :, rows] = piece.values(RATES)
-            facts[:, rows], small[:, rows] = piece.bits(FACTS), piece.values(BYTES)
-            outcome[rows] = (
-                facts[3, rows] if self._question.outcome_type == "binary" else piece.values(MEASURES)[0]
+            facts[:, rows], small[: 1 + bool(question.follow_up), rows] = (
+                piece.bits(FACTS),
+                piece.values(BYTES),
             )
-            places = piece.values(PLACES)[0]
-            for field, here in members.items():
-                if field == NUMBERS and len(places):
-                    kept, outputs = (places - places[0]).astype(np.intp), [codes[at, rows] for at in here]
-                    self._columns.fill(outputs, chosen[here].tolist(), int(places[0]), kept)
-                elif len(here):
-                    wanted = slice(None) if columns is None else self._places[chosen[here]].tolist()
-                    codes[here, rows] = (piece.bits if field == FLAGS else piece.values)(field, wanted)
-        subgroups, holds, known = np.split(facts[4:], [groups, groups + controls])
-        proxies = np.empty((0, stop - start))
+            outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
+            self._fill(codes, rows, piece, flags, others)
+        proxies, plain, crowded = np.empty((0, stop - start)), codes[:0], codes[:0]
         if columns is None:
-            codes, proxy_codes = np.split(codes, [len(self._question.covariates)])
-            proxies = self._measures.labels(proxy_codes)
+            proxies = self._measures.labels(codes[len(question.covariates) : self._described])
+            codes, crowded = codes[: len(question.covariates)], codes[self._described :]
+            plain = np.empty((len(self._lines) + len(crowded), stop - start), np.int16)
+            plain[len(self._lines) :] = crowded
             for row, (index, line) in zip(plain, self._lines.items(), strict=False):
                 look_up(line, codes[index], row)
         return Block(
@@ -194,13 +194,36 @@ class EncodedCohort:
             outcome,
             small[1],
             small[0],
-            subgroups,
-            holds,
-            known,
+            facts[4 : 4 + groups],
+            facts[4 + groups :: 2],
+            facts[5 + groups :: 2],
             proxies,
-            plain if columns is None else plain[:0],
-            rates.matched(plain[len(self._lines) :]),
+            plain,
+            rates.matched(crowded),
         )
+
+    def _fill(
+        self, codes: Codes, rows: slice, piece: spill.Piece, flags: dict[int, int], others: dict[int, int]
+    ) -> None:
+        """`flags` and `others` map places in their fields to rows of `codes`."""
+        if flags:
+            bits, pairs = piece.whole(FLAGS), np.array(list(flags.items()))
+            plans = pairs * (64 * bits.shape[1], codes.shape[1]) + (piece.start, rows.start)
+            spread_bits(bits, plans, piece.stop - piece.start, codes.reshape(-1))
+        if others and piece.whole(CODES).size:
+            stored = piece.values(CODES)
+            for place, at in others.items():
+                codes[at, rows] = stored[place]
+        elif others:
+            (first, last), (held, kept) = piece.whole(SPAN)[0].tolist(), self._latest
+            if held != first:
+                kept = np.flatnonzero(unpack(piece.whole(KEPT)[0], 0, last - first)) + first
+                self._latest = first, kept
+            self._columns.fill(codes, rows.start, others, kept[piece.start : piece.stop])
+
+    def close(self) -> None:
+        self._stored.close()
+        self._columns.close()
 
 
 @contextmanager
@@ -216,13 +239,13 @@ def encoded_cohort(
     path = workspace.folder / f"cohort-{name[:32]}"
     if not path.exists():
         miscoded = vet(question, header.conventions, table, limits)
-        census = take_census(question, table, workspace)
-        census.check(limits)
-        sample = Sample.of(question, table)
+        members = Membership(question, table)
+        (census := members.census()).check(limits)
+        sample = Sample.of(question, table, CHECKED_PATIENTS)
         fence = cohort_fence(question, sample, limits, workspace)
-        encoder = Encoder.of(question, encoding, sample, fence, miscoded, limits)
-        packer = Packer.of(question, encoder, table, sum(census.rows), workspace)
-        chunks = blocks.each_block(packer.chunk, spans(table, packer.chunk_rows), workspace)
+        encoder = Encoder.of(question, encoding, sample, fence, miscoded, limits, workspace)
+        packer = Packer(question, encoder, members, sum(census.rows), table, workspace)
+        chunks = blocks.each_block(packer.chunk, packer.spans(), workspace)
         spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, encoder)))
-    with closing(spill.Spill(path)) as stored:
-        yield EncodedCohort(question, encoding, stored, table, workspace)
+    with closing(EncodedCohort(question, encoding, spill.Spill(path), table, workspace)) as cohort:
+        yield cohort

@@ -7,9 +7,10 @@ import numpy as np
 from fedeffect.estimation.cohort import numerals
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number, Typical
 from fedeffect.estimation.cohort.leaks import Leaks
+from fedeffect.estimation.cohort.rates import Rates
 from fedeffect.estimation.cohort.sample import Sample, in_order, rough_spread
 from fedeffect.estimation.extremes import Fence
-from fedeffect.estimation.protocol import Limits, NotEstimable
+from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
@@ -39,6 +40,7 @@ class Encoder:
     fence: Fence  # of a continuous outcome
     filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
     miscoded: frozenset[str]  # covariates on which no subgroup can be formed here
+    rates: tuple[Rates, ...]  # for each crowded category
 
     @classmethod
     def of(
@@ -49,6 +51,7 @@ class Encoder:
         fence: Fence,
         miscoded: frozenset[str],
         limits: Limits,
+        workspace: Workspace,
     ) -> "Encoder":
         moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample)
         for index, column in enumerate(encoding.described):
@@ -77,7 +80,9 @@ class Encoder:
         for role, name in uses(question):
             if role in ("subgroup", "negative_control") and name not in filled:
                 filled[name] = _filled(sample.read(name), sample.table.kinds[name], limits)
-        return cls(encoding, moves, tuple(sorted(odd)), fence, filled, miscoded)
+        crowded = (encoding.columns[index].name for index in encoding.crowded)
+        rates = tuple(Rates.of(name, question, sample.table, workspace) for name in crowded)
+        return cls(encoding, moves, tuple(sorted(odd)), fence, filled, miscoded, rates)
 
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]

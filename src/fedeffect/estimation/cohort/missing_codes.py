@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedeffect.estimation.cohort.sample import PATIENTS, in_order
+from fedeffect.estimation.cohort.sample import CHECKED_PATIENTS, in_order
 from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME, numbers, truth
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.maths import Floats
@@ -28,7 +28,7 @@ _MOST_MISREAD = 0.005  # of the rows for which a condition holds; fewer cannot m
 
 def check(question: Question, table: Table) -> None:
     """Rows outside the cohort do not count, so an analyst can leave the codes out with a condition."""
-    stop = min(PATIENTS, table.rows)
+    stop = min(CHECKED_PATIENTS, table.rows)
     for role, condition in conditions(question):
         _check_condition(question, role, condition, table, stop)
     if question.outcome_type == "continuous":

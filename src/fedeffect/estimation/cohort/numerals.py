@@ -10,7 +10,6 @@ from fedeffect.estimation.cohort.sample import Sample
 from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.maths import Floats, floats, total
 
-_PATIENTS = 16_384
 _LEAST_VALUES, _LEAST_EACH = 30, 5
 _MOST_COUNTED = 9.0  # of any one value's squared departure, so that a few true steps do not add up
 _LEAST_EXCESS = 0.3
@@ -18,10 +17,9 @@ _LEAST_EXCESS = 0.3
 
 def check(column: str, values: Floats, sample: Sample) -> None:
     """It must confound: both the treatment and the outcome jump from each value to the next."""
-    values = values[:_PATIENTS]
     if not (np.isnan(few := values[:64]) | (few == np.rint(few))).all():
         return
-    rows = np.flatnonzero(~np.isnan(values + sample.outcome[:_PATIENTS]))
+    rows = np.flatnonzero(~np.isnan(values + sample.outcome))
     _, places, counts = np.unique(values[rows], return_inverse=True, return_counts=True)
     if np.count_nonzero(counts >= _LEAST_EACH) < _LEAST_VALUES:
         return

@@ -1,125 +1,149 @@
 """How a range of table rows becomes one chunk of the encoded cohort."""
 
-from dataclasses import dataclass
-from functools import cached_property
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
-from fedeffect.estimation.cohort.columns import Columns, prepare_numbers
+from fedeffect.estimation.cohort.columns import Coder, Columns
+from fedeffect.estimation.cohort.common import Common
+from fedeffect.estimation.cohort.distinct import Places
 from fedeffect.estimation.cohort.encoder import Encoder
-from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding
-from fedeffect.estimation.cohort.flags import Flags
-from fedeffect.estimation.cohort.rates import Rates
-from fedeffect.estimation.cohort.selection import first_rows, select, truth
+from fedeffect.estimation.cohort.encoding import Category
+from fedeffect.estimation.cohort.masks import Masks, stored_flag
+from fedeffect.estimation.cohort.membership import Membership
+from fedeffect.estimation.cohort.selection import condition_masks, select
 from fedeffect.estimation.cohort.spill import Fields
 from fedeffect.estimation.nuisance.inputs import LOTS
 from fedeffect.estimation.nuisance.plan import FIT_ROWS
 from fedeffect.estimation.protocol import Workspace
-from fedeffect.exact.features import take
 from fedeffect.exact.random import hash64, mix
-from fedeffect.study.conditions import Truth
+from fedeffect.exact.rows import Bytes, take_bits, unpack
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-BYTES, FACTS, MEASURES, FLAGS, LEVELS, NUMBERS, PLACES, RATES = range(8)
-"""A chunk's fields. BYTES has the lot and how follow-up ended; MEASURES, an outcome that is not binary.
-FACTS has bits: treated, first row, outcome known, event, each subgroup, each control, each control known.
-The rest hold the covariates, at a bit for a flag, a byte for a level and two bytes for a number.
-RATES has two bytes for each crowded category.
+BYTES, FACTS, MEASURES, FLAGS, CODES, SPAN, KEPT = range(7)
+"""A chunk's fields. BYTES has the lot and, for survival, how follow-up ended. MEASURES has an outcome that is
+not binary. FACTS has bits: treated, first row, outcome known, event, each subgroup, and for each control
+whether it holds and is known. FLAGS has a bit a flag, and CODES two bytes for each of `coders`.
 
-Rows beyond those that models are fitted on are read only once, to be scored. Storing their numbers would take
-longer than encoding them then, so those chunks have no NUMBERS, but each row's place in the table."""
+Looking a code up in the table's own files takes about as long as reading it back, unless the cohort is
+sparse. So most chunks have no CODES. Their rows follow from SPAN, a range of the table, and its KEPT bits."""
 
 _CHUNK_BYTES = 1 << 24
-
-_MOST_DEFERRED = 128  # numbers. A wider study is read in short blocks, and would spend its time opening files
-
-
-def fields_of(encoding: Encoding) -> list[int]:
-    sizes = [column.covariate().levels for column in encoding.described]
-    return [NUMBERS if size == 0 else FLAGS if size == 2 else LEVELS for size in sizes]
+_SPARSE = 3  # table rows to a cohort row
 
 
-@dataclass(frozen=True)
+def is_flag(column: object) -> bool:
+    return isinstance(column, Category) and column.size == 2
+
+
+def coders(encoder: Encoder) -> list[Coder]:
+    """Each column that is not a flag, and then each crowded category's rates."""
+    described = encoder.encoding.described
+    found: list[Coder] = [
+        (column.name, partial(encoder.encode, index))
+        for index, column in enumerate(described)
+        if not is_flag(column)
+    ]
+    return found + [(rates.column, rates.encode) for rates in encoder.rates]
+
+
 class Packer:
-    question: Question
-    encoder: Encoder
-    table: Table
-    flags: Flags
-    columns: Columns
-    rates: dict[str, Rates]
-    stored_rows: int  # of the table; chunks that start beyond them get PLACES
-
-    @classmethod
-    def of(
-        cls, question: Question, encoder: Encoder, table: Table, rows: int, workspace: Workspace
-    ) -> "Packer":
+    def __init__(
+        self,
+        question: Question,
+        encoder: Encoder,
+        members: Membership,
+        rows: int,
+        table: Table,
+        workspace: Workspace,
+    ) -> None:
         """`rows` is the size of the cohort."""
-        described, stored_rows = encoder.encoding.described, table.rows
-        flags = [column for column in described if isinstance(column, Category) and column.size == 2]
-        if fields_of(encoder.encoding).count(NUMBERS) <= _MOST_DEFERRED:
-            prepare_numbers(encoder.encoding, table, workspace)
-            stored_rows = int(1.02 * FIT_ROWS * table.rows / rows) if table.rows < 2**32 else table.rows
-        columns = Columns(encoder, table, workspace)
-        crowded = [described[index].name for index in encoder.encoding.crowded]
-        rates = {name: Rates.of(name, question, table, workspace) for name in crowded}
-        return cls(question, encoder, table, Flags(flags, table, workspace), columns, rates, stored_rows)
+        self._question, self._encoder, self._members, self._table = question, encoder, members, table
+        self._columns, self._coders = Columns(coders(encoder), table, workspace), len(coders(encoder))
+        self._lots = _lot_places(question.seed, table)
+        flags = [each for each in encoder.encoding.described if isinstance(each, Category) and is_flag(each)]
+        self._flags = list(blocks.each(lambda flag: flag_masks(flag, table), flags, workspace))
+        self._controls = [condition_masks(text, table) for text in question.negative_controls]
+        self._subgroups = [
+            condition_masks(text, table)
+            if encoder.miscoded.isdisjoint(parse_condition(text).columns())
+            else None
+            for _, text in sorted(question.subgroups.items())
+        ]
+        self._thinning = table.rows / rows
+        # Models read the leading rows many times over, and the rest are read once, to be scored.
+        is_cheap = self._columns.are_listed and self._thinning < _SPARSE
+        self._stored_rows = 0 if is_cheap else 1.02 * FIT_ROWS * self._thinning
 
-    @cached_property
-    def _fields(self) -> list[int]:
-        return fields_of(self.encoder.encoding)
-
-    @property
-    def chunk_rows(self) -> int:
-        row_bytes = 1 + len(self._fields) // 8 + 2 * (len(self._fields) - self._fields.count(FLAGS))
-        return min(4 * blocks.BLOCK_ROWS, _CHUNK_BYTES // row_bytes)
+    def spans(self) -> list[blocks.Span]:
+        """Whole words of bits. A sparse cohort's are longer, so that its blocks cross few of them."""
+        bits = 16 + len(self._flags) + len(self._subgroups) + 2 * len(self._controls)
+        row_bytes = bits / 8 + 2 * self._coders * bool(self._stored_rows) / self._thinning
+        rows = min(8 * blocks.BLOCK_ROWS * min(self._thinning, 2), _CHUNK_BYTES / row_bytes)
+        step = max(64, 1 << int(rows).bit_length() - 1)
+        return [(start, min(start + step, self._table.rows)) for start in range(0, self._table.rows, step)]
 
     def chunk(self, start: int, stop: int) -> Fields:
-        question, table, scaling = self.question, self.table, self.encoder.encoding.outcome
-        selection = select(question, table, start, stop)
-        kept = np.flatnonzero(selection.kept)
-        keys, rows = table.keys(start, stop).take(kept), len(kept)
-        groups = [self._subgroup(text, start, stop) for _, text in sorted(question.subgroups.items())]
-        controls = [truth(text, table, start, stop) for text in question.negative_controls]
-        facts = [selection.treated, selection.kept, ~np.isnan(selection.outcome), selection.outcome == 1]
-        facts += [each.holds for each in groups + controls] + [each.known for each in controls]
-        bits = take(np.array(facts).view(np.uint8), kept)
-        bits[1] = first_rows(keys)
-        small, salt = np.zeros((2, rows), np.uint8), hash64(question.seed, "lots")
-        small[0] = (mix(keys, salt) >> np.uint64(32)) * np.uint64(LOTS) >> np.uint64(32)
-        small[1] = 0 if selection.ending is None else selection.ending[kept]
-        measures = np.empty((0, rows))
-        if question.outcome_type != "binary":
-            outcome = selection.outcome.take(kept)
-            if question.outcome_type == "continuous":
-                outcome = self.encoder.fence.top_coded(outcome)
-            measures = np.where(bits[2], (outcome[None] - scaling.centre) / scaling.scale, 0.0)
-        stored, deferred = (kept, kept[:0]) if start < self.stored_rows else (kept[:0], kept)
+        members, first = self._members.read(start, stop)
+        kept, nobody = members.kept, np.zeros((1, len(members.kept)), np.uint64)
+        facts = [np.array([members.treated, first(lambda rows: rows.kept), members.recorded, members.event])]
+        facts += [masks.read(start, stop, 1) if masks else nobody for masks in self._subgroups]
+        facts += [masks.read(start, stop) for masks in self._controls]
+        bits = take_bits(np.vstack(facts + [masks.read(start, stop) for masks in self._flags]), kept)
+        rows, is_stored = np.flatnonzero(unpack(kept, 0, stop - start)), start < self._stored_rows
+        lots = (
+            self._lots.read(start, stop)
+            if self._lots
+            else _lots(self._question.seed, self._table, start, stop)
+        )
+        ending, measures = self._outcomes(start, stop, rows)
+        codes = np.empty((self._coders, len(rows) * is_stored), np.int16)
+        if is_stored:
+            self._columns.fill(codes, 0, {at: at for at in range(self._coders)}, rows + start)
+        fact_bits, flag_bits = np.split(bits, [len(bits) - len(self._flags)])
+        span = np.array([[start, stop]], np.int64)
         return [
-            small,
-            np.packbits(bits, axis=1),
+            np.vstack([lots.take(rows), *ending]),
+            fact_bits,
             measures,
-            self.flags.packed(start, stop, kept),
-            self._codes(LEVELS, start, kept).astype(np.uint8),
-            self._codes(NUMBERS, start, stored),
-            (start + deferred[None]).astype(np.uint32),
-            np.array(
-                [rates.encode(table.read(name, start, stop)[kept]) for name, rates in self.rates.items()],
-                np.int16,
-            ).reshape(len(self.rates), rows),
+            flag_bits,
+            codes,
+            span,
+            kept[None],
         ]
 
-    def _subgroup(self, text: str, start: int, stop: int) -> Truth:
-        if self.encoder.miscoded.isdisjoint(parse_condition(text).columns()):
-            return truth(text, self.table, start, stop)
-        return Truth(*np.zeros((2, stop - start), bool))
+    def _outcomes(
+        self, start: int, stop: int, rows: NDArray[np.intp]
+    ) -> tuple[list[Bytes], NDArray[np.float64]]:
+        if self._question.outcome_type == "binary":
+            return [], np.empty((0, len(rows)))
+        selection, scaling = select(self._question, self._table, start, stop), self._encoder.encoding.outcome
+        outcome = selection.outcome.take(rows)
+        if selection.ending is None:
+            outcome = self._encoder.fence.top_coded(outcome)
+        measures = np.where(np.isnan(outcome), 0.0, (outcome - scaling.centre) / scaling.scale)
+        return [] if selection.ending is None else [selection.ending.take(rows)], measures[None]
 
-    def _codes(self, field: int, start: int, kept: NDArray[np.intp]) -> Codes:
-        members = [index for index, each in enumerate(self._fields) if each == field]
-        codes = np.empty((len(members), len(kept)), np.int16)
-        if len(kept):
-            self.columns.fill(list(codes), members, start, kept)
-        return codes
+
+def _lots(seed: int, table: Table, start: int, stop: int) -> Bytes:
+    hashes = mix(table.keys(start, stop), hash64(seed, "lots"))
+    return ((hashes >> np.uint64(32)) * np.uint64(LOTS) >> np.uint64(32)).astype(np.uint8)
+
+
+def _lot_places(seed: int, table: Table) -> Places | None:
+    if not (common := Common.behind(table)):
+        return None
+    if not (path := common.path("lots", seed)).exists():
+        common.write(path, partial(_lots, seed, table))
+    return Places.at(path, table.rows)
+
+
+def flag_masks(column: Category, table: Table) -> Masks:
+    if column.encode(np.array([0.0, 1.0])).tolist() == [0, 1] and (stored := stored_flag(column.name, table)):
+        return stored
+    key = ["flag", column.name, column.labels]
+    return Masks(table, key, 1, lambda *span: column.encode(table.read(column.name, *span))[None] > 0)

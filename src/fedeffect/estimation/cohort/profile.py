@@ -17,8 +17,9 @@ from fedeffect.estimation.cohort.description import (
     describe,
     flag,
 )
+from fedeffect.estimation.cohort.membership import Membership
 from fedeffect.estimation.cohort.sample import Sample
-from fedeffect.estimation.cohort.selection import STEPS, take_census
+from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED, rounded
 from fedeffect.estimation.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part, Workspace
@@ -53,7 +54,7 @@ def shapes(question: Question) -> layout.Shapes:
 
 
 def answer(question: Question, table: Table, limits: Limits, workspace: Workspace) -> Draft:
-    census = take_census(question, table, workspace)
+    census = Membership(question, table).census()
     census.check(limits)
     sample, arrays = Sample.of(question, table), layout.zeros(shapes(question))
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)

@@ -8,9 +8,8 @@ A rare level may by chance hold one arm only. Its patients are *unmatched*. They
 lacks, so they take the effect that the outcome model finds in the others, and do not count against overlap.
 """
 
-from dataclasses import dataclass
-
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.encoding import Codes
@@ -29,16 +28,16 @@ _MOST_ALONE = 0.25
 _CODE_LOGITS = 1.5  # to a unit of code, so that codes reach a share of 1 in 400
 
 
-@dataclass(frozen=True)
-class Rates:
-    numbers: Floats | None  # the distinct values, at a site where every level is a number
-    codes: Codes  # by level
+class Rates(Struct, frozen=True):
+    column: str
+    numbers: bytes  # the distinct values, at a site where every level is a number
+    codes: bytes  # by level
 
     @classmethod
     def of(cls, column: str, question: Question, table: Table, workspace: Workspace) -> "Rates":
         first = table.read(column, 0, 1)
-        numbers = None if isinstance(first, Labels) else _distinct(table, column)
-        size = 1 + len(first.levels if isinstance(first, Labels) else numbers if numbers is not None else ())
+        numbers = np.zeros(0) if isinstance(first, Labels) else _distinct(table, column)
+        size = 1 + len(first.levels if isinstance(first, Labels) else numbers)
         counts = np.zeros(2 * size, np.int64)
         for span in spans(table, max(1 << 17, size)):
             workspace.checkpoint()
@@ -58,15 +57,15 @@ class Rates:
         unmatched = ((treated == 0) | (treated == rows)) & (expected < _BY_CHANCE)
         if rows[unmatched].sum() <= _MOST_UNMATCHED * rows.sum():
             codes[unmatched] = np.sign(codes[unmatched]) * CODE_LIMIT
-        return cls(numbers, codes.astype(np.int16))
+        return cls(column, numbers.tobytes(), codes.astype(np.int16).tobytes())
 
     def encode(self, values: Values) -> Codes:
-        return self.codes[_places(values, self.numbers)]
+        return np.frombuffer(self.codes, np.int16)[_places(values, np.frombuffer(self.numbers))]
 
 
 def matched(codes: Codes) -> Mask:
     """From a row of codes for each crowded category. The two end codes are kept for the unmatched."""
-    return np.all(np.abs(codes) < CODE_LIMIT, axis=0)
+    return np.all(np.abs(codes) < CODE_LIMIT, axis=0) if len(codes) else np.ones(codes.shape[1], bool)
 
 
 def _distinct(table: Table, column: str) -> Floats:
@@ -75,9 +74,8 @@ def _distinct(table: Table, column: str) -> Floats:
     )
 
 
-def _places(values: Values, numbers: Floats | None) -> NDArray[np.intp]:
+def _places(values: Values, numbers: Floats) -> NDArray[np.intp]:
     """A blank is a level like any other."""
     if isinstance(values, Labels):
         return values.codes.astype(np.intp) + 1
-    assert numbers is not None
     return np.searchsorted(numbers, values)

@@ -13,6 +13,8 @@ from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Table, Values, spans
 
 PATIENTS = 65_536
+CHECKED_PATIENTS = 16_384
+"""Enough for a site to check its columns, though not to describe their tails."""
 
 
 @dataclass(frozen=True)
@@ -25,13 +27,13 @@ class Sample:
     treated: Mask
 
     @classmethod
-    def of(cls, question: Question, table: Table) -> "Sample":
-        picks, outcomes, arms, wanted = [], [], [], PATIENTS
+    def of(cls, question: Question, table: Table, wanted: int = PATIENTS) -> "Sample":
+        picks, outcomes, arms = [], [], []
         for start, stop in spans(table):
             selection = select(question, table, start, stop)
             rows = np.flatnonzero(selection.kept)
             rows = rows[first_rows(table.keys(start, stop)[rows])][:wanted]
-            picks.append((start, stop, rows))
+            picks.append((start, start + int(rows.max(initial=0)) + 1, rows))
             outcomes.append(selection.outcome[rows])
             arms.append(selection.treated[rows])
             wanted -= len(rows)
@@ -40,10 +42,10 @@ class Sample:
         return cls(table, tuple(picks), np.concatenate(outcomes), np.concatenate(arms))
 
     @classmethod
-    def of_table(cls, table: Table) -> "Sample":
+    def of_table(cls, table: Table, wanted: int = PATIENTS) -> "Sample":
         """Of all its patients, whatever the cohort. It has no outcome or arms."""
-        picks, wanted = [], PATIENTS
-        for start, stop in spans(table):
+        picks = []
+        for start, stop in spans(table, wanted):
             picks.append((start, stop, np.flatnonzero(first_rows(table.keys(start, stop)))[:wanted]))
             wanted -= len(picks[-1][2])
             if wanted == 0:
@@ -58,7 +60,7 @@ class Sample:
                 codes.append(values.codes[rows])
                 levels = values.levels
             else:
-                numbers.append(values[rows])
+                numbers.append(values if len(rows) == len(values) else values.take(rows))
         return np.concatenate(numbers) if levels is None else Labels(np.concatenate(codes), levels)
 
 

@@ -9,16 +9,17 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
-from fedeffect.estimation.cohort.absent import WithBlanks
-from fedeffect.estimation.cohort.common import read_into
+from fedeffect.estimation.cohort.common import Common
+from fedeffect.estimation.cohort.masks import Masks
 from fedeffect.estimation.disclosure import MASKED, is_small, rounded
-from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
+from fedeffect.estimation.protocol import Limits, NotEstimable
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Keys
+from fedeffect.exact.rows import unpack
 from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import FollowUp, Question
-from fedeffect.study.table import Labels, Table, read_columns, spans
+from fedeffect.study.table import Labels, Table, read_columns
 
 STEPS = ("outside the cohort", "treatment unknown", "follow-up ended by the landmark", "outcome unknown")
 """Rows leave at the first three steps. Those at the last stay, and others are weighted to stand for them."""
@@ -85,16 +86,17 @@ class Census(Struct, frozen=True):
             )
 
 
+def condition_masks(text: str, table: Table) -> Masks:
+    """Where it holds, and where it is known. Studies repeat one another's conditions, so they are kept."""
+    return Masks(table, ["condition", text], 2, lambda *span: np.array(_evaluate(text, table, *span)))
+
+
 def truth(text: str, table: Table, start: int, stop: int) -> Truth:
-    """Studies repeat one another's conditions, and read their own several times, so they are kept as bits."""
-    if not (common := isinstance(table, WithBlanks) and table.common):
+    if not Common.behind(table):
         return _evaluate(text, table, start, stop)
-    if not (path := common.path("condition", text)).exists():
-        common.write(path, lambda *span: np.packbits(_evaluate(text, table, *span), axis=1).T)
-    stop = min(stop, table.rows)
-    read_into(packed := np.empty(((stop + 7) // 8 - start // 8, 2), np.uint8), path, 2 * (start // 8))
-    bits = np.unpackbits(np.ascontiguousarray(packed.T), axis=1).view(bool)
-    return Truth(*bits[:, start % 8 : start % 8 + stop - start])
+    skipped, stop = start % 64, min(stop, table.rows)
+    words = condition_masks(text, table).read(start - skipped, stop)
+    return Truth(*unpack(words, skipped, skipped + stop - start))
 
 
 def _evaluate(text: str, table: Table, start: int, stop: int) -> Truth:
@@ -155,27 +157,3 @@ def _followed_up(
     assigned = assigned & ~(selection.treated & np.isnan(started))
     passed = (eligible, assigned, assigned & ~(time <= origin))
     return dataclasses.replace(selection, passed=passed, treated=selection.treated & (started <= origin))
-
-
-def take_census(question: Question, table: Table, workspace: Workspace) -> Census:
-    def count(start: int, stop: int) -> NDArray[np.int64]:
-        selection, keys = select(question, table, start, stop), table.keys(start, stop)
-        kept, missing = selection.kept, np.isnan(selection.outcome)
-        unknown = missing if selection.ending is None else selection.ending == Ending.CENSORED
-        eligible, assigned, _ = selection.passed
-        lost = [~eligible, eligible & ~assigned, assigned & ~kept, kept & unknown]
-        counted = kept & ~missing
-        if repeats := not first_rows(keys).all():
-            counted[kept] &= first_rows(keys[kept])
-        patients = [first_rows(keys[rows]) for rows in (*lost, kept)] if repeats else [*lost, kept]
-        reached = kept & ~unknown if selection.ending is None else kept & (selection.ending == Ending.HORIZON)
-        groups = (kept, counted, lost[-1], reached)
-        arms = [rows & arm for rows in groups for arm in (~selection.treated, selection.treated)]
-        return np.array([np.count_nonzero(rows) for rows in (*arms, *lost, *patients)])
-
-    counts = np.zeros(9 + 2 * len(STEPS), np.int64)
-    for block in blocks.each_block(count, spans(table, 2 * blocks.BLOCK_ROWS), workspace):
-        counts += block
-    n = counts.tolist()
-    arms = (n[0], n[1]), (n[2], n[3]), (n[4], n[5]), (n[6], n[7])
-    return Census(*arms, tuple(n[8:12]), tuple(n[12:16]), n[16])

@@ -11,9 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect import checked
+from fedeffect.exact.rows import unpack
 
 Fields = Sequence[NDArray[Any]]
-"""Each is (k, rows), or (k, bytes) if it holds flags as packed bits. The first is never packed."""
+"""Each is (k, rows), or (k, words) if it holds packed bits. The first is never packed."""
 
 _TRAILER = 8
 
@@ -86,12 +87,10 @@ class Spill:
 
 class Piece:
     def __init__(self, field: Callable[[int], NDArray[Any]], start: int, stop: int) -> None:
-        self._field, self._start, self._stop = field, start, stop
+        self.whole, self.start, self.stop = field, start, stop
 
     def values(self, field: int, wanted: slice | list[int] = slice(None)) -> NDArray[Any]:
-        return self._field(field)[wanted, self._start : self._stop]
+        return self.whole(field)[wanted, self.start : self.stop]
 
     def bits(self, field: int, wanted: slice | list[int] = slice(None)) -> NDArray[np.bool_]:
-        packed = self._field(field)[wanted, self._start // 8 : (self._stop + 7) // 8]
-        skipped = self._start % 8
-        return np.unpackbits(packed, axis=1)[:, skipped : skipped + self._stop - self._start].view(bool)
+        return unpack(self.whole(field)[wanted], self.start, self.stop)

@@ -3,7 +3,7 @@
 The descriptions tell the planner how the network codes a column. The tallies bound an absent site's cohort.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import count, pairwise
 from typing import Annotated, Literal
 
@@ -11,6 +11,8 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
+from fedeffect.estimation import blocks
+from fedeffect.estimation.cohort.common import Common, WithCommon
 from fedeffect.estimation.cohort.description import (
     PROBABILITIES,
     Count,
@@ -20,15 +22,19 @@ from fedeffect.estimation.cohort.description import (
     Value,
     describe,
 )
+from fedeffect.estimation.cohort.distinct import Distinct
+from fedeffect.estimation.cohort.masks import stored_flag
 from fedeffect.estimation.cohort.sample import Sample, in_order
-from fedeffect.estimation.protocol import Limits
-from fedeffect.exact.maths import Floats
-from fedeffect.study.table import Labels, Table, Values, is_blank, spans, to_precision
+from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.rows import count_bits
+from fedeffect.study.table import Labels, Table, Values, to_precision
 
 MOST_NAMED = 48
 
 _CUT_AT = np.union1d(PROBABILITIES[(PROBABILITIES < 0.05) | (PROBABILITIES > 0.95)], np.arange(2, 31) / 32)
 _BLOCK_ROWS = 1 << 17
+_MOST_KEPT = 128  # columns other than flags. Of a wider table, most would never be used
 
 
 class Tally(Struct, frozen=True, omit_defaults=True):
@@ -74,9 +80,16 @@ def _describe(values: Values, min_cell: int) -> Description:
     return describe(values, Limits(min_cell=min_cell), 0 if constant else MOST_NAMED)[0]
 
 
-def standing_profile(table: Table, columns: Iterable[str], min_cell: int) -> dict[str, ColumnProfile]:
-    sample = Sample.of_table(table)
-    return {column: _column_profile(sample, column, min_cell) for column in sorted(columns)}
+def standing_profile(
+    table: Table, columns: Collection[str], min_cell: int, workspace: Workspace
+) -> dict[str, ColumnProfile]:
+    """Counting a column also leaves its bits or places among the common files, where studies find them."""
+    is_narrow = sum(table.flag(column, 0, 0) is None for column in columns) <= _MOST_KEPT
+    sample = Sample.of_table(WithCommon(table, Common.of(table, workspace) if is_narrow else None))
+    profiles = blocks.each(
+        lambda column: _column_profile(sample, column, min_cell), sorted(columns), workspace
+    )
+    return dict(zip(sorted(columns), profiles, strict=True))
 
 
 def _column_profile(sample: Sample, column: str, min_cell: int) -> ColumnProfile:
@@ -113,37 +126,43 @@ def _roundest(low: float, high: float) -> float:
     raise AssertionError
 
 
+def _counted(table: Table, column: str) -> Iterator[tuple[Floats, NDArray[np.int64]]]:
+    """Batches of rising values, or codes of text, with the rows that have each."""
+    if flag := stored_flag(column, table):
+        ones = count_bits(flag.read(0, table.rows))
+        yield np.array([0.0, 1.0]), np.array([table.rows - ones, ones])
+    elif distinct := Distinct.of(column, table):
+        order = np.argsort(values := _plain(distinct.values))
+        yield values[order], distinct.counts[order]
+    else:
+        for start in range(0, table.rows, _BLOCK_ROWS):
+            values = np.sort(_plain(table.read(column, start, start + _BLOCK_ROWS)))
+            yield values, np.ones(len(values), np.int64)
+
+
+def _plain(values: Values) -> Floats:
+    return floats(values.codes) if isinstance(values, Labels) else values
+
+
 def _tally_numbers(table: Table, column: str, cuts: Floats, step: int) -> Tally:
     running, blank = np.zeros((len(cuts), 2), np.int64), 0
-    for span in spans(table, _BLOCK_ROWS):
-        values = table.read(column, *span)
-        assert not isinstance(values, Labels)
-        blank += int(np.count_nonzero(is_blank(values)))
-        running += _running(values, cuts, single=table.kinds[column] == "number")
+    for values, counts in _counted(table, column):
+        before = np.r_[0, np.cumsum(counts)]
+        blank += int(before[-1] - before[values.searchsorted(np.nan)])
+        running += before[
+            np.stack([values.searchsorted(cuts, "left"), values.searchsorted(cuts, "right")], 1)
+        ]
     temporal = kind if (kind := table.kinds[column]) in ("date", "time") else None
     steps = tuple((running.ravel() // step).tolist())
     return Tally(step, table.rows // step, blank // step, tuple(cuts.tolist()), steps, temporal=temporal)
-
-
-def _running(values: Floats, cuts: Floats, single: bool) -> NDArray[np.int64]:
-    if len(cuts) <= 4:
-        counts = [(np.count_nonzero(values < cut), np.count_nonzero(values <= cut)) for cut in cuts]
-        return np.array(counts, np.int64).reshape(-1, 2)
-    if single and np.abs(cuts).max() < 2**24:  # values near the cuts are then exact, and sort faster
-        with np.errstate(over="ignore"):
-            values, cuts = values.astype(np.float32), cuts.astype(np.float32)
-    ordered = np.sort(values)
-    return np.stack([np.searchsorted(ordered, cuts, "left"), np.searchsorted(ordered, cuts, "right")], 1)
 
 
 def _tally_text(
     table: Table, column: str, levels: tuple[str, ...], described: Description, step: int
 ) -> Tally:
     counts = np.zeros(len(levels) + 1, np.int64)
-    for span in spans(table, max(_BLOCK_ROWS, len(levels))):
-        values = table.read(column, *span)
-        assert isinstance(values, Labels)
-        counts += np.bincount(values.codes + 1, minlength=len(counts))
+    for codes, some in _counted(table, column):
+        np.add.at(counts, codes.astype(np.intp) + 1, some)
     blank, *steps = (counts // step).tolist()
     rows = dict(zip(levels, steps, strict=True))
     named = {level: rows.pop(level) for level in described.levels}

@@ -10,7 +10,7 @@ import numpy as np
 from fedeffect.estimation.cohort import missing_codes
 from fedeffect.estimation.cohort.conventions import Convention
 from fedeffect.estimation.cohort.description import describe
-from fedeffect.estimation.cohort.sample import PATIENTS, Sample
+from fedeffect.estimation.cohort.sample import CHECKED_PATIENTS, Sample
 from fedeffect.estimation.cohort.selection import numbers, truth
 from fedeffect.estimation.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Condition, Mask
@@ -30,7 +30,7 @@ def vet(
 
     The site can still adjust for those, so it stays in the study, and is left out of those subgroups.
     """
-    sample, miscoded = Sample.of_table(table), set()
+    sample, miscoded = Sample.of_table(table, CHECKED_PATIENTS), set()
     own = {name: describe(sample.read(name), _EXACT)[0] for name in {each.column for each in conventions}}
     for convention in conventions:
         if fault := convention.fault(own[convention.column]):
@@ -38,7 +38,7 @@ def vet(
             if "covariate" not in roles or not roles <= _ADAPTABLE:
                 raise NotEstimable(fault)
             miscoded.add(convention.column)
-    stop = min(PATIENTS, table.rows)
+    stop = min(CHECKED_PATIENTS, table.rows)
     for role, column in measures(question):
         if role == "outcome" or (question.follow_up and column == question.follow_up.time):
             _check_filled(table, column)

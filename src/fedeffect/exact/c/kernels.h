@@ -78,6 +78,12 @@ typedef struct {
     void (*encode)(const double (*lines)[3], Size pieces, const double *x, Size count, int16_t *codes);
     void (*take)(const char *values, Size columns, Size rows, const int64_t *chosen, Size count, char *taken, int size);
     void (*look_up)(const int16_t *table, Size size, const int16_t *codes, Size count, int16_t *found);
+    void (*decode)(const uint8_t *places, const int16_t *tables, const int64_t (*plans)[5], Size columns,
+                   const int32_t *rows, Size count, int32_t last, int16_t *codes);
+    void (*spread_bits)(const uint8_t *bits, const int64_t (*plans)[2], Size columns, Size count, int16_t *codes);
+    void (*take_bits)(const uint64_t *bits, Size columns, Size words, const uint64_t *chosen, uint64_t *taken, Size room);
+    Size (*number_values)(const uint64_t *values, Size count, uint64_t *known, Size knowns, Size room, int64_t *counts,
+                          uint16_t *places, uint16_t *slots);
     void (*choose)(const double *pair, const uint8_t *second, Size count, double *chosen);
     Status (*rounded_sums)(const double *terms, Size rows, const int32_t (*factors)[2], Size pairs,
                            const uint8_t *members, Size groups, uint64_t *sums, uint64_t *large);

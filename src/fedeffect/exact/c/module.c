@@ -1,12 +1,13 @@
 /* The Python face of the kernels. Every type, shape and index is checked here, so a kernel trusts its input. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "kernels.h"
 
 enum {
-    INTERFACE = 8, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 9, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -160,6 +161,52 @@ FUNCTION(look_up, "ht hn hn!") {
     return DONE;
 }
 
+FUNCTION(decode, "Bp ht qc5 ik ho!") {
+    const int64_t(*plans)[5] = ARRAY(2);
+    const int32_t *rows = ARRAY(3);
+    uint32_t last = 0;
+    for (Size i = 0; i < SIZE('k'); i++) last = (uint32_t)rows[i] > last ? (uint32_t)rows[i] : last;
+    if (!SIZE('k')) return DONE;
+    for (Size c = 0; c < SIZE('c'); c++) {
+        const int64_t start = plans[c][0], width = plans[c][1], table = plans[c][2], length = plans[c][3];
+        if (last > INT32_MAX || (width != 1 && width != 2) || length < 256 || length > 1 << 16 || length & (length - 1) ||
+            start < 0 || start > SIZE('p') - width * ((int64_t)last + 1) || table < 0 || table > SIZE('t') - length ||
+            plans[c][4] < 0 || plans[c][4] > SIZE('o') - SIZE('k'))
+            return OUT_OF_RANGE;
+    }
+    kernels->decode(ARRAY(0), ARRAY(1), plans, SIZE('c'), rows, SIZE('k'), (int32_t)last, ARRAY(4));
+    return DONE;
+}
+
+FUNCTION(spread_bits, "Bb qc2 q1 ho!") {
+    const int64_t(*plans)[2] = ARRAY(1), count = *(int64_t *)ARRAY(2);
+    for (Size c = 0; c < SIZE('c'); c++)
+        if (count < 0 || plans[c][0] < 0 || plans[c][0] > 8 * SIZE('b') - count || plans[c][1] < 0 ||
+            plans[c][1] > SIZE('o') - count)
+            return OUT_OF_RANGE;
+    kernels->spread_bits(ARRAY(0), plans, SIZE('c'), count, ARRAY(3));
+    return DONE;
+}
+
+FUNCTION(take_bits, "qcw qw qcr!") {
+    const uint64_t *chosen = ARRAY(1);
+    Size count = 0;
+    for (Size w = 0; w < SIZE('w'); w++) count += __builtin_popcountll(chosen[w]);
+    if (SIZE('r') < count / 64 + 2) return OUT_OF_RANGE;
+    kernels->take_bits(ARRAY(0), SIZE('c'), SIZE('w'), chosen, ARRAY(2), SIZE('r'));
+    return DONE;
+}
+
+FUNCTION(number_values, "qn q1 qv! qv! hn!") {
+    const int64_t known = *(int64_t *)ARRAY(1);
+    if (SIZE('v') > 1 << 15 || known < 0 || known > SIZE('v')) return OUT_OF_RANGE;
+    uint16_t *slots = malloc(sizeof *slots << 16);
+    if (!slots) return NO_MEMORY;
+    call->result = kernels->number_values(ARRAY(0), SIZE('n'), ARRAY(2), known, SIZE('v'), ARRAY(3), ARRAY(4), slots);
+    free(slots);
+    return DONE;
+}
+
 FUNCTION(choose, "d2n ?n dn!") {
     kernels->choose(ARRAY(0), ARRAY(1), SIZE('n'), ARRAY(2));
     return DONE;
@@ -308,6 +355,7 @@ static PyMethodDef methods[] = {
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
     METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logistic_errors),
+    METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values),
     METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(run_program), {NULL},
 };
 

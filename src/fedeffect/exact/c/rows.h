@@ -64,3 +64,149 @@ KERNEL void choose(const double *restrict pair, const uint8_t *restrict second, 
         chosen[i] = second[i] ? b : a;
     }
 }
+
+enum { DECODED_AT_ONCE = 4096 }; /* rows, so that their numbers stay in the nearest cache */
+
+#if WIDTH == 64
+/* Where each 32 rows lie within 64 bytes, they are picked, and looked up in 64 entries at a time, by permutations. */
+INLINE Size decode_bytes(const uint8_t *from, const int16_t *table, const int32_t *rows, const int16_t *offsets,
+                         Size count, int16_t *to) {
+    __m512i pages[8];
+    EACH(p, 8) pages[p] = _mm512_loadu_si512(table + 32 * p);
+    for (Size i = 0; i < count; i += 32) {
+        const __m512i low = _mm512_cvtepu8_epi16(_mm256_loadu_si256((void *)(from + rows[i])));
+        const __m512i high = _mm512_cvtepu8_epi16(_mm256_loadu_si256((void *)(from + rows[i] + 32)));
+        const __m512i places = _mm512_permutex2var_epi16(low, _mm512_loadu_si512(offsets + i), high);
+        __m512i found[4];
+        EACH(p, 4) found[p] = _mm512_permutex2var_epi16(pages[2 * p], places, pages[2 * p + 1]);
+        const __mmask32 odd = _mm512_test_epi16_mask(places, _mm512_set1_epi16(64));
+        const __mmask32 upper = _mm512_test_epi16_mask(places, _mm512_set1_epi16(128));
+        _mm512_storeu_si512(to + i, _mm512_mask_blend_epi16(upper, _mm512_mask_blend_epi16(odd, found[0], found[1]),
+                                                            _mm512_mask_blend_epi16(odd, found[2], found[3])));
+    }
+    return count;
+}
+
+/* How many leading rows `decode_bytes` may take, without reading past row `last`. */
+INLINE Size close_rows(const int32_t *rows, Size count, int32_t last, int16_t *offsets) {
+    Size done = 0;
+    for (; done + 32 <= count && rows[done] <= last - 63; done += 32) {
+        uint32_t spread = 0;
+        for (int i = 0; i < 32; i++) {
+            const uint32_t offset = (uint32_t)(rows[done + i] - rows[done]);
+            offsets[done + i] = (int16_t)offset, spread |= offset;
+        }
+        if (spread >= 64) break;
+    }
+    return done;
+}
+#else
+#define decode_bytes(...) 0
+#define close_rows(...) 0
+#endif
+
+/* A plan has where a column's places start, their width, where its table starts, its length, and where its codes go.
+ * `last` is the highest of the rows. */
+KERNEL void decode(const uint8_t *places, const int16_t *tables, const int64_t (*plans)[5], Size columns,
+                   const int32_t *every, Size total, int32_t last, int16_t *codes) {
+    for (Size start = 0; start < total; start += DECODED_AT_ONCE) {
+        const int32_t *restrict rows = every + start;
+        int16_t offsets[DECODED_AT_ONCE] __attribute__((unused));
+        const Size count = least(DECODED_AT_ONCE, total - start);
+        const Size close __attribute__((unused)) = close_rows(rows, count, last, offsets);
+        for (Size c = 0; c < columns; c++) {
+            const uint8_t *restrict from = places + plans[c][0];
+            const int16_t *restrict table = tables + plans[c][2];
+            const uint16_t mask = (uint16_t)(plans[c][3] - 1);
+            int16_t *restrict to = codes + plans[c][4] + start;
+            if (plans[c][1] == 1) {
+                const Size done = decode_bytes(from, table, rows, offsets, close, to);
+                _Pragma("GCC unroll 8") for (Size i = done; i < count; i++) to[i] = table[from[rows[i]]];
+                continue;
+            }
+            _Pragma("GCC unroll 8") for (Size i = 0; i < count; i++) {
+                uint16_t place;
+                memcpy(&place, from + 2 * (Size)rows[i], 2);
+                to[i] = table[place & mask];
+            }
+        }
+    }
+}
+
+/* A plan has the bit at which a column starts, and where its codes go. */
+KERNEL void spread_bits(const uint8_t *bits, const int64_t (*plans)[2], Size columns, Size count, int16_t *codes) {
+    enum { STEP = WIDTH / 2 };
+    Halves place, upper;
+    for (int i = 0; i < STEP; i++) place[i] = (uint16_t)(1 << i % 16), upper[i] = i < 16 ? 0 : 0xFFFF;
+    for (Size c = 0; c < columns; c++) {
+        int16_t *to = codes + plans[c][1];
+        Size i = 0, at = plans[c][0];
+        for (; i + 64 <= count; i += STEP, at += STEP) {
+            uint64_t word;
+            memcpy(&word, bits + (at >> 3), 8);
+            word >>= at & 7;
+            const Halves both = ((uint16_t)word & ~upper) | ((uint16_t)(word >> 16) & upper);
+            *(Shorts *)(to + i) = -((both & place) != 0);
+        }
+        for (; i < count; i++, at++) to[i] = bits[at >> 3] >> (at & 7) & 1;
+    }
+}
+
+enum { WORDS_AT_ONCE = 256 };
+
+/* A word's chosen bits are pushed together in six steps, in which some move down by 1, 2, 4 and so on. Which ones
+ * move depends only on the choice, so all columns share that plan. `taken` starts as zeros, with a word to spare. */
+KERNEL void take_bits(const uint64_t *bits, Size columns, Size words, const uint64_t *chosen, uint64_t *taken, Size room) {
+    Size before = 0;
+    for (Size start = 0; start < words; start += WORDS_AT_ONCE) {
+        const Size count = least(WORDS_AT_ONCE, words - start);
+        uint64_t moving[6][WORDS_AT_ONCE], pushed[WORDS_AT_ONCE];
+        Size at[WORDS_AT_ONCE];
+        for (Size w = 0; w < count; w++) {
+            uint64_t left = chosen[start + w], gaps = ~left << 1;
+            EACH(step, 6) {
+                uint64_t odd = gaps;
+                EACH(k, 6) odd ^= odd << (1 << k);
+                moving[step][w] = odd & left;
+                left = (left ^ moving[step][w]) | moving[step][w] >> (1 << step);
+                gaps &= ~odd;
+            }
+        }
+        for (Size w = 0; w < count; w++) at[w] = before, before += __builtin_popcountll(chosen[start + w]);
+        for (Size c = 0; c < columns; c++) {
+            for (Size w = 0; w < count; w++) {
+                uint64_t word = bits[c * words + start + w] & chosen[start + w];
+                EACH(step, 6) word = (word & ~moving[step][w]) | (word & moving[step][w]) >> (1 << step);
+                pushed[w] = word;
+            }
+            uint64_t *to = taken + c * room;
+            for (Size w = 0; w < count; w++) {
+                to[at[w] >> 6] |= pushed[w] << (at[w] & 63);
+                to[(at[w] >> 6) + 1] = pushed[w] >> 1 >> (63 - (at[w] & 63));
+            }
+        }
+    }
+}
+
+/* Open addressing, in `slots` that hold a place or 0xFFFF. Returns how many values are known, or -1 if too many. */
+KERNEL Size number_values(const uint64_t *values, Size count, uint64_t *known, Size knowns, Size room,
+                          int64_t *restrict counts, uint16_t *restrict places, uint16_t *restrict slots) {
+#define SLOT(value) (uint16_t)((value) * 0x9E3779B97F4A7C15u >> 48)
+    memset(slots, 0xFF, 2 << 16);
+    for (Size place = 0; place < knowns; place++) {
+        uint16_t slot = SLOT(known[place]);
+        while (slots[slot] != 0xFFFF) slot++;
+        slots[slot] = (uint16_t)place;
+    }
+    for (Size i = 0; i < count; i++) {
+        uint16_t slot = SLOT(values[i]);
+        while (slots[slot] != 0xFFFF && known[slots[slot]] != values[i]) slot++;
+        if (slots[slot] == 0xFFFF) {
+            if (knowns == room) return -1;
+            known[knowns] = values[i], slots[slot] = (uint16_t)knowns++;
+        }
+        counts[places[i] = slots[slot]]++;
+    }
+    return knowns;
+#undef SLOT
+}

@@ -6,7 +6,7 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -28,7 +28,7 @@ from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.versions import LAYOUT, Map, measure
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import Flagged, Kind, Values, fold
+from fedeffect.study.table import Kind, Values, fold
 
 _MANIFEST = "manifest.json"
 _ATTEMPTS = 3
@@ -68,15 +68,9 @@ class Snapshot:
         stored = self._column(column)
         return stored.decode(self.stored(stored, start, stop))
 
-    def flags(self, columns: Iterable[str], start: int, rows: NDArray[np.intp]) -> Flagged:
-        bundles: dict[str, dict[str, Column]] = {}
-        for name in columns:
-            if (column := self.manifest.columns.get(name)) and column.bit is not msgspec.UNSET:
-                bundles.setdefault(column.file, {})[name] = column
-        stop = start + int(rows.max(initial=-1)) + 1
-        for file, bundle in bundles.items():
-            stored = self.stored(Column(file, "uint8"), start, stop).take(rows)
-            yield from ((name, column.is_set(stored)) for name, column in bundle.items())
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        kept = self._column(column)
+        return None if kept.bit is msgspec.UNSET else kept.is_set(self.stored(kept, start, stop))
 
     def stored(self, column: Column, start: int, stop: int) -> NDArray[Any]:
         """A column's file, by rows. Raises `Damaged`."""
