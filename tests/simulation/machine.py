@@ -193,6 +193,10 @@ class Files:
             self._machine.files.pop(digest, None)
         return self._machine.files.get(digest)
 
+    def at_hand(self, digest):
+        """For half of the files, so that both ways of passing one on are tried."""
+        return self._machine.files.get(digest) if digest < "8" else None
+
     def has(self, digest):
         return digest in self._machine.files
 

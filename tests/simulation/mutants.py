@@ -14,7 +14,7 @@ from fedeffect.ledger.catch_up import CatchUp
 from fedeffect.ledger.copies import Copies
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
-from fedeffect.ledger.rows import Rows, Snapshot
+from fedeffect.ledger.rows import Rows
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
 from tests.simulation.machine import Files, Run
@@ -99,7 +99,7 @@ def absences_unlisted(seats, outdated=(), bystanders=rounds.bystanders):
 async def last_view(mirror, sync=Mirror.sync):
     if not mirror.loaded:
         return await sync(mirror)
-    return Snapshot(mirror._ledger.store.rows, mirror._position)
+    return mirror._view
 
 
 MUTANTS = {

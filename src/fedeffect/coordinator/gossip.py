@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 from collections import deque
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -22,7 +22,7 @@ BEAT_S = 0.25
 GONE_S = 1.0
 NEWS_S, CLAIM_S = 4.0, 10.0
 """A file that takes longer goes on copying, and the site's next try finds it there."""
-CLAIMS_AT_ONCE = 256
+CLAIMS_AT_ONCE, CLAIM_BYTES = 256, 2 << 20
 GATHER_S = 0.01
 """News waits this long for company, so that a thousand answers do not make a thousand messages."""
 
@@ -49,10 +49,12 @@ class Ask(Request[News], frozen=True):
 
 
 class Claim(Request[list[bool]], frozen=True):
-    """May these answers have their keys? `holder` has their summaries."""
+    """May these answers have their keys? `holder` has their summaries, and sends the small ones along."""
 
+    bulky = True
     holder: str
     entries: list[Entry]
+    summaries: list[bytes]
 
 
 @dataclass
@@ -63,6 +65,7 @@ class _Ballot:
     needed: int
     spare: int
     outcome: "asyncio.Future[bool]"
+    began: float = field(default_factory=now)
 
     def count(self, agreed: bool) -> None:
         self.needed -= agreed
@@ -149,7 +152,8 @@ class Gossip:
 
     async def claim(self, claim: Claim) -> list[bool]:
         """Agree to another coordinator's claims, each once its summary is here too."""
-        summaries = [entry.answer.summary if entry.answer else None for entry in claim.entries]
+        await asyncio.gather(*map(self._ledger.put_file, claim.summaries))
+        summaries = [_summary(entry) for entry in claim.entries]
         lacking = await self._ledger.copy_files([*filter(None, summaries)], claim.holder)
         return [
             summary not in lacking and self._board.claim(entry, now())
@@ -169,19 +173,36 @@ class Gossip:
         return await ballot.outcome
 
     async def canvass(self, peer: str) -> None:
-        """Send claims in batches. A slow peer falls behind, and skips those that were decided without it."""
+        """Send claims in batches, decided or not, since any coordinator may have to close the round."""
         outbox = self._outboxes[peer]
         while True:
             if not outbox:
                 await self._posted.wait(GONE_S)
-            if len(outbox) < CLAIMS_AT_ONCE:
                 await self._presence.in_step()
-            ballots = [outbox.popleft() for _ in range(min(len(outbox), CLAIMS_AT_ONCE))]
-            if not (ballots := [ballot for ballot in ballots if not ballot.outcome.done()]):
+            ballots, summaries = self._next_batch(outbox)
+            if not ballots:
                 continue
             try:
-                votes = await self._mesh.ask(peer, Claim(self.name, [b.entry for b in ballots]), CLAIM_S)
+                claim = Claim(self.name, [ballot.entry for ballot in ballots], summaries)
+                votes = await self._mesh.ask(peer, claim, CLAIM_S)
             except Unavailable:
                 votes = [False] * len(ballots)
             for ballot, vote in zip(ballots, votes, strict=True):
                 ballot.count(vote)
+
+    def _next_batch(self, outbox: deque[_Ballot]) -> tuple[list[_Ballot], list[bytes]]:
+        """A peer that has fallen behind skips what was decided without it."""
+        ballots: list[_Ballot] = []
+        summaries, size = [], 0
+        while outbox and len(ballots) < CLAIMS_AT_ONCE and size < CLAIM_BYTES:
+            if (ballot := outbox.popleft()).outcome.done() and now() - ballot.began > GONE_S:
+                continue
+            ballots.append(ballot)
+            if (digest := _summary(ballot.entry)) and (content := self._ledger.file_at_hand(digest)):
+                summaries.append(content)
+                size += len(content)
+        return ballots, summaries
+
+
+def _summary(entry: Entry) -> str | None:
+    return entry.answer.summary if entry.answer else None

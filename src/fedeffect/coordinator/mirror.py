@@ -54,22 +54,22 @@ class Mirror:
         self.untidy: dict[str, Line] = {}
         self.changed = Signals()
         self.synced_at = -math.inf
-        self._position: int | None = None
+        self._view: View | None = None
         self._loading: dict[str, asyncio.Task[None]] = {}
         self._rolls: Recent[Seats] = Recent(CACHED_SEATS, len)
 
     @property
     def loaded(self) -> bool:
-        return self._position is not None
+        return self._view is not None
 
     async def follow(self) -> None:
         try:
             while True:
                 try:
-                    if self._position is None:
+                    if self._view is None:
                         await self._load(await self._ledger.view())
                     else:
-                        self._catch_up(await self._ledger.view_after(self._position))
+                        self._catch_up(await self._ledger.view_after(self._view.position))
                 except Unavailable:
                     await asyncio.sleep(RETRY_S)
         finally:
@@ -83,8 +83,7 @@ class Mirror:
         if not self.loaded:
             raise Unavailable(self._ledger.status().waiting_for or "this coordinator is starting")
         asked_at = now()
-        view = await self._ledger.view()
-        self._catch_up(view)
+        view = self._catch_up(await self._ledger.view())
         self.synced_at = max(self.synced_at, asked_at)
         return view
 
@@ -93,8 +92,7 @@ class Mirror:
         if not self.loaded:
             return await self.sync()
         prefixes = records.STUDIES + study, f"{records.STAGES}{study}/", records.REVOKED
-        self._catch_up(view := await self._ledger.view_of(*prefixes))
-        return view
+        return self._catch_up(await self._ledger.view_of(*prefixes))
 
     async def current(self, study: str) -> Live | None:
         """The study's latest stage as of the last `sync`, unless it can no longer change."""
@@ -134,14 +132,16 @@ class Mirror:
                 await asyncio.sleep(0)
         if self._loading:
             await asyncio.wait(list(self._loading.values()), timeout=LOAD_WAIT_S)
-        self._position = view.position
+        self._view = view
         self.changed.wake()
 
-    def _catch_up(self, view: View) -> None:
-        if self._position is None or view.position <= self._position:
-            return
+    def _catch_up(self, view: View) -> View:
+        """Returns the view that the mirror is at, which is no older than this one."""
+        assert self._view is not None
+        if view.position <= self._view.position:
+            return self._view
         studies: dict[str, None] = {}
-        for key in sorted(view.added_since(self._position)):
+        for key in sorted(view.added_since(self._view.position)):
             if key.startswith((records.STUDIES, records.STAGES)):
                 studies[key.split("/")[1]] = None
             elif key.startswith((records.SITES, records.REVOKED)) and (value := view.get(key)) is not None:
@@ -149,7 +149,8 @@ class Mirror:
         for study in studies:
             if (value := view.get(records.STUDIES + study)) is not None:
                 self._refresh(view, study, value)
-        self._position = view.position
+        self._view = view
+        return view
 
     def _refresh(self, view: View, study: str, value: bytes) -> None:
         submitted = records.decode_submitted(value)

@@ -12,7 +12,6 @@ import sys
 import time
 from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
-from typing import Any
 
 import uvloop
 from aiohttp import web
@@ -67,7 +66,6 @@ def _keep_pauses_short() -> None:
 
 async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
     stop = asyncio.Event()
-    asyncio.get_running_loop().set_exception_handler(_report)
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with AsyncExitStack() as stack:
@@ -79,14 +77,6 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
             for task in running:
                 task.cancel()
     log.info("stopped")
-
-
-def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """A caller that hangs up in the middle of a handshake is no error of ours."""
-    if "SSL" in context["message"]:
-        log.debug("connection dropped", extra={"cause": repr(context.get("exception"))})
-    else:
-        loop.default_exception_handler(context)
 
 
 async def _start(

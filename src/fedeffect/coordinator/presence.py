@@ -17,7 +17,7 @@ from fedeffect.coordinator import waiting
 from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll, Trouble
 
 POLLS_A_SECOND = 300
-SITES_A_BEAT_SECOND = 200
+SITES_A_BEAT_SECOND = 270
 SITES_A_STEP_SECOND = 20_000
 STEP_S = (0.005, 0.1)
 SLOW_FOR_S = 30.0

@@ -15,8 +15,8 @@ from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.study_desk import Found
 from fedeffect.wire.api import SiteCount
 
-FILE_CACHE_BYTES = 256 << 20
-DATE_CACHE_BYTES = 16 << 20
+FILE_CACHE_BYTES = 48 << 20
+DATE_CACHE_BYTES = 4 << 20
 
 Pieces = list[bytes | memoryview]
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 import msgspec
+from cachetools import LRUCache
 
 from fedeffect.coordinator import records
 from fedeffect.coordinator.compute import Compute
@@ -24,6 +25,8 @@ from fedeffect.wire.pki import Identity
 
 log = logging.getLogger(__name__)
 
+FOUND_BYTES = 8 << 20
+
 
 @dataclass(frozen=True)
 class Found:
@@ -40,6 +43,7 @@ class StudyDesk:
     def __init__(self, parts: Parts, compute: Compute) -> None:
         self._parts, self._mirror, self._compute = parts, parts.mirror, compute
         self._submitting: dict[str, str] = {}
+        self._latest: LRUCache[str, Found] = LRUCache(FOUND_BYTES, lambda f: len(f.submitted.study) + 2048)
 
     async def submit(self, owner: str, submission: api.Submission) -> Found:
         id = records.study_id(owner, submission.key)
@@ -56,13 +60,13 @@ class StudyDesk:
         return found
 
     async def find(self, study: str, version: int | None = None) -> Found:
-        return _find(await self._mirror.sync(), study, version)
+        return self._found(await self._mirror.sync(), study, version)
 
     async def wait(self, study: str, version: int | None, wait_s: float, after: int) -> Found:
         """As `find`, once the study has a version later than `after` or never will, or time is up."""
         until = now() + min(wait_s, api.MAX_WAIT_S)
         while True:
-            found = _find(await self._mirror.sync_study(study), study, version)
+            found = self._found(await self._mirror.sync_study(study), study, version)
             if found.latest.closed or found.latest.version > after or now() >= until - 0.002:
                 return found
             if self._mirror.lines[study].number == found.number:
@@ -76,10 +80,9 @@ class StudyDesk:
             if (before is None or line.place < before)
             and owner in (None, line.owner)
             and state in (None, line.state)
-            and view.get(records.STUDIES + line.id) is not None
         )
         lines = [*islice(matching, limit + 1)]
-        studies = tuple(self.status(_find(view, line.id, None)) for line in lines[:limit])
+        studies = tuple(self.status(self._found(view, line.id, None)) for line in lines[:limit])
         return api.Listing(studies=studies, before=lines[limit - 1].place if len(lines) > limit else None)
 
     async def cancel(self, caller: Identity, study: str) -> Found:
@@ -143,6 +146,15 @@ class StudyDesk:
             closed=stage.closed,
             missed_planning=stage.missed_planning,
         )
+
+    def _found(self, view: View, study: str, version: int | None) -> Found:
+        """The mirror has every stage of the view, so a study that has not moved there needs no look-up."""
+        if version is not None:
+            return _find(view, study, version)
+        found = self._latest.get(study)
+        if found is None or found.number != self._mirror.lines[study].number:
+            found = self._latest[study] = _find(view, study, None)
+        return found
 
     def _progress(self, found: Found) -> tuple[tuple[str, ...], api.Progress]:
         live = self._mirror.live.get(found.id)

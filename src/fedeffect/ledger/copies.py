@@ -15,8 +15,6 @@ from fedeffect.ledger.term import Term
 PAGE = 32
 BATCH = 256
 """Files that are fetched as one piece of work."""
-MAX_DOWNLOADS = 20_000
-OFFER_EVERY_S = 0.01
 GLANCE_S, PATIENCE_S = 0.05, 0.25
 """A copy from a replica that is not heard is given up after this: sooner than the transport would."""
 RECENT_FILES = 1000
@@ -25,13 +23,6 @@ RETRY_S = 2.0
 SCRUB_PAUSE_S = 30.0
 SCRUB_REST = 30
 """The scrubber rests this many times as long as it works."""
-
-
-class Offer(Request[None], frozen=True):
-    """A hint that a record may soon name these files, so that copying them is not left until then."""
-
-    holder: str
-    digests: tuple[str, ...]
 
 
 class Hold(Request[bool], frozen=True):
@@ -52,7 +43,6 @@ class Copies:
         self._mesh, self.files, self._rows, self._heard = mesh, files, rows, heard
         self.wanted: dict[str, None] = {}
         """Files that our records name, and that we may lack or may not have synced."""
-        self._outbox: list[str] = []
         self._loose: set[str] = set()
         """Files here that may be unneeded."""
         self._doomed: set[str] = set()
@@ -60,9 +50,7 @@ class Copies:
         self._holds: dict[Hold, asyncio.Task[None]] = {}
         self._downloads: dict[str, asyncio.Task[Denials]] = {}
         self._deleting = asyncio.Lock()
-        self._advertise = Shared(mesh.tasks, self._send_offers)
         self._replenish = Shared(mesh.tasks, self._fetch_wanted)
-        mesh.serve(Offer, self._note_offer)
 
     # Getting files
 
@@ -73,19 +61,7 @@ class Copies:
         await self.spare([digest])
         if not self.files.has(digest):
             raise Unavailable("the file was collected as it arrived; send it again")
-        self._outbox.append(digest)
-        self._advertise.start()
         return digest
-
-    async def _send_offers(self) -> None:
-        offer, self._outbox = Offer(self._mesh.name, tuple(self._outbox)), []
-        for name in self._heard():
-            self._mesh.tasks.spawn(self._mesh.ask(name, offer))
-        await asyncio.sleep(max(OFFER_EVERY_S, len(offer.digests) * OFFER_EVERY_S / 4))
-
-    async def _note_offer(self, offer: Offer) -> None:
-        if len(self._downloads) < MAX_DOWNLOADS:
-            self._mesh.tasks.spawn(self.download(offer.digests, [offer.holder]))
 
     async def download(self, digests: Collection[str], likely: Sequence[str] = ()) -> Denials:
         """Fetches those that are not here. Only what a replica says after this call began counts."""

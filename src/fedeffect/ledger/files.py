@@ -17,7 +17,7 @@ from itertools import count
 from pathlib import Path
 from tempfile import TemporaryFile
 from threading import Lock
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
 from cachetools import LRUCache
 
@@ -61,22 +61,26 @@ class _Draft:
 
     def __init__(self, path: str) -> None:
         self.path, self.hash = path, hashlib.sha256()
-        self._file: BinaryIO | None = None
+
+    def add(self, content: bytes | bytearray) -> None:
+        self.hash.update(content)
+        self.write(content)
 
     def write(self, content: bytes | bytearray) -> None:
-        self._file = self._file or open(self.path, "wb")  # noqa: SIM115 - it stays open between writes
-        self.hash.update(content)
-        self._file.write(content)
-
-    def close(self) -> None:
-        if self._file:
-            self._file.close()
+        """With the fewest system calls, since the thread waits for the interpreter after each."""
+        descriptor, rest = (
+            os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666),
+            memoryview(content),
+        )
+        try:
+            while rest:
+                rest = rest[os.write(descriptor, rest) :]
+        finally:
+            os.close(descriptor)
 
     def discard(self) -> None:
         with suppress(OSError):
             os.unlink(self.path)
-        with suppress(OSError):
-            self.close()
 
 
 class FileFolder:
@@ -95,7 +99,7 @@ class FileFolder:
         self._readers = ThreadPoolExecutor(4, "ledger-reads")  # or a read would queue behind the syncs
         self._naming, self._numbers = Lock(), count()
         self._fresh: LRUCache[str, bytes] = LRUCache(FRESH_BYTES, lambda content: len(content) + 256)
-        self._unwritten: list[bytes] = []
+        self._unwritten: dict[str, bytes] = {}
         self._tasks = Tasks()
         self._write_batch = Shared(self._tasks, self._write_unwritten)
         self._room_until = 0.0
@@ -157,53 +161,61 @@ class FileFolder:
     # Writing
 
     async def put(self, content: bytes | AsyncIterable[bytes]) -> str:
+        if isinstance(content, bytes) and len(content) <= SMALL_BYTES:
+            return await self._put_small(content)
         draft, buffer, size = self._draft(), bytearray(), 0
         try:
             async for chunk in _whole(content) if isinstance(content, bytes) else content:
                 buffer += chunk
                 size += len(chunk)
                 if len(buffer) >= WRITE_BYTES:
-                    await self._run(draft.write, buffer)
+                    await self._run(draft.add, buffer)
                     buffer = bytearray()
             if size > SMALL_BYTES:
-                return await self._run(self._shelve, draft, buffer)
+                return await self._run(self._finish, draft, buffer)
         except BaseException:
             self._threads.submit(draft.discard)
             raise
         return await self._put_small(bytes(buffer))
 
     async def _put_small(self, content: bytes) -> str:
-        self._unwritten.append(content)
+        self._unwritten[digest := hashlib.sha256(content).hexdigest()] = content
         await self._write_batch()
-        self._fresh[digest := hashlib.sha256(content).hexdigest()] = content
+        self._fresh[digest] = content
         return digest
 
     async def _write_unwritten(self) -> None:
-        def write(page: Sequence[bytes]) -> list[str]:
-            return [self._shelve(self._draft(), content) for content in page]
+        def write(page: Sequence[str]) -> list[str]:
+            return [self._shelve(self._draft(), batch[digest], digest) for digest in page]
 
-        batch, self._unwritten = self._unwritten, []
-        await self._run_pages(write, batch)
+        batch, self._unwritten = self._unwritten, {}
+        await self._run_pages(write, list(batch))
 
     def _draft(self) -> _Draft:
         return _Draft(f"{self._drafts}/{next(self._numbers)}")
 
-    def _shelve(self, draft: _Draft, rest: bytes | bytearray) -> str:
+    def _finish(self, draft: _Draft, rest: bytearray) -> str:
+        draft.hash.update(rest)
+        return self._shelve(draft, rest, draft.hash.hexdigest())
+
+    def _shelve(self, draft: _Draft, rest: bytes | bytearray, digest: str) -> str:
         """A sound file of that name stays, since it may have been synced and this one has not."""
         try:
             draft.write(rest)
-            draft.close()
-            place = self._place(digest := draft.hash.hexdigest())
-            while not self._is_sound(digest):
-                with self._naming:
-                    if not os.path.exists(place):
-                        os.rename(draft.path, place)
-                        return digest
+            while not self._name(draft, digest):
+                if self._is_sound(digest):
+                    draft.discard()
+                    break
         except OSError:
             draft.discard()
             raise
-        draft.discard()
         return digest
+
+    def _name(self, draft: _Draft, digest: str) -> bool:
+        with self._naming:
+            if is_free := not os.path.exists(self._place(digest)):
+                os.rename(draft.path, self._place(digest))
+        return is_free
 
     async def secure(self, digests: Collection[str]) -> list[str]:
         def sync_files(page: Sequence[str]) -> list[str]:
@@ -249,6 +261,9 @@ class FileFolder:
         for digest in digests:
             self._fresh.pop(digest, None)
         return digests
+
+    def at_hand(self, digest: str) -> bytes | None:
+        return self._fresh.get(digest)
 
     async def read(self, digest: str) -> bytes | None:
         if (content := self._fresh.get(digest)) is not None:

@@ -112,11 +112,14 @@ class Ledger(Protocol):
     async def put_file(self, content: bytes | AsyncIterable[bytes]) -> str:
         """Stores a file on this replica's disk, and returns its SHA-256.
 
-        The other replicas copy it in the background, but only `create` makes it safe.
+        Only `create` makes it safe.
         """
 
     async def read_file(self, digest: str) -> bytes:
         """The file, checked against its hash, from a peer if need be. Raises `MissingFile`."""
+
+    def file_at_hand(self, digest: str) -> bytes | None:
+        """A small file that has only just been stored, or else None."""
 
     async def file_path(self, digest: str) -> Path:
         """As `read_file`, but leaves the checked file on disk for streaming or for another process."""

@@ -6,7 +6,7 @@ import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 from aiohttp import web
@@ -19,7 +19,7 @@ from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request
-from fedeffect.ledger.tasks import Tasks, for_each, pages
+from fedeffect.ledger.tasks import Tasks, for_each, log, pages
 
 T = TypeVar("T")
 
@@ -145,6 +145,14 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
             yield transport
         finally:
             await transport.tasks.close()
+
+
+def report_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """For a loop that serves TLS. A caller that hangs up in the middle of a message is no error of ours."""
+    if "SSL" in context["message"]:
+        log.debug("connection dropped", extra={"cause": repr(context.get("exception"))})
+    else:
+        loop.default_exception_handler(context)
 
 
 @asynccontextmanager

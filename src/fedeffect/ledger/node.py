@@ -1,5 +1,6 @@
 """Puts a replica together with real disks and sockets."""
 
+import asyncio
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 from random import SystemRandom
@@ -13,7 +14,7 @@ from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.folder import FILES, locked, open_store
 from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError
 from fedeffect.ledger.mesh import Mesh
-from fedeffect.ledger.network import dial, listen
+from fedeffect.ledger.network import dial, listen, report_error
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.volume import Volume
@@ -43,6 +44,7 @@ def _arbiter(config: LedgerConfig, mesh: Mesh) -> Arbiter:
 async def open_ledger(config: LedgerConfig) -> AsyncIterator[Ledger]:
     """Runs this replica until the block ends. With peers, it may not be serving yet: see `ready`."""
     own = _own_address(config)
+    asyncio.get_running_loop().set_exception_handler(report_error)
     async with AsyncExitStack() as stack:
         stack.enter_context(locked(config.folder))
         files = stack.enter_context(closing(FileFolder(config.folder / FILES)))

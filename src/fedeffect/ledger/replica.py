@@ -282,6 +282,9 @@ class Replica:
             await self.copies.demand([digest])
         return content
 
+    def file_at_hand(self, digest: str) -> bytes | None:
+        return self.copies.files.at_hand(digest)
+
     async def file_path(self, digest: str) -> Path:
         return (await self.file_paths({"": digest}))[""]
 

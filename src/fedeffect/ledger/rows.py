@@ -51,6 +51,8 @@ class Rows:
     def __init__(self, db: sqlite3.Connection) -> None:
         self.db = db
         self.damaged = False
+        self.resting_at: int | None = None
+        """The last position, unless a write is under way. Most reads ask what is new, and nothing is."""
 
     def select(self, query: str, *arguments: object) -> list[Any]:
         try:
@@ -92,9 +94,13 @@ class Rows:
         return next((p for (p,) in self.select("select position from record where key = ?", key)), None)
 
     def position(self) -> int:
+        if (position := self.resting_at) is not None:
+            return position
         return self.select("select max(position) from record")[0][0] or 0
 
     def after(self, position: int, limit: int = -1) -> list[tuple[int, str]]:
+        if (last := self.resting_at) is not None and last <= position:
+            return []
         query = "select position, key from record where position > ? order by position limit ?"
         return self.select(query, position, limit)
 

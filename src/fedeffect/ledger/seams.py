@@ -59,6 +59,9 @@ class Files(Protocol):
     async def read(self, digest: str) -> bytes | None:
         """The content, unless it is `unsound`."""
 
+    def at_hand(self, digest: str) -> bytes | None:
+        """The content, if it is small and still in memory."""
+
     def path(self, digest: str) -> Path: ...
 
     async def shelf(self, shelf: str) -> list[str]: ...

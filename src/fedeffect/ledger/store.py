@@ -86,6 +86,7 @@ class Store:
     def _transaction(self, sealed: int, installed: int, origin: Origin | None = None) -> Iterator[list[int]]:
         """Commits with an fsync. Memory changes only once the disk has."""
         sums, described = self._sums.copy(), msgpack.encode(origin := origin or self.origin)
+        self.rows.resting_at = None
         try:
             with self._db:
                 yield sums
@@ -97,6 +98,7 @@ class Store:
             self._own.damaged = True
             raise Damaged from error
         self._sums, self.origin = sums, origin
+        self.rows.resting_at = self._own.position()
 
     def found(self) -> None:
         """Declares a blank store to be a new network's, whose first epoch holds no records."""

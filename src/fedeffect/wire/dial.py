@@ -30,6 +30,8 @@ RETRY_AFTER_S = 0.1
 SECOND_OPINION_S = 1.0
 """A coordinator with a slow disk still answers pings, so a person's overdue call also goes to one other.
 Sites' calls do not: a thousand of them, doubled, would turn a busy spell into an overload."""
+WAITING_BEAT_S = 0.55
+"""Hundreds of people may be waiting for their studies, so those calls ping more rarely."""
 LARGE_BODY_BYTES = 64 << 10
 BEAR_WITH_S = 30.0
 """A caller leaves a coordinator that says it is slow, but no more often than this: it may reach no other."""
@@ -83,7 +85,7 @@ class Dialler:
 
     async def fetch(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> bytes:
         """Make a call, and return its answer undecoded."""
-        due_s = None if self._is_site else float((query or {}).get("wait_s") or 0) + SECOND_OPINION_S
+        due_s = None if self._is_site else _wait_s(query) + SECOND_OPINION_S
         read = aiohttp.ClientResponse.read
         return await self._race(route.method, route.url(**parts), body, query, read, due_s)
 
@@ -122,6 +124,7 @@ class Dialler:
         race = _Race(
             lambda line: line.request(method, path, read, **options),
             is_large=len(options["data"] or b"") > LARGE_BODY_BYTES,
+            ping_every_s=WAITING_BEAT_S if _wait_s(query) else 0.0,
         )
         first = self._preferred
         try:
@@ -154,11 +157,17 @@ class Dialler:
                 self._preferred = 0
 
 
+def _wait_s(query: Query) -> float:
+    return float((query or {}).get("wait_s") or 0)
+
+
 class _Race(Generic[T]):
     """One call, with at most one attempt on each line."""
 
-    def __init__(self, attempt: Callable[[Line], Coroutine[Any, Any, T]], *, is_large: bool) -> None:
-        self._attempt, self._is_large = attempt, is_large
+    def __init__(
+        self, attempt: Callable[[Line], Coroutine[Any, Any, T]], *, is_large: bool, ping_every_s: float
+    ) -> None:
+        self._attempt, self._is_large, self._ping_every_s = attempt, is_large, ping_every_s
         self._running: dict[Line, tuple[asyncio.Task[T], int]] = {}
         self._causes: dict[str, str] = {}
 
@@ -184,7 +193,7 @@ class _Race(Generic[T]):
                     details = "; ".join(f"{url}: {cause}" for url, cause in sorted(self._causes.items()))
                     raise Unreachable(f"no majority of coordinators answers ({details})")
                 await asyncio.sleep(rest_s * random.uniform(0.5, 1.5))
-                rest_s = min(1.5 * rest_s, line.beat_s / 2)
+                rest_s = min(1.5 * rest_s, max(line.beat_s, WAITING_BEAT_S) / 2)
 
     async def stop(self) -> None:
         tasks = [task for task, _ in self._running.values()]
@@ -199,7 +208,8 @@ class _Race(Generic[T]):
             task = None  # after a long cut TCP may not resend for a minute, but a new connection works
         if task is None:
             self._running[line] = asyncio.create_task(self._attempt(line)), line.cuts
-        watch = asyncio.create_task(line.until_silent(suspicious="no answer" in self._causes.values()))
+        suspicious = "no answer" in self._causes.values()
+        watch = asyncio.create_task(line.until_silent(suspicious=suspicious, every_s=self._ping_every_s))
         try:
             attempts = [task for task, _ in self._running.values()]
             await asyncio.wait([*attempts, watch], timeout=due_s, return_when=asyncio.FIRST_COMPLETED)

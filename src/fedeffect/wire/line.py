@@ -24,7 +24,9 @@ Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
 SILENT_S = 60.0
 IDLE_S = 55.0
 """A caller drops an idle connection a little before the coordinator would."""
-SLOWEST_PING_S = 5.0
+SLOWEST_PING_S, LAST_LOOK_S = 5.0, 0.02
+SLOW_LINK_BYTES_S, LINK_QUEUE_BYTES = 5e6, 2e6
+"""A ping may queue behind this caller's own uploads, and that is no reason to send them twice."""
 CONNECT_S = (10.0, 80.0)
 """The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
 queue of handshakes would only ever reach those whose callers had already left."""
@@ -52,6 +54,7 @@ class Line:
         self._clock = asyncio.get_running_loop().time
         self._connect_s = CONNECT_S[0]
         self._slowness_s = 0.0
+        self._sending_bytes = 0
         self._ping: asyncio.Task[None] | None = None
         self._silent = asyncio.Event()
 
@@ -60,6 +63,7 @@ class Line:
     ) -> T:
         connect_s, began = self._connect_s, self._clock()
         timeout = aiohttp.ClientTimeout(sock_connect=connect_s, sock_read=silent_s)
+        self._sending_bytes += (size := len(options.get("data") or b""))
         try:
             async with self._session.request(method, self.url + path, timeout=timeout, **options) as response:
                 self._connect_s = CONNECT_S[0]
@@ -72,14 +76,16 @@ class Line:
             if isinstance(error, aiohttp.ConnectionTimeoutError):
                 self._connect_s = min(2 * connect_s, CONNECT_S[1])
             raise Failed(str(error) or type(error).__name__) from error
+        finally:
+            self._sending_bytes -= size
 
-    async def until_silent(self, *, suspicious: bool) -> None:
-        """Returns when a ping is late or fails. All calls on the line share its pings."""
+    async def until_silent(self, *, suspicious: bool, every_s: float = 0.0) -> None:
+        """Returns when a ping is late or fails. All calls on the line share its pings, at most one a beat."""
         while True:
             if suspicious and (self._ping is None or self._ping.done()):
                 self._ping = asyncio.create_task(self._send_ping())
             with suppress(TimeoutError):
-                async with asyncio.timeout(self.beat_s):
+                async with asyncio.timeout(max(self.beat_s, every_s)):
                     await self._silent.wait()
                 return
             suspicious = True
@@ -95,7 +101,9 @@ class Line:
         It also makes the next one wait longer, until any quick answer shows that the link is not slow.
         """
         sent, late_s = self._clock(), max(1.1 * self.beat_s, min(2 * self._slowness_s, SLOWEST_PING_S))
-        alarm = asyncio.get_running_loop().call_later(late_s, self._silent.set)
+        alarm = asyncio.create_task(
+            self._sound_alarm(late_s + min(self._sending_bytes, LINK_QUEUE_BYTES) / SLOW_LINK_BYTES_S)
+        )
         try:
             await self.request("GET", PING.path, aiohttp.ClientResponse.read, self._connect_s)
             self.pinged_at, self._slowness_s = self._clock(), self._clock() - sent
@@ -105,6 +113,12 @@ class Line:
         finally:
             alarm.cancel()
             self._silent.clear()
+
+    async def _sound_alarm(self, after_s: float) -> None:
+        """In two steps, so that a caller which was held up itself first reads what has arrived meanwhile."""
+        await asyncio.sleep(after_s - LAST_LOOK_S)
+        await asyncio.sleep(LAST_LOOK_S)
+        self._silent.set()
 
 
 async def _raise_for_status(response: aiohttp.ClientResponse) -> None:

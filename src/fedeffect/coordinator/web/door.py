@@ -105,7 +105,7 @@ class Door:
     def _require_standing(self, held: pki.Credential) -> None:
         if self._is_revoked(held):
             raise Denied(403, f"The certificate of {held.identity.name} has been revoked.")
-        if held.expires < self._gossip.vitals.calendar():
+        if held.expires < time.time() and held.expires < self._gossip.vitals.calendar():
             raise Denied(403, f"The certificate of {held.identity.name} has expired. Renew it.")
 
     def _is_revoked(self, held: pki.Credential) -> bool:
