@@ -15,18 +15,25 @@ from tests.simulation.loop import now
 
 STEPS = ("profile", "map", "curvature", "fit", "score")
 SLICE_S = 0.25
+PAIR = 1.15
+NONE = api.Refusal(status="not_estimable", reason="It has no eligible patients.", cohort_rows=0)
 
 
-def cost_s(step, rows):
-    """Alone on a usual two-core machine. The longest of each add up to a cold study's 26 s."""
+def cost_s(step, rows, table_rows):
+    """Alone on a usual two-core machine. The longest of each add up to about 5 s."""
     fitted = min(rows, 800_000) / 800_000
     return {
-        "profile": 0.2 + 0.9 * rows / 8e6,
-        "map": 9.0,
-        "curvature": 3.0,
-        "fit": 0.4 + 2.0 * fitted,
-        "score": 1.0 + 3.0 * fitted + 5.0 * rows / 8e6,
+        "profile": 0.08 + 0.1 * table_rows / 8e6,
+        "map": 0.4 + 1.4 * min(2 * fitted, 1),
+        "curvature": 0.2 + 0.5 * fitted,
+        "fit": 0.1 + 0.3 * fitted,
+        "score": 0.25 + 0.7 * fitted + 1.0 * rows / 8e6,
     }[step]
+
+
+def bound(rows, table_rows):
+    """What a standing profile allows, guessed at half as much again."""
+    return min(rows * 3 // 2 + 10, table_rows)
 
 
 class WeekCompute(ToyCompute):
@@ -40,27 +47,24 @@ class WeekCompute(ToyCompute):
         enough = 400_000 if step == "map" else 800_000
         ranked = sorted(sizes, key=lambda s: (-min(sizes[s], enough), sizes[s] > 5 * enough, draws.random()))
         asked = {"map": tuple(ranked[:6]), "curvature": tuple(ranked[:5]), "fit": tuple(ranked)}.get(step)
-        return Plan(step, canonical_json([round.request, summaries]), canonical_json(sizes), asked, not asked)
-
-
-class Cores:
-    """What its sites share. Together, two tasks get `pair` times the speed of one."""
-
-    def __init__(self, speed, pair):
-        self.speed, self.pair, self.tasks = speed, pair, 0
-
-    def share(self):
-        return self.speed * min(1, self.pair / self.tasks)
+        final = step == "score"
+        return Plan(step, canonical_json([round.request, summaries]), canonical_json(sizes), asked, final)
 
 
 class WeekSite(ToySite):
-    def __init__(self, world, name, rows, cores, lanes, cost):
+    """Two tasks together run at `PAIR` times the speed of one. A crash is taken for a freeze."""
+
+    def __init__(self, world, name, rows, cohorts, cost):
         super().__init__(world, name, rows)
-        self.cores, self.lanes, self.cost, self.pace = cores, lanes, cost, 1.0
-        self.scheduler, self._in_hand, self._sending = Scheduler(), [], set()
+        self.cohorts, self.cost, self.pace = cohorts, cost, 1.0
+        self.scheduler, self._in_hand, self._tasks = Scheduler(), [], set()
 
     def start(self):
-        self._loops = [asyncio.create_task(loop()) for loop in (self._poll, *[self._work] * self.lanes)]
+        self._spawn(self._poll())
+
+    def _spawn(self, work):
+        self._tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._tasks.discard)
 
     async def _thawed(self):
         while not self.pace:
@@ -70,40 +74,39 @@ class WeekSite(ToySite):
         cursor = ""
         while True:
             await self._thawed()
-            asked_at, poll = now(), api.Poll(cursor=cursor, activity=self.scheduler.activity())
+            asked_at, poll = (
+                now(),
+                api.Poll(cursor=cursor, activity=self.scheduler.activity(), protocol=api.PROTOCOL),
+            )
             work = await self.call(lambda c, poll=poll: c.sites.poll(self.name, poll), 8)
             cursor = work.cursor
             await self._thawed()
             self.scheduler.update(work.tasks, asked_at)
-            self._stirred.set()
+            self._begin()
 
-    async def _work(self):
-        while True:
-            if not (job := self.scheduler.take(now(), self._in_hand)):
-                self._stirred.clear()
-                await self._stirred.wait()
-                continue
+    def _begin(self):
+        while job := self.scheduler.take(now(), self._in_hand):
             self._in_hand.append(job)
-            await self._compute(job)
-            self._in_hand.remove(job)
-            self.scheduler.charge(job, now() - job.began_at)
-            if job.wanted:
-                self._sending.add(sending := asyncio.create_task(self._deliver(job)))
-                sending.add_done_callback(self._sending.discard)
+            self._spawn(self._do(job))
 
-    async def _compute(self, job):
-        left_s = self.cost * cost_s(job.task.step, self.rows) * self.world.random.uniform(0.85, 1.15)
-        self.cores.tasks += 1
+    async def _do(self, job):
+        task = job.task
+        rows = self.cohorts[int(task.title)][self.name]
+        left_s = self.cost * cost_s(task.step, rows, self.rows) * self.world.random.uniform(0.85, 1.15)
         while left_s > 1e-6 and job.wanted:
-            rate = self.pace * self.cores.share()
+            job.paused = job.must_pause(self._in_hand)
+            rate = not job.paused and self.pace * min(1, PAIR / sum(not j.paused for j in self._in_hand))
             await asyncio.sleep(step_s := min(SLICE_S, left_s / rate) if rate else SLICE_S)
             left_s -= rate * step_s
-        self.cores.tasks -= 1
-
-    async def _deliver(self, job):
-        content = summary_of(self.name, job.task.request, self.rows)
-        with suppress(Denied):
-            await self.call(
-                lambda c: c.sites.summarise(self.name, key_of(job.task), chunks(content), "pin"), 8
-            )
-        self.scheduler.put_back(job, "answered", now())
+        self._in_hand.remove(job)
+        self.scheduler.charge(job, now() - job.began_at)
+        job.state, job.paused = "sending", False
+        self._begin()
+        if job.wanted:
+            content = chunks(summary_of(self.name, task.request, rows))
+            send = lambda c: c.sites.summarise(self.name, key_of(task), content, "pin")  # noqa: E731
+            with suppress(Denied):
+                await self.call(
+                    send if rows else lambda c: c.sites.refuse(self.name, key_of(task), NONE, "pin"), 8
+                )
+            self.scheduler.put_back(job, "answered", now())

@@ -1,51 +1,66 @@
-"""The rules that `week` compares. Each is a patch on the production code."""
+"""The rules that `week` compares. Each is today's production code with one thing changed."""
 
-import statistics
-from contextlib import contextmanager, nullcontext
+import math
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
-from unittest import mock
+from unittest.mock import patch
 
+from fedeffect.coordinator import driver, rounds, stragglers
+from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.presence import Presence
-from fedeffect.site.scheduler import Scheduler
-from journal.paths import stacked_patience as patience
-from journal.paths.stacked_patience import Pace
-from journal.paths.week_model import WeekSite
+from fedeffect.site.scheduler import Job
+from journal.paths import stacked_patience, week_model
 
 
-def _first_release(pace, site, queued, presence, now):
-    """The five largest that have answered set the pace, and a site known to be slow is timed afresh."""
-    known_slow = presence.is_slow(site, now)
-    if queued:
-        return not known_slow or now - pace._opened < 1
-    taken_s = now - pace._started.get(site, pace._opened)
-    if taken_s < (1 if known_slow else pace._grace_s) or not pace._largest:
-        return True
-    if taken_s < 3 * statistics.median(pace._scaled_s(other, site) for _, other in pace._largest):
-        return True
-    presence.found_slow(site, now)
-    return False
+def _every_round_waits(rule, round, seats, answers, age_s, decide=rounds.decide):
+    verdict = decide(rule, round, seats, answers, age_s)
+    lacks_some = any(site not in answers for site in rounds.asked(round, seats))
+    return rounds.WAIT if verdict == rounds.CLOSE and lacks_some and rule.wait_s == math.inf else verdict
+
+
+def _empty_sites_count(rule, rows, without, shortfall=rounds._shortfall):
+    return shortfall(rule, {site: max(size, 1) for site, size in rows.items()}, without)
 
 
 @contextmanager
-def _told_who_is_slow():
-    """The most that sites could gain by reporting their own share of a processor."""
-    sites, start = {}, WeekSite.start
-
-    def remembered(site):
-        sites[site.name] = site
-        start(site)
-
-    with (
-        mock.patch.object(WeekSite, "start", remembered),
-        mock.patch.object(Presence, "is_slow", lambda _, site, now: sites[site].pace == 0.2),
-    ):
+def _together(*names):
+    with ExitStack() as stack:
+        for name in names:
+            stack.enter_context(RULES[name]())
         yield
+
+
+def _blind_sites():
+    return patch.multiple(Job, is_spare=property(lambda job: job.task.late), is_blocking=False)
+
+
+def _keeping_places():
+    return patch.object(
+        Live, "has_place", property(lambda live: not live.published, lambda *_: None), create=True
+    )
 
 
 RULES = {
     "today": nullcontext,
-    "first-release": partial(mock.patch.object, Pace, "_expects", _first_release),
-    "every-online-site": partial(mock.patch.object, patience, "SLOWER_THAN_PEERS", 1e9),
-    "told-who-is-slow": _told_who_is_slow,
-    "oldest-first": partial(mock.patch.object, Scheduler, "_tag", lambda scheduler, job: 0),
+    "every-round-waits": partial(patch.object, rounds, "decide", _every_round_waits),
+    "whole-table": partial(patch.object, week_model, "bound", lambda rows, table_rows: table_rows),
+    "empty-sites-count": partial(patch.object, rounds, "_shortfall", _empty_sites_count),
+    "blind-sites": _blind_sites,
+    "wait-behind-backlogs": partial(patch.object, driver, "BACKLOG", math.inf),
+    "keeping-places": _keeping_places,
+    "stacked-patience": stacked_patience.installed,
+    "no-stragglers": partial(patch.object, stragglers, "GRACE_S", (math.inf, math.inf)),
+    "short-grace": partial(patch.object, stragglers, "GRACE_S", (2, 2)),
+    "offline-in-2-s": partial(patch.object, Presence, "_offline_s", 2.0),
+    "four-barriers": partial(patch.object, week_model, "STEPS", ("profile", "map", "curvature", "score")),
+    "two-barriers": partial(patch.object, week_model, "STEPS", ("profile", "score")),
+    "old-rules": partial(
+        _together,
+        "every-round-waits",
+        "whole-table",
+        "empty-sites-count",
+        "blind-sites",
+        "wait-behind-backlogs",
+        "stacked-patience",
+    ),
 }
