@@ -13,6 +13,7 @@ from rich.text import Text
 from fedeffect.cli.exits import FAILED
 from fedeffect.cli.terminal import Cell, console, note, show, table, text
 from fedeffect.console import wording
+from fedeffect.console.methods import who_shaped
 from fedeffect.console.wording import count, interval, plural
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import SiteCount, Status
@@ -109,6 +110,7 @@ def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]
             lines.add_row(text("!", "bold red"), text(alert, "bold"))
         title = text(plural(len(alerts), "warning").upper(), "bold white on red")
         yield Panel(lines, title=title, title_align="left", border_style="red", expand=False)
+    yield from who_shaped(result.status.missed_planning)
     yield (
         f"Study {result.id}, version {publication.version}; {plural(estimate.features, 'feature')}; "
         f"{plural(publication.replicas, 'coordinator')}.\nDigest {publication.digest}"

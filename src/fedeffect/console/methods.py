@@ -1,6 +1,6 @@
 """A paragraph for a paper's methods section, with this study's own particulars."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural
 from fedeffect.estimation.estimate.types import Estimate
@@ -9,10 +9,22 @@ from fedeffect.study.spelling import some_of
 from fedeffect.wire.shown import Publication
 
 
-def methods(study: Study, estimate: Estimate, publication: Publication) -> str:
+def methods(
+    study: Study, estimate: Estimate, publication: Publication, missed_planning: Sequence[str]
+) -> str:
     return " ".join(
-        [*_question(study, estimate), *_estimator(study, estimate), *_record(estimate, publication)]
+        [
+            *_question(study, estimate),
+            *_estimator(study, estimate),
+            *who_shaped(missed_planning),
+            *_record(estimate, publication),
+        ]
     )
+
+
+def who_shaped(missed_planning: Sequence[str]) -> Iterator[str]:
+    if missed_planning:
+        yield f"Every hospital that was asked shaped the models, except {some_of(missed_planning, 20)}."
 
 
 def _question(study: Study, estimate: Estimate) -> Iterator[str]:

@@ -113,7 +113,7 @@ def _result(
         study=study,
         e=estimate,
         publication=publication,
-        methods=study and methods(study, estimate, publication),
+        methods=study and methods(study, estimate, publication, status.missed_planning),
         names_hidden=names_hidden,
         live=live,
     )

@@ -11,7 +11,7 @@ from fedeffect.estimation.estimate.types import Estimate
 
 T = TypeVar("T")
 
-_NAME_FIELDS = {"site", "sites", "omitted", "required", "waiting_for", "extract_dates"}
+_NAME_FIELDS = {"site", "sites", "omitted", "required", "waiting_for", "missed_planning", "extract_dates"}
 _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
 _NUMBER_FIELDS = {"in_full", "factors"}
