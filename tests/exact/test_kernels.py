@@ -178,6 +178,13 @@ def test_logistic_errors(rng, models, rows):
     assert_twins(lambda: logistic_errors(predictor, labels, known))
 
 
+def test_the_logarithm_at_its_ends_and_where_its_fraction_doubles():
+    edges = np.array([1e-300, 0.5, np.sqrt(0.5), 1.0, np.sqrt(2), 2.0, 1e308])
+    x = np.r_[edges, np.nextafter(edges, 0), np.nextafter(edges, np.inf), 0.0, -0.0, -1.0, 5e-324, -np.inf]
+    assert_twins(lambda: maths.log(np.r_[x, np.exp(np.random.default_rng(0).normal(0, 100, 1000))]))
+    assert np.isnan(maths.log([np.nan])).all()
+
+
 def test_the_exponential_at_its_ends():
     x = np.array([0.0, -0.0, 1e-320, 0.3465735902799726, 699.9, 700, 701, 1e300, np.inf])
     assert_twins(lambda: maths.exp(np.r_[x, -x]))

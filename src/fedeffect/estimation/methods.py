@@ -42,6 +42,8 @@ FACTORED_WEIGHTS = Change(3)
 """A large network's transfer matrix is never formed, and is stored as two factors."""
 SHARP_SITES = Change(3)
 """A site's borrowed interval is cut to its valid one, which then need not span it."""
+BLOCKED_CHAIN = Change(3)
+"""In a large network, the chain of families along the sizes is filtered in blocks, side by side."""
 UNSEEN_PROFILES = Change(3)
 """A profile unlike any patient in the study gets no effect."""
 FEWER_WARNINGS = Change(3)

@@ -63,13 +63,16 @@ def _polynomial(coefficients: Sequence[float], x: Floats) -> Floats:
     return value
 
 
+def _by_series(kernel: Callable[..., None], series: Sequence[float], x: ArrayLike) -> Floats:
+    value = np.empty(np.shape(x))
+    kernel(floats(series), floats([_LN2_HIGH, _LN2_LOW]), *native.dense(floats(x).ravel()), value.ravel())
+    return value
+
+
 def exp(x: ArrayLike) -> Floats:
     """Saturates outside -700..700, so that it is never zero or infinite."""
     if native.kernels and np.ndim(x):
-        given, value = floats(x), np.empty(np.shape(x))
-        constants = floats(_EXP_SERIES), floats([_LN2_HIGH, _LN2_LOW])
-        native.kernels.exponential(*constants, *native.dense(given.ravel()), value.ravel())
-        return value
+        return _by_series(native.kernels.exponential, _EXP_SERIES, x)
     clipped = np.clip(floats(x), -700.0, 700.0)
     twos = np.rint(clipped / (_LN2_HIGH + _LN2_LOW))
     rest = clipped - twos * _LN2_HIGH - twos * _LN2_LOW
@@ -78,6 +81,8 @@ def exp(x: ArrayLike) -> Floats:
 
 def log(x: ArrayLike) -> Floats:
     """Saturates below 1e-300, so that it is never infinite."""
+    if native.kernels and np.ndim(x):
+        return _by_series(native.kernels.logarithm, _ATANH_SERIES, x)
     fraction, twos = np.frexp(np.maximum(floats(x), 1e-300))
     low = fraction < math.sqrt(0.5)
     fraction, twos = fraction + fraction * low, (twos - low).astype(np.float64)

@@ -3,6 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.transfer.curve import Pooled, fill_unknown, pooled_curve, variation
 from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_evidence
 from fedeffect.estimation.transfer.families import FIRST_RIDGE, fit_families, forecast
@@ -141,7 +142,7 @@ def test_the_chain_over_sizes_agrees_with_listing_every_labelling():
     for stickiness, prior in zip([0, 0.7, 0.92, 0.99], [0.5, 0.1, 0.2, 0.2], strict=True):
         step = stickiness * np.eye(2) + (1 - stickiness) * share
         joint += prior * np.einsum("b,bd,da,ac,a,b,c,d->abcd", share, step, step, step, *likelihood)
-    log_prior, log_evidence = family_priors(rows, np.log(likelihood), share)
+    log_prior, log_evidence = family_priors(rows, np.log(likelihood), share, METHOD)
     posterior = np.exp(log_prior[0]) * likelihood[0]
     assert log_evidence == pytest.approx(np.log(joint.sum()))
     assert posterior / posterior.sum() == pytest.approx(joint.sum((1, 2, 3)) / joint.sum())

@@ -7,6 +7,7 @@ import pytest
 
 from fedeffect.estimation.estimate import Estimate, combine, weights
 from fedeffect.estimation.estimate.weights import published
+from fedeffect.estimation.transfer.kinship import family_priors
 from fedeffect.estimation.transfer.posterior import borrow
 from fedeffect.exact.message import canonical_json
 from fedeffect.wire.shown import Shown
@@ -31,6 +32,19 @@ def test_the_factors_give_the_weights_and_grow_with_the_sites_alone():
     assert found.sum(axis=1) == pytest.approx(1, abs=1e-9)
     assert large.low_rank().row(7) == pytest.approx(large.weights()[7], abs=1e-12)
     assert len(canonical_json(stored(large))) < 3 * len(canonical_json(stored(small))) < 1_000_000
+
+
+@pytest.mark.parametrize("sites", [101, 121, 700])
+def test_the_chain_of_families_is_the_same_when_it_is_filtered_in_blocks(sites):
+    rng = np.random.default_rng(0)
+    rows, share = rng.random(sites), np.array([0.6, 0.3, 0.1])
+    logs = (
+        rng.normal(0, 2, (sites, 3))
+        + 300 * (rng.random((sites, 3)) < 0.02)
+        + 3 * np.outer(rows < 0.3, share < 0.2)
+    )
+    for blocked, plain in zip(*(family_priors(rows, logs, share, method) for method in (3, 2)), strict=True):
+        assert blocked == pytest.approx(plain, abs=1e-8)
 
 
 def test_a_reader_gets_the_weights_in_full_and_the_same_estimates(monkeypatch):

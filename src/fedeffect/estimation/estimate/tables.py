@@ -17,11 +17,12 @@ def standardised_differences(sites: Sequence[SiteSums]) -> tuple[Floats, Floats]
     parts = []
     for site in sites:
         if (differences := site.checks.balance) is not None and site.checks.support is not None:
-            rows = np.where(np.isnan(differences[0]), 0.0, site.rows)
+            withheld = np.isnan(differences)
+            rows = np.where(withheld[0], 0.0, site.rows)
             control, treated = (max(size, 1) for size in site.checks.support.effective)
             variance = (1 / control + 1 / treated) * max(site.rows / BALANCE_ROWS, 1.0)
             variance += site.checks.balance_noise
-            parts.append([rows, *(np.nan_to_num(differences) * rows), variance * rows * rows])
+            parts.append([rows, *(np.where(withheld, 0.0, differences) * rows), variance * rows * rows])
     if not parts:
         return None
     rows, before, after, variance = total(np.array(parts), 0)

@@ -135,7 +135,7 @@ def _family_priors(evidence: Evidence, guess: Guess, log_likelihood: Floats) -> 
         prior = np.where(guess.fixed > 0, 0.0, -1e9)
         return prior, float(total(log_total(prior + log_likelihood)))
     counts = total(guess.core, 0) + 0.5
-    return family_priors(evidence.rows, log_likelihood, counts / total(counts))
+    return family_priors(evidence.rows, log_likelihood, counts / total(counts), evidence.method)
 
 
 def _spread_grid(evidence: Evidence) -> Floats:

@@ -73,6 +73,8 @@ typedef struct {
     void (*polynomial)(const double *coefficients, Size terms, const double *x, Size count, double *values);
     void (*exponential)(const double *series, Size terms, const double ln2[2], const double *x, Size count,
                         double *values);
+    void (*logarithm)(const double *series, Size terms, const double ln2[2], const double *x, Size count,
+                      double *values);
     void (*logistic_errors)(const double (*table)[2], Size size, const double *predictor, const float *labels,
                             const uint8_t *known, Size count, double *errors);
     void (*encode)(const double (*lines)[3], Size pieces, const double *x, Size count, int16_t *codes);

@@ -75,6 +75,26 @@ KERNEL void exponential(const double *series, Size terms, const double ln2[2], c
     }
 }
 
+KERNEL void logarithm(const double *series, Size terms, const double ln2[2], const double *x, Size count,
+                      double *values) {
+    const Longs least = (Longs)(1e-300 - (Doubles){0}), whole = (Longs)(WHOLE - (Doubles){0});
+    for (Size at = 0; at < count; at += RUN) {
+        Doubles run[8], ratio[8], square[8], value[8], twos[8];
+        load_run(x + at, count - at, run);
+        EACH(j, 8) {
+            const Longs small = run[j] < 1e-300, bits = (small & least) | (~small & (Longs)run[j]);
+            const Longs half = (bits & 0xfffffffffffff) | (int64_t)1022 << 52, low = (Doubles)half < 0x1.6a09e667f3bcdp-1;
+            const Doubles fraction = (Doubles)(half + (low & (int64_t)1 << 52));
+            twos[j] = (Doubles)(whole + (bits >> 52) - 1022 + low) - WHOLE;
+            ratio[j] = (fraction - 1) / (fraction + 1) + ((Doubles)bits - (Doubles)bits); /* NaN unless finite */
+            square[j] = ratio[j] * ratio[j];
+        }
+        horner(series, terms, square, value);
+        EACH(j, 8) value[j] = twos[j] * ln2[0] + (2 * ratio[j] * value[j] + twos[j] * ln2[1]);
+        store_run(value, count - at, values + at);
+    }
+}
+
 /* `table` has the risk and the loss's smooth part, at 256 steps to a logit either side of its middle. */
 KERNEL void logistic_errors(const double (*table)[2], Size size, const double *predictor, const float *labels,
                             const uint8_t *known, Size count, double *errors) {

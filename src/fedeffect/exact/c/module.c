@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 9, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 10, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 16,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -316,6 +316,12 @@ FUNCTION(exponential, "dk d2 dn dn!") {
     return DONE;
 }
 
+FUNCTION(logarithm, "dk d2 dn dn!") {
+    if (!SIZE('k')) return OUT_OF_RANGE;
+    kernels->logarithm(ARRAY(0), SIZE('k'), ARRAY(1), ARRAY(2), SIZE('n'), ARRAY(3));
+    return DONE;
+}
+
 FUNCTION(logistic_errors, "dt2 dmn fmn ?mn d3mn!") {
     if (!SIZE('t') || SIZE('t') > INT32_MAX) return OUT_OF_RANGE;
     kernels->logistic_errors(ARRAY(0), SIZE('t'), ARRAY(1), ARRAY(2), ARRAY(3), SIZE('m') * SIZE('n'), ARRAY(4));
@@ -354,7 +360,7 @@ static PyMethodDef methods[] = {
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
     METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
-    METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logistic_errors),
+    METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
     METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values),
     METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(run_program), {NULL},
 };
