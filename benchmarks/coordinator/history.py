@@ -7,6 +7,7 @@ import msgspec
 
 from fedeffect import ledger
 from fedeffect.coordinator import records
+from fedeffect.coordinator.archive import Archive, Line
 from fedeffect.coordinator.records import Roll, Round, Seat, Stage, Submitted
 from fedeffect.exact.message import canonical_json
 from tests.coordinator.toy import STUDY
@@ -47,4 +48,6 @@ async def fill(folder: Path, studies: int, result_bytes: int) -> list[str]:
 
         for first in range(0, studies, AT_ONCE):
             await asyncio.gather(*map(add, range(first, min(first + AT_ONCE, studies))))
+        lines = (Line(id, n << 20, "ann", "published", ROUNDS + 1, ROUNDS, True) for n, id in enumerate(ids))
+        await Archive().extend(store, lines)
     return ids

@@ -73,7 +73,8 @@ async def test_a_store_of_format_1_opens(authority, backup, tmp_path, way):
     with closing(sqlite3.connect(backup / "records.db")) as db, db:
         total = reduce(xor, (int.from_bytes(f) for (f,) in db.execute("select fingerprint from record")))
         db.executescript(
-            "drop table mark; create table mark(sealed, installed, checksum); pragma user_version = 1"
+            "drop table bucket; drop table mark;"
+            "create table mark(sealed, installed, checksum); pragma user_version = 1"
         )
         db.execute("insert into mark values(9, 7, ?)", [(total ^ 9 << 64 ^ 7).to_bytes(16)])
     home = machine(authority, tmp_path / "home")

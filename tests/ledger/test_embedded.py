@@ -4,12 +4,23 @@ import asyncio
 import hashlib
 import os
 import shutil
+import sqlite3
+from contextlib import closing, suppress
 
 import pytest
 
-from fedeffect.ledger import LedgerConfig, LedgerError, MissingFile, back_up, initialise, open_ledger, restore
+from fedeffect.ledger import (
+    LedgerConfig,
+    LedgerError,
+    MissingFile,
+    Unavailable,
+    back_up,
+    initialise,
+    open_ledger,
+    restore,
+)
 from fedeffect.local.ports import Ports
-from tests.ledger.cluster import configure
+from tests.ledger.cluster import configure, eventually
 
 
 @pytest.fixture
@@ -126,6 +137,24 @@ async def test_an_emptied_or_damaged_folder_never_starts_afresh(config):
     assert "damaged" in await refusal(config)
     shutil.rmtree(config.folder)
     assert "holds no ledger" in await refusal(config)
+
+
+@pytest.mark.parametrize("damage", ["update record set body = x'00'", "delete from record"])
+async def test_a_large_store_is_inspected_while_it_serves_and_never_twice_in_vain(
+    config, monkeypatch, damage
+):
+    async with open_ledger(config) as ledger:
+        await ledger.create("damaged", b"")
+        await ledger.create("sound", b"")
+    with closing(sqlite3.connect(config.folder / "records.db")) as db, db:
+        db.execute(f"{damage} where key = 'damaged'")
+    monkeypatch.setattr("fedeffect.ledger.folder.INSPECTED_FIRST", 0)
+    with suppress(LedgerError):  # it may find out before it is ready
+        async with open_ledger(config) as ledger:
+            await eventually(lambda: asyncio.sleep(0, (config.folder / "suspect").exists()))
+            with pytest.raises(Unavailable, match="damaged"):
+                await ledger.get("sound")
+    assert "damaged" in await refusal(config)
 
 
 async def test_a_backup_of_a_running_ledger_restores_and_a_damaged_one_is_refused(ledger, config, tmp_path):

@@ -7,11 +7,12 @@ import asyncio
 import logging
 import math
 from bisect import insort
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
 from fedeffect.coordinator import records
+from fedeffect.coordinator.archive import Archive, Line
 from fedeffect.coordinator.board import RoundKey
 from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.recent import Recent
@@ -19,8 +20,8 @@ from fedeffect.coordinator.records import Roll, Seats, Stage, Submitted
 from fedeffect.coordinator.roster import Roster
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
+from fedeffect.ledger.tasks import pages
 from fedeffect.study.model import Study
-from fedeffect.wire.api import State
 
 log = logging.getLogger(__name__)
 
@@ -30,23 +31,12 @@ RETRY_S = 0.2
 LOAD_WAIT_S = 3.0
 
 
-class Line(msgspec.Struct, gc=False):
-    """What it takes to list a study, and to know whether a round of it is over."""
-
-    id: str
-    place: int
-    owner: str
-    state: State = "pending"
-    number: int = -1
-    round: int = 0
-    closed: bool = False
-
-
 class Mirror:
     def __init__(self, ledger: Ledger, on_stage: Callable[[Live | None, Live | None], None]) -> None:
         """`on_stage(before, after)` is told of each move; None is a study that is new, or over."""
         self._ledger, self._on_stage = ledger, on_stage
         self.roster = Roster()
+        self.archive = Archive()
         self.lines: dict[str, Line] = {}
         self.order: list[Line] = []
         self.live: dict[str, Live] = {}
@@ -120,20 +110,28 @@ class Mirror:
         return await self._rolls.get(roll, read)
 
     async def _load(self, view: View) -> None:
-        for prefix in (records.REVOKED, records.SITES, records.STUDIES):
+        for prefix in (records.REVOKED, records.SITES):
             after = None
             while page := view.scan(prefix, after=after, limit=PAGE):
                 for key, value in page:
-                    if prefix == records.STUDIES:
-                        self._refresh(view, key.removeprefix(prefix), value)
-                    else:
-                        self.roster.apply(key, value)
+                    self.roster.apply(key, value)
                 after = page[-1][0]
                 await asyncio.sleep(0)
+        self.lines.update((line.id, line) for line in self.archive.read(view))
+        self.order[:] = sorted(self.lines.values(), key=lambda line: line.place)
+        studies = (key.removeprefix(records.STUDIES) for key in view.keys(records.STUDIES))
+        for page_of_studies in pages([study for study in studies if study not in self.archive.ids], PAGE):
+            self._refresh_all(view, page_of_studies)
+            await asyncio.sleep(0)
         if self._loading:
             await asyncio.wait(list(self._loading.values()), timeout=LOAD_WAIT_S)
         self._view = view
         self.changed.wake()
+
+    def _refresh_all(self, view: View, studies: Iterable[str]) -> None:
+        for study in studies:
+            if (value := view.get(records.STUDIES + study)) is not None:
+                self._refresh(view, study, value)
 
     def _catch_up(self, view: View) -> View:
         """Returns the view that the mirror is at, which is no older than this one."""
@@ -146,9 +144,7 @@ class Mirror:
                 studies[key.split("/")[1]] = None
             elif key.startswith((records.SITES, records.REVOKED)) and (value := view.get(key)) is not None:
                 self.roster.apply(key, value)
-        for study in studies:
-            if (value := view.get(records.STUDIES + study)) is not None:
-                self._refresh(view, study, value)
+        self._refresh_all(view, studies)
         self._view = view
         return view
 

@@ -8,7 +8,8 @@ from bisect import bisect_left
 from itertools import pairwise
 
 from fedeffect.coordinator import records
-from fedeffect.coordinator.mirror import Line, Mirror
+from fedeffect.coordinator.archive import Line
+from fedeffect.coordinator.mirror import Mirror
 from fedeffect.coordinator.records import Answer, Round
 from fedeffect.ledger import View
 from fedeffect.wire import api

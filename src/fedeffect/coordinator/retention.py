@@ -23,8 +23,16 @@ async def keep_tidy(parts: Parts) -> None:
             if dropped := await parts.ledger.collect(keep=set(parts.board.files())):
                 log.info("collected", extra={"files": dropped})
             await _release_finished(parts)
+            await _archive_closed(parts)
         except Unavailable as error:
             log.info("cannot tidy yet", extra={"cause": str(error)})
+
+
+async def _archive_closed(parts: Parts) -> None:
+    mirror = parts.mirror
+    mirror.archive.read(await mirror.sync())
+    done = [line for line in mirror.order if line.closed and line.id not in mirror.untidy]
+    await mirror.archive.extend(parts.ledger, done)
 
 
 async def _release_finished(parts: Parts) -> None:

@@ -7,7 +7,7 @@ from contextlib import suppress
 from fedeffect.ledger.interface import MissingFile, Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.record import RELEASE, Record
-from fedeffect.ledger.rows import Rows
+from fedeffect.ledger.rows import Damaged, Rows
 from fedeffect.ledger.seams import SHELVES, Files, Request
 from fedeffect.ledger.tasks import Shared, log, pages
 from fedeffect.ledger.term import Term
@@ -211,7 +211,8 @@ class Copies:
 
     async def take_stock(self) -> None:
         """Notes what the last run may have left unsynced or missing. Years of files are not waited for."""
-        self.wanted.update(dict.fromkeys(self._rows.latest_pins(RECENT_FILES)))
+        with suppress(Damaged):  # the replica will say so
+            self.wanted.update(dict.fromkeys(self._rows.latest_pins(RECENT_FILES)))
 
         async def survey_all() -> None:
             for shelf in SHELVES:

@@ -6,7 +6,6 @@ import secrets
 import shutil
 import sqlite3
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -15,13 +14,17 @@ from msgspec.structs import replace
 
 from fedeffect.disk import sync_path
 from fedeffect.ledger.files import digest_of, make_shelves, path_of
+from fedeffect.ledger.inspection import EVERY_S, Inspector, inspect, is_damage, sum_records
 from fedeffect.ledger.interface import DiskFull, LedgerError
+from fedeffect.ledger.record import BUCKETS
 from fedeffect.ledger.rows import FORMAT, FROM_FORMAT_1, SCHEMA, Damaged
 from fedeffect.ledger.seams import SHELVES
-from fedeffect.ledger.store import Origin, Store
+from fedeffect.ledger.store import Origin, Store, save_sums
 from fedeffect.ledger.tasks import log
 
-RECORDS, FILES = "records.db", "files"
+RECORDS, FILES, SUSPECT = "records.db", "files", "suspect"
+INSPECTED_FIRST = 50_000
+"""A store of this many records is inspected in a third of a second (journal/coordinator-speed.md)."""
 
 
 @contextmanager
@@ -40,42 +43,42 @@ def locked(folder: Path) -> Iterator[None]:
 
 
 @contextmanager
-def _store(folder: Path) -> Iterator[Store]:
+def _store(folder: Path, *, in_a_hurry: bool = False) -> Iterator[Store]:
+    """In a hurry, a large store is inspected while it serves, unless it is already under suspicion."""
     with ExitStack() as stack:
         writer, reader = (
             stack.enter_context(closing(sqlite3.connect(folder / RECORDS, check_same_thread=False)))
             for _ in range(2)
         )
         writer.executescript(
-            "pragma journal_mode = wal; pragma synchronous = full; pragma cache_size = -65536;"
+            "pragma journal_mode = wal; pragma synchronous = full; pragma cache_size = -16384;"
             "pragma journal_size_limit = 67108864"
         )
-        reader.execute("pragma cache_size = -65536")
+        reader.execute("pragma cache_size = -16384")
         if writer.execute("select count(*) from sqlite_master").fetchone() == (0,):
             writer.executescript(SCHEMA)
         if writer.execute("pragma user_version").fetchone() == (1,):
-            writer.executescript(FROM_FORMAT_1)
+            _upgrade(writer)
         if (version := writer.execute("pragma user_version").fetchone()[0]) != FORMAT:
             raise LedgerError(f"{folder} has format {version}, and this version reads format {FORMAT}")
         for synced in (folder, folder.absolute().parent):
             sync_path(synced)
-        yield _checked(writer, reader)
+        store = Store(writer, reader, secrets.token_hex(12))
+        later = in_a_hurry and store.rows.position() > INSPECTED_FIRST and not (folder / SUSPECT).exists()
+        if not later:
+            inspect(reader)
+            (folder / SUSPECT).unlink(missing_ok=True)
+        if in_a_hurry:
+            stack.enter_context(closing(Inspector(folder / RECORDS, store.rows, 0 if later else EVERY_S)))
+        yield store
 
 
-def _checked(writer: sqlite3.Connection, reader: sqlite3.Connection) -> Store:
-    """SQLite checks its pages while the store checks its records. With years of them, each takes seconds."""
-    with ThreadPoolExecutor(1) as thread:
-        pages = thread.submit(lambda: reader.execute("pragma integrity_check(1)").fetchall())
-        try:
-            return Store(writer, reader, secrets.token_hex(12))
-        finally:
-            if pages.result() != [("ok",)]:
-                raise Damaged
-
-
-def _is_damage(error: Exception) -> bool:
-    passing = {sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN}
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in {*passing, sqlite3.SQLITE_READONLY}
+def _upgrade(db: sqlite3.Connection) -> None:
+    with db:
+        db.execute("begin")
+        for statement in (*FROM_FORMAT_1, f"pragma user_version = {FORMAT}"):
+            db.execute(statement)
+        save_sums(db, sum_records(db), [0] * BUCKETS)
 
 
 @contextmanager
@@ -83,9 +86,9 @@ def open_store(folder: Path, *, replicated: bool) -> Iterator[Store]:
     """A damaged store is put aside, and its replica carries on as one with an empty disk."""
     with ExitStack() as stack:
         try:
-            store = stack.enter_context(_store(folder))
+            store = stack.enter_context(_store(folder, in_a_hurry=True))
         except (Damaged, sqlite3.DatabaseError, UnicodeDecodeError) as error:
-            if not _is_damage(error):
+            if not is_damage(error):
                 raise LedgerError(f"the records in {folder} cannot be opened: {error}") from error
             if not replicated:
                 raise LedgerError(f"the records in {folder} are damaged; restore a backup") from error
@@ -94,7 +97,7 @@ def open_store(folder: Path, *, replicated: bool) -> Iterator[Store]:
             aside.mkdir()
             for path in sorted(folder.glob(f"{RECORDS}*")):  # the log, moved first, would roll it back
                 path.rename(aside / path.name)
-            store = stack.enter_context(_store(folder))
+            store = stack.enter_context(_store(folder, in_a_hurry=True))
         if not (replicated or store.installed):
             raise LedgerError(f"{folder} holds no ledger; put the data folder back, or restore a backup")
         yield store

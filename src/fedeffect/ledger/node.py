@@ -16,7 +16,7 @@ from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.network import dial, listen, report_error
 from fedeffect.ledger.paxos import PaxosArbiter
-from fedeffect.ledger.replica import Replica
+from fedeffect.ledger.replica import RETRY_S, Replica
 from fedeffect.ledger.volume import Volume
 
 
@@ -63,5 +63,8 @@ async def open_ledger(config: LedgerConfig) -> AsyncIterator[Ledger]:
         if own:
             await stack.enter_async_context(listen(config, own, mesh, files))
         else:
-            await replica.ready()
+            while not replica.status().serving:
+                if store.damaged:
+                    raise LedgerError(f"the records in {config.folder} are damaged; restore a backup")
+                await asyncio.sleep(RETRY_S)
         yield replica

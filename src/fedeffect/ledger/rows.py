@@ -11,6 +11,7 @@ from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.record import Record, fingerprint_of
 
 FORMAT = 2
+_BUCKETS = "create table bucket(bucket integer primary key, total blob not null)"
 SCHEMA = f"""
     begin;
     create table record(
@@ -22,16 +23,12 @@ SCHEMA = f"""
     create index staged_by_bucket on staged(bucket);
     create table mark(
         sealed integer not null, installed integer not null, checksum blob not null, origin blob not null);
+    {_BUCKETS};
     insert into mark values(0, 0, zeroblob(16), x'');
     pragma user_version = {FORMAT};
     commit;
 """
-FROM_FORMAT_1 = f"""
-    begin;
-    alter table mark add column origin blob not null default x'';
-    pragma user_version = {FORMAT};
-    commit;
-"""
+FROM_FORMAT_1 = ("alter table mark add column origin blob not null default x''", _BUCKETS)
 
 _DECODER = msgpack.Decoder(Record)
 _FIRST_KEY, _LAST_CHARACTER = " ", "\U0010ffff"

@@ -9,8 +9,9 @@ from operator import xor
 from msgspec import Struct, msgpack
 
 from fedeffect.ledger.epoch import Standing, Timeline
+from fedeffect.ledger.inspection import stored_sums
 from fedeffect.ledger.interface import DiskFull, Unavailable
-from fedeffect.ledger.record import BUCKETS, RELEASE, Record, bucket_of, fingerprint_of
+from fedeffect.ledger.record import RELEASE, Record, bucket_of, fingerprint_of
 from fedeffect.ledger.rows import Damaged, Rows
 
 
@@ -40,34 +41,27 @@ class Store:
         """The epoch that was last sealed in this run."""
         self.base = 0
         """The position of the last of the installed epoch's first records."""
-        self._sums = self._verify(checksum, origin)
+        self._sums = stored_sums(writer)
         """For each bucket, the exclusive or of its fingerprints."""
+        if _checksum(self._sums, self.sealed, self.installed, origin) != checksum:
+            raise Damaged
         self._base_sums = self._sums
         self.origin = msgpack.decode(origin, type=Origin) if origin else Origin()
-
-    def _verify(self, checksum: bytes, origin: bytes) -> list[int]:
-        """A store that has lost or altered a record must not pass for the latest."""
-        sums = [0] * BUCKETS
-        for key, bucket, fingerprint, body in self._db.execute(
-            "select key, bucket, fingerprint, body from record"
-        ):
-            if self._own.decode(fingerprint, body).key != key or bucket != bucket_of(key):
-                raise Damaged
-            sums[bucket] ^= int.from_bytes(fingerprint)
-        if _checksum(sums, self.sealed, self.installed, origin) != checksum:
-            raise Damaged
-        return sums
 
     def standing(self) -> Standing:
         trusted, installed, origin = self.trusted, self.installed, self.origin  # the reverse of `install`
         return Standing(self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored)
 
     @property
+    def damaged(self) -> bool:
+        return self.rows.damaged or self._own.damaged
+
+    @property
     def sound(self) -> bool:
-        return not (self.rows.damaged or self._own.damaged or self.gone)
+        return not (self.damaged or self.gone)
 
     def check_sound(self) -> None:
-        if self.rows.damaged or self._own.damaged:
+        if self.damaged:
             raise Damaged
         if self.gone:
             raise Unavailable("its data folder has gone; put it back, or restart the coordinator without it")
@@ -90,6 +84,7 @@ class Store:
         try:
             with self._db:
                 yield sums
+                save_sums(self._db, sums, self._sums)
                 marks = sealed, installed, _checksum(sums, sealed, installed, described), described
                 self._db.execute("update mark set sealed = ?, installed = ?, checksum = ?, origin = ?", marks)
         except sqlite3.OperationalError as error:
@@ -129,8 +124,15 @@ class Store:
         return b"".join(total.to_bytes(16) for total in sums)
 
     def first_index(self, nonce: str, buckets: Sequence[int]) -> dict[str, bytes]:
+        """A store that has lost a record must not pass for the latest, so the index must match the sums."""
         self.check_sealed(nonce)
-        return self._own.index(buckets, self.base if self.installed == self.sealed else self._own.position())
+        is_installed = self.installed == self.sealed
+        index = self._own.index(buckets, self.base if is_installed else self._own.position())
+        sums = self._base_sums if is_installed else self._sums
+        if reduce(xor, [*map(int.from_bytes, index.values()), *(sums[bucket] for bucket in buckets)], 0):
+            self._own.damaged = True
+            raise Damaged
+        return index
 
     def stage(self, records: Collection[Record]) -> None:
         """Keeps records aside for `install`, so that a long catch-up needs little memory and can resume."""
@@ -203,6 +205,13 @@ class Store:
             (place, "insert or ignore into pin values(?, ?)"),
         ):
             self._db.executemany(statement, [(bytes.fromhex(digest), position) for digest in digests])
+
+
+def save_sums(db: sqlite3.Connection, sums: Sequence[int], before: Sequence[int]) -> None:
+    changed = [
+        (n, new.to_bytes(16)) for n, (new, old) in enumerate(zip(sums, before, strict=True)) if new != old
+    ]
+    db.executemany("replace into bucket values(?, ?)", changed)
 
 
 def _checksum(sums: Sequence[int], sealed: int, installed: int, origin: bytes) -> bytes:

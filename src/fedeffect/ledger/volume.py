@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-from fedeffect.ledger.folder import RECORDS
+from fedeffect.ledger.folder import RECORDS, SUSPECT
 from fedeffect.ledger.interface import DiskFull
 from fedeffect.ledger.store import Store
 
@@ -33,12 +33,13 @@ class Volume:
 
     def close(self) -> None:
         self._thread.shutdown()
+        self._note_damage()
 
     async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
         return await asyncio.wrap_future(self._thread.submit(self._run, work, arguments))
 
     async def examine(self) -> None:
-        await self(self._refill)
+        await self(self._tend)
 
     def _run(self, work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
         """SQLite goes on committing to a file that has been deleted, so each result waits for a check."""
@@ -66,7 +67,13 @@ class Volume:
                 return True
         return False
 
-    def _refill(self) -> None:
+    def _note_damage(self) -> None:
+        if self._store.damaged:
+            with suppress(OSError):
+                self._ballast.with_name(SUSPECT).touch()
+
+    def _tend(self) -> None:
+        self._note_damage()
         with suppress(OSError), self._ballast.open("ab") as file:
             if file.tell() < BALLAST_BYTES and shutil.disk_usage(self._ballast).free > ROOM_FOR_BALLAST_BYTES:
                 file.write(os.urandom(BALLAST_BYTES - file.tell()))  # zeros take no room if compressed
