@@ -189,7 +189,7 @@ class _Race(Generic[T]):
                     del self._running[finished]
             index = (index + 1) % len(lines)
             if len(self._causes) == len(lines):
-                if clock() > max([began, *(working.pinged_at for working in self._running)]) + patience_s:
+                if clock() > max([began, *(working.answered_at for working in self._running)]) + patience_s:
                     details = "; ".join(f"{url}: {cause}" for url, cause in sorted(self._causes.items()))
                     raise Unreachable(f"no majority of coordinators answers ({details})")
                 await asyncio.sleep(rest_s * random.uniform(0.5, 1.5))

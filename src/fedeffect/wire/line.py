@@ -47,7 +47,7 @@ class Failed(Exception):
 class Line:
     def __init__(self, url: str, session: aiohttp.ClientSession, beat_s: float) -> None:
         self.url, self._session, self.beat_s = url, session, beat_s
-        self.pinged_at = -math.inf
+        self.answered_at = -math.inf
         self.is_slow = False
         self.cuts = 0
         """Pings that were never answered at all."""
@@ -71,6 +71,7 @@ class Line:
                 self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
                 self.is_slow = SLOW_HEADER in response.headers
                 await _raise_for_status(response)
+                self.answered_at = self._clock()
                 return await read(response)
         except (aiohttp.ClientError, TimeoutError) as error:
             if isinstance(error, aiohttp.ConnectionTimeoutError):
@@ -80,15 +81,18 @@ class Line:
             self._sending_bytes -= size
 
     async def until_silent(self, *, suspicious: bool, every_s: float = 0.0) -> None:
-        """Returns when a ping is late or fails. All calls on the line share its pings, at most one a beat."""
+        """Returns when a ping is late or fails. A line that has just answered any call needs none."""
+        wait_s = 0.0 if suspicious else max(self.beat_s, every_s)
         while True:
-            if suspicious and (self._ping is None or self._ping.done()):
-                self._ping = asyncio.create_task(self._send_ping())
             with suppress(TimeoutError):
-                async with asyncio.timeout(max(self.beat_s, every_s)):
+                async with asyncio.timeout(wait_s):
                     await self._silent.wait()
                 return
-            suspicious = True
+            beat_s = max(self.beat_s, every_s)
+            if (wait_s := self.answered_at + beat_s - self._clock()) < LAST_LOOK_S:
+                wait_s = beat_s
+                if self._ping is None or self._ping.done():
+                    self._ping = asyncio.create_task(self._send_ping())
 
     async def close(self) -> None:
         if self._ping is not None:
@@ -106,7 +110,7 @@ class Line:
         )
         try:
             await self.request("GET", PING.path, aiohttp.ClientResponse.read, self._connect_s)
-            self.pinged_at, self._slowness_s = self._clock(), self._clock() - sent
+            self._slowness_s = self._clock() - sent
         except (Failed, Rejected) as error:
             self.cuts += isinstance(error.__cause__, aiohttp.SocketTimeoutError)
             self._silent.set()
@@ -116,8 +120,11 @@ class Line:
 
     async def _sound_alarm(self, after_s: float) -> None:
         """In two steps, so that a caller which was held up itself first reads what has arrived meanwhile."""
-        await asyncio.sleep(after_s - LAST_LOOK_S)
-        await asyncio.sleep(LAST_LOOK_S)
+        heard_at = self._clock()
+        while (left_s := heard_at + after_s - self._clock()) > LAST_LOOK_S:
+            await asyncio.sleep(left_s - LAST_LOOK_S)
+            await asyncio.sleep(LAST_LOOK_S)
+            heard_at = max(heard_at, self.answered_at)
         self._silent.set()
 
 
