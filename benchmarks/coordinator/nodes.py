@@ -39,10 +39,11 @@ def _coordinator(home: Path) -> None:
     coordinator.serve(home)
 
 
-async def _answer(dialler: Dialler, site: str, task: api.Task, habits: Habits) -> None:
+async def _answer(dialler: Dialler, site: str, task: api.Task, work: api.Work, habits: Habits) -> None:
     parts = {"study": task.study, "round": task.round, "request": task.request}
     with suppress(Rejected):
-        await dialler.fetch(api.REQUEST, **parts)
+        if task.request not in work.requests:
+            await dialler.fetch(api.REQUEST, **parts)
         await asyncio.sleep(random.uniform(0, habits.took_s))
         await dialler.call(api.SUMMARY, toy.summary_of(site, task.request, 1000), **parts)
 
@@ -53,12 +54,14 @@ async def _site(home: Home, habits: Habits) -> None:
         await dialler.call(api.REGISTER, api.Registration(rows=1000, columns=toy.COLUMNS))
         while True:
             answers = {task: answer for task, answer in answers.items() if not answer.done()}
-            work = await dialler.call(api.POLL, api.Poll(cursor=cursor, protocol=api.PROTOCOL))
+            activity = tuple(api.Activity(study=t.study, round=t.round, state="computing") for t in answers)
+            poll = api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL)
+            work = await dialler.call(api.POLL, poll)
             cursor = work.cursor
             if work.tasks and int(site.removeprefix("site-")) % 100 < 100 * habits.failing:
                 return
             for task in set(work.tasks) - answers.keys():
-                answers[task] = asyncio.create_task(_answer(dialler, site, task, habits))
+                answers[task] = asyncio.create_task(_answer(dialler, site, task, work, habits))
 
 
 def _sites(homes: list[Home], habits: Habits) -> None:
