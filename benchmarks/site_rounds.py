@@ -14,7 +14,7 @@ import tempfile
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -107,11 +107,11 @@ def answer(request: Message, table: Snapshot, workspace: Workspace) -> Message:
     return protect(request, SITE, summary, Limits()).summary if protect else summary
 
 
-def replay(rounds: Iterable[Message], table: Snapshot, common: Path, threads: int) -> str:
+def replay(rounds: Iterable[Message], table: Snapshot, lasting: Workspace) -> str:
     """Core-seconds by round, and then the study's total with its wall time and its last digest."""
     used, waited, digest = dict[str, float](), 0.0, ""
-    with tempfile.TemporaryDirectory(dir=common.parent) as work:
-        workspace = Workspace(Path(work), threads, common=common)
+    with tempfile.TemporaryDirectory(dir=lasting.folder) as work:
+        workspace = replace(lasting, folder=Path(work))
         for request in rounds:
             task, began, before = task_of(request), time.monotonic(), cpu_seconds()
             digest = sha256(answer(request, table, workspace).encode())[:8]
@@ -163,11 +163,12 @@ def main(
             with tempfile.TemporaryDirectory(dir=kept) as common:
                 if not cold:
                     warm(CASES[names[0]], table, Path(common))
+                lasting = Workspace(kept, threads, common=Path(common))  # with what a site remembers
                 for name in names:
                     rounds = [each for each in requests[name] if asked or task_of(each) not in IF_ASKED]
                     if CASES[name].after:  # the encoding must be made again, as the study is another
                         rounds = rounds[-1:]
-                    print(f"{rows:>9,} {name:<9}{replay(rounds, table, Path(common), threads)}", flush=True)
+                    print(f"{rows:>9,} {name:<9}{replay(rounds, table, lasting)}", flush=True)
     print(f"peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MiB")
 
 
