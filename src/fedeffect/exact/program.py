@@ -7,6 +7,7 @@ Every step is one rounded operation on doubles, and sums are of whole numbers, s
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -61,14 +62,17 @@ class Program:
     constants: Floats  # constant k is the operand -1 - k
     tables: Floats
 
-    def _count(self, op: Op) -> int:
-        return int(self.steps[self.steps[:, 0] == op, 5].max(initial=-1)) + 1
+    @cached_property
+    def _counts(self) -> list[int]:
+        """Of the rows of doubles that it keeps, of the rows of shorts, and of the sums."""
+        ops, places = self.steps[:, 0], self.steps[:, 5]
+        return [int(places[ops == op].max(initial=-1)) + 1 for op in (Op.KEEP, Op.KEEP_SHORT, Op.SUM)]
 
     def run(self, numbers: Floats, shorts: NDArray[np.int16], octets: NDArray[np.uint8]) -> Results:
         """The kernel gives up on a term of 2^25 or more, and NumPy then sums the block in larger integers."""
-        rows = numbers.shape[1]
-        kept = np.empty((self._count(Op.KEEP), rows)), np.empty((self._count(Op.KEEP_SHORT), rows), np.int16)
-        halves = np.zeros((2, self._count(Op.SUM)), np.int64)
+        rows, (doubles, narrow, sums) = numbers.shape[1], self._counts
+        kept = np.empty((doubles, rows)), np.empty((narrow, rows), np.int16)
+        halves = np.zeros((2, sums), np.int64)
         given = self.steps, self.constants, self.tables, numbers, shorts, octets
         if native.kernels and not native.kernels.run_program(*native.dense(*given), *kept, halves):
             return Results(halves[0].astype(object) * 2**32 + halves[1].astype(object), *kept)

@@ -16,8 +16,8 @@ from fedeffect.estimation.disclosure.scales import Scales, scales
 from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import summary as at
-from fedeffect.estimation.score.checks import BALANCE_ROWS, THOUSAND, WITHHELD
-from fedeffect.estimation.score.off_basis import ROWS as GRIDDED_ROWS
+from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
+from fedeffect.estimation.score.leading import ROWS as LEADING_ROWS
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 
@@ -61,7 +61,7 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     if "fourier" in arrays:
         sent |= fourier(noise, request.basis.fourier, exact, site, float(headline[at.SQUARES][2]))
     if "off_basis" in arrays:
-        sent["off_basis"] = _off_basis(noise, arrays["off_basis"], worth * min(GRIDDED_ROWS / site.total, 1))
+        sent["off_basis"] = _off_basis(noise, arrays["off_basis"], worth * min(LEADING_ROWS / site.total, 1))
 
     summary, withheld = layout.zeros(at.shapes(request)), np.array(at.parts(request))[arrays["released"] == 0]
     for name in sent.keys() - set(withheld):
@@ -109,7 +109,7 @@ def _support(noise: Noise, exact: Message, site: Scales, limits: Limits) -> Floa
 
 def _balance(noise: Noise, exact: Floats, site: Scales) -> tuple[NDArray[np.int16], float]:
     """A patient moves every difference by about one part in the arm's rows. NaN is a withheld term."""
-    rows = site.rows * min(BALANCE_ROWS / site.total, 1.0)
+    rows = site.rows * min(LEADING_ROWS / site.total, 1.0)
     bound = math.sqrt(exact.size / (rows[0] * rows[1]))
     noisy = noise.add(BALANCE, np.nan_to_num(exact), bound)
     shown = np.where(np.isnan(exact), WITHHELD, np.rint(THOUSAND * np.clip(noisy.values, -30.0, 30.0)))

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedeffect.estimation.estimate.types import Balance, Overlap
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.checks import BALANCE_ROWS, BINS, balance_terms
+from fedeffect.estimation.score.checks import BINS, balance_terms
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.exact.maths import Floats, total
 
@@ -20,7 +20,7 @@ def standardised_differences(sites: Sequence[SiteSums]) -> tuple[Floats, Floats]
             withheld = np.isnan(differences)
             rows = np.where(withheld[0], 0.0, site.rows)
             control, treated = (max(size, 1) for size in site.checks.support.effective)
-            variance = (1 / control + 1 / treated) * max(site.rows / BALANCE_ROWS, 1.0)
+            variance = (1 / control + 1 / treated) * max(site.rows / site.checks.balance_rows, 1.0)
             variance += site.checks.balance_noise
             parts.append([rows, *(np.where(withheld, 0.0, differences) * rows), variance * rows * rows])
     if not parts:

@@ -7,19 +7,23 @@ who were not in it.
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise, starmap
 
 import numpy as np
 
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.proximal.terms import Expansion, Layout
-from fedeffect.estimation.score.fixed import Integers, add_up, fixed, product, totals
+from fedeffect.estimation.score.fixed import add_up
+from fedeffect.estimation.score.scores import Means, in_own_arm
+from fedeffect.estimation.score.traced import BlockFunction, row_inputs
 from fedeffect.exact.linalg import matmul, matvec, transpose
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.program import ONE
+from fedeffect.exact.tracing import Outputs
 
 FOLDS = 12
 _BLOCK_ROWS, _LEAST_ARM_ROWS = 8192, 8192
-_UNIT = 1024
+_UNIT, _ONE = 1024, 2.0**20
+_LARGEST_FACTOR, _LARGEST_TERM = 1000.0, 1e6  # so that a block's sums stay under 2^53
 _WIDEST_GAP = 6.0
 
 
@@ -55,19 +59,22 @@ def leading_blocks(cohort: EncodedCohort, rows: int) -> Iterator[Block]:
 
 
 def site_moments(expansion: Expansion, cohort: EncodedCohort, rows: int) -> SiteMoments:
-    layout = expansion.layout
-    by_fold = add_up(_sums(expansion, block) for block in leading_blocks(cohort, rows))
+    layout, traced = (
+        expansion.layout,
+        BlockFunction(lambda block, means, _: _row_terms(expansion, block, means)),
+    )
+    by_fold = add_up(_sums(traced, block, expansion.means(block)) for block in leading_blocks(cohort, rows))
     whole = {name: total(sums, 0) for name, sums in by_fold.items()}
     weights = np.maximum(whole["gram"][:, : layout.linear, : layout.linear] / _UNIT**2, 1e-9)
-    odds, means = whole["counts"][:, 0, None] / ONE, whole["own"][:, : layout.linear] / ONE
+    odds, means = whole["counts"][:, 0, None] / _ONE, whole["own"][:, : layout.linear] / _ONE
     pairs = np.clip(
         means[:, :, None] * means[:, None] / np.maximum(odds[..., None], 1e-9) / weights, 0.0, 2.0
     )
-    centres = whole["own"][:, layout.linear :] / ONE / np.maximum(means[:, layout.owner], 1e-9)
+    centres = whole["own"][:, layout.linear :] / _ONE / np.maximum(means[:, layout.owner], 1e-9)
     centres *= layout.kind > 0  # the models have centred the linear terms, and from more rows
     others = {name: whole[name] - sums for name, sums in by_fold.items()}
     means_of = partial(_means, layout, centres=centres, pairs=pairs)
-    patients, counted = total(whole["counts"][:, 2:], 0) / ONE
+    patients, counted = total(whole["counts"][:, 2:], 0) / _ONE
     even = whole["even"] * _across_sides(layout, pairs)[:, : layout.linear, : layout.linear]
     even = total(even, 0) / (_UNIT**2 * counted)
     return SiteMoments(means_of(whole), means_of(others), centres, pairs, even, float(patients))
@@ -79,47 +86,52 @@ def _across_sides(layout: Layout, pairs: Floats) -> Floats:
     return np.where(instrument[:, None] != instrument, pairs[:, layout.owner[:, None], layout.owner], 1.0)
 
 
-def _products(values: Floats) -> Integers:
-    whole = np.rint(np.clip(values, -1e6, 1e6) * _UNIT)
-    return product(whole, whole, float(np.abs(whole).max(initial=1.0)))
+def _whole(values: Floats, unit: float, most: float) -> Floats:
+    return np.rint(np.clip(values, -most, most) * unit)
 
 
-def _sums(expansion: Expansion, block: Block) -> dict[str, Integers]:
-    """By fold and arm. The weights for blanks stand before the terms, which can then be centred later."""
-    rows, found = expansion(block, expansion.means(block), expansion.layout.kinds), []
-    for fold in range(FOLDS):
-        for arm in (0, 1):
-            inside = block.lots % FOLDS == fold
-            own, other = (np.flatnonzero(inside & (block.treated == which)) for which in (arm, 1 - arm))
-            mine, theirs = (
-                np.vstack([weights, rows.terms[arm].take(at, 1) * weights[expansion.layout.owner]])
-                for at, weights in ((at, rows.weights.take(at, 1)) for at in (own, other))
-            )
-            odds = rows.inverse[arm, own] - 1
-            counts = totals(fixed(np.array([odds, odds * odds, block.first[own], np.ones(len(own))])))
-            found.append(
-                {
-                    "gram": _products(mine * np.sqrt(odds)),
-                    "even": _products(mine[len(rows.weights) : 2 * len(rows.weights)]),
-                    "own": totals(fixed(mine * odds)),
-                    "other": totals(fixed(theirs)),
-                    "counts": counts,
-                }
-            )
-    return {
-        name: np.array([[found[2 * f + a][name] for a in (0, 1)] for f in range(FOLDS)]) for name in found[0]
+def _row_terms(expansion: Expansion, block: Block, means: Means) -> Outputs:
+    """Traced. The weights for blanks stand before the terms, which can then be centred later."""
+    rows, treated = expansion(block, means, expansion.layout.kinds), block.treated
+    weighted = rows.terms * rows.weights[expansion.layout.owner]
+    mine, theirs = (np.vstack([rows.weights, in_own_arm(weighted, arm)]) for arm in (treated, ~treated))
+    odds = in_own_arm(rows.inverse, treated) - 1
+    kept = {
+        "gram": _whole(mine * np.sqrt(odds), _UNIT, _LARGEST_FACTOR),
+        "even": _whole(mine[len(rows.weights) : 2 * len(rows.weights)], _UNIT, _LARGEST_FACTOR),
+        "own": _whole(mine * odds, _ONE, _LARGEST_TERM),
+        "other": _whole(theirs, _ONE, _LARGEST_TERM),
+        "odds": odds,
     }
+    return Outputs({}, kept, {})
+
+
+def _sums(traced: BlockFunction, block: Block, means: Means) -> dict[str, Floats]:
+    """By fold and arm. All but the counts are sums of whole numbers that cannot round, in whatever order."""
+    cell = 2 * (block.lots % FOLDS) + block.treated
+    order = np.argsort(cell, kind="stable")
+    kept = traced({name: values.take(order, -1) for name, values in row_inputs(block, means).items()}).kept
+    counts = np.array([kept["odds"], np.square(kept["odds"]), block.first[order], np.ones(len(order))]) * _ONE
+    cells = list(starmap(slice, pairwise(cell[order].searchsorted(np.arange(2 * FOLDS + 1)))))
+    found = {
+        name: [kept[name][:, rows] @ kept[name][:, rows].T + 0.0 for rows in cells]
+        for name in ("gram", "even")
+    }
+    found |= {name: [kept[name][:, rows].sum(1) + 0.0 for rows in cells] for name in ("own", "other")}
+    found["counts"] = [total(counts[:, rows]) for rows in cells]
+    sums = {name: np.array(parts).reshape(FOLDS, 2, *parts[0].shape) for name, parts in found.items()}
+    return sums | {"other": sums["other"][:, ::-1]}
 
 
 def _means(layout: Layout, sums: dict[str, Floats], centres: Floats, pairs: Floats) -> Moments:
-    odds, squares, patients, rows = np.moveaxis(np.maximum(sums["counts"] / ONE, 1e-6), -1, 0)
+    odds, squares, patients, rows = np.moveaxis(np.maximum(sums["counts"] / _ONE, 1e-6), -1, 0)
     centring = np.concatenate(
         [-centres[..., None] * np.eye(layout.linear)[layout.owner], np.tile(np.eye(layout.size), (2, 1, 1))],
         -1,
     )
     gram = matmul(matmul(centring, sums["gram"]), transpose(centring)) / (_UNIT**2 * odds[..., None, None])
     gram *= _across_sides(layout, pairs)
-    gap = matvec(centring, sums["other"] - sums["own"]) / (ONE * odds[..., None])
+    gap = matvec(centring, sums["other"] - sums["own"]) / (_ONE * odds[..., None])
     gap = np.clip(gap, -_WIDEST_GAP, _WIDEST_GAP)  # it is unbounded where the other folds lack an arm
     effective = np.minimum(odds * odds / squares, rows) * np.minimum(patients / rows, 1.0)
     return Moments(gram, effective, gap, 1 / (1 / effective + 1 / patients[..., ::-1]))

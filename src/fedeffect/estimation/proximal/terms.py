@@ -130,7 +130,7 @@ class Expansion:
         return self._predictor.predict(block.labelled(self._cohort.models)).means
 
     def __call__(self, block: Block, means: Means, kinds: int) -> Rows:
-        """Traced in the Score pass, and run as it is for the bridges' moments."""
+        """This is traced."""
         residuals, known = self._residuals(block, means)
         residuals *= 1 / self.scales[:, None]
         residuals[:, 1:] = np.clip(residuals[:, 1:], -_LINEAR_REACH, _LINEAR_REACH)

@@ -17,9 +17,6 @@ from fedeffect.estimation.score.scores import Scores, in_own_arm, least_propensi
 from fedeffect.exact.maths import Floats, total
 
 BINS = 20
-BALANCE_ROWS = 1 << 18
-"""Enough to measure a standardised difference to about 0.005, where the usual limit is 0.1."""
-
 PROXY_FIGURES = 3
 
 WITHHELD = np.iinfo(np.int16).min
@@ -120,25 +117,23 @@ def explained(sums: dict[str, Floats], census: Census) -> Floats:
     return np.clip(shares, -9.0, 1.0)
 
 
-def balance_sums(block: Block, weight: Floats, encoding: Encoding, start: int) -> dict[str, Integers]:
-    """By arm: sums over patients, over rows, and over weighted rows, of 1 and each term. Then the squares."""
-    rows, terms = slice(0, BALANCE_ROWS - start), balance_terms(encoding)
-    treated = block.treated[rows]
-    values, squares = np.ones((1 + len(terms), len(treated)), np.int16), [len(treated)]
-    for row, term in zip(values[1:], terms, strict=True):
-        codes = block.codes[term.column, rows]
-        if term.code is None:
-            np.multiply(codes, codes != BLANK, out=row)
-            squares.append(int(np.square(row, dtype=np.int32).sum(dtype=np.int64)))
-        else:
-            row[:] = holds = codes == term.code
-            squares.append(int(np.count_nonzero(holds)))
-    weight = np.rint(256 * weight[rows])
-    weights = np.array(
-        [arm * each for each in (block.first[rows], 1.0, weight) for arm in (~treated, treated)]
-    )
-    sums = product(values, weights, CODE_LIMIT).T
-    return {"balance": np.vstack([sums, np.array(squares, object)])}
+def balance_sums(block: Block, weight: Floats, encoding: Encoding, count: int) -> Integers:
+    """Over the first `count` rows, by arm: sums over patients, over rows, and over weighted rows, of 1 and
+    each term. Then the terms' squares."""
+    terms, treated = balance_terms(encoding), block.treated[:count]
+    columns, levels = np.array([(term.column, term.code or 0) for term in terms], int).reshape(-1, 2).T
+    numbers = np.array([term.code is None for term in terms], bool)
+    values = np.ones((1 + len(terms), len(treated)), np.int16)
+    codes = block.codes[columns, :count]
+    np.equal(codes, levels.astype(np.int16)[:, None], out=values[1:])
+    values[1:][numbers] = filled = codes[numbers] * (codes[numbers] != BLANK)
+    counted = (block.first[:count], 1.0, np.rint(256 * weight[:count]))
+    sums = product(
+        values, np.array([arm * each for each in counted for arm in (~treated, treated)]), CODE_LIMIT
+    ).T
+    squares = sums[2] + sums[3]
+    squares[1:][numbers] = np.einsum("ij,ij->i", filled, filled, dtype=np.int64)
+    return np.vstack([sums, squares])
 
 
 def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits) -> Floats:

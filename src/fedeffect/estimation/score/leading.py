@@ -19,7 +19,7 @@ from fedeffect.exact.whole import gram
 from fedeffect.study.conditions import Mask
 
 ROWS = off_basis.ROWS
-"""Enough for a histogram to 0.2% of the rows, and for the shape of the scores' variance over patients."""
+"""Enough to measure a standardised difference to 0.01, where the limit is 0.1, and a histogram to 0.2%."""
 
 _LOUDEST = 64.0  # times the mean variance; a row beyond it counts as so much in that shape
 _GRAM_LIMIT = 2047

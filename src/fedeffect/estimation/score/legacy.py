@@ -11,6 +11,8 @@ from fedeffect.exact.linalg import matmul, matvec
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
+BALANCE_ROWS = 1 << 18
+
 # An effect's sums, in order. Pairs run (control, treated).
 _TOTALS, _PRODUCTS, _FOURTH = slice(0, 3), slice(3, 9), 9
 _EXPECTED, _SQUARED_WEIGHTS, _ARM_ROWS, _BIAS = slice(10, 12), slice(12, 14), slice(14, 16), slice(16, 18)

@@ -9,7 +9,7 @@ from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.gaps import shares_of
 from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
-from fedeffect.estimation.score import legacy, moments
+from fedeffect.estimation.score import leading, legacy, moments
 from fedeffect.estimation.score import summary as at
 from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
 from fedeffect.estimation.score.moments import Effect, Moments
@@ -145,6 +145,7 @@ def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) 
     return Checks(
         event_noise=event_noise,
         balance_noise=balance_noise,
+        balance_rows=leading.ROWS if "count_noise" in arrays else legacy.BALANCE_ROWS,
         lost=lost_rows(summary),
         unknown=tuple(arrays["unknown"].tolist()),
         reached=tuple(arrays["reached"].tolist()),

@@ -1,7 +1,6 @@
 """From a block's predictions to its sums over every row, in one traced function that the kernels run."""
 
-from dataclasses import dataclass, fields, replace
-from functools import partial
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -14,24 +13,10 @@ from fedeffect.estimation.score.basis import UNIT
 from fedeffect.estimation.score.fixed import Integers
 from fedeffect.estimation.score.scores import Means, Scorer, in_own_arm
 from fedeffect.estimation.score.survey import Survey
+from fedeffect.estimation.score.traced import BlockFunction, row_inputs
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Shorts
-from fedeffect.exact.tracing import Arrays, Function, Outputs, runs, total
-
-_FACTS = (
-    "treated",
-    "known",
-    "outcome",
-    "ending",
-    "lots",
-    "subgroups",
-    "controls",
-    "controls_known",
-    "proxies",
-)
-"""The fields of a block that a scorer may read."""
-
-_MODEL = "model: "
+from fedeffect.exact.tracing import Arrays, Outputs, runs, total
 
 
 @dataclass(frozen=True)
@@ -50,27 +35,21 @@ class RowSums:
         self, request: ScoreRequest, census: Census, survey: Survey, scorer: Scorer, closed: Barred
     ) -> None:
         self._request, self._census, self._survey, self._scorer = request, census, survey, scorer
-        self._closed, self._functions = closed, dict[bool, Function]()
+        self._closed, self._traced = closed, BlockFunction(self._outputs)
 
     def __call__(self, block: Block, means: Means) -> tuple[dict[str, Integers], Scored]:
         """Blocks in which no patient has two rows get a shorter program, with the same results."""
-        inputs = {name: getattr(block, name) for name in _FACTS} | {
-            _MODEL + name: means[name] for name in means
-        }
+        inputs = row_inputs(block, means)
         inputs["codes"] = block.codes[self._request.basis.covariates]
         if self._closed:
             inputs["unseen"] = self._closed.among(block, means["treatment"])
-        if repeats := not block.first.all():
+        if not block.first.all():
             inputs["last"] = np.append(block.first[1:], True)
-        if repeats not in self._functions:
-            self._functions[repeats] = Function(partial(self._outputs, block), inputs)
-        found = self._functions[repeats](inputs)
+        found = self._traced(inputs)
         return dict(found.summed), Scored(**found.kept_short, **found.kept)
 
-    def _outputs(self, example: Block, rows: Arrays) -> Outputs:
+    def _outputs(self, block: Block, means: Means, rows: Arrays) -> Outputs:
         request, basis = self._request, self._request.basis
-        block = replace(example, **{each.name: rows.get(each.name) for each in fields(Block)})  # type: ignore[arg-type]
-        means = {name.removeprefix(_MODEL): rows[name] for name in rows if name.startswith(_MODEL)}
         scores, unseen = self._scorer(block, means), rows.get("unseen", np.zeros((2, 1), bool))
         if self._closed:
             scores = bounded(scores, unseen, risk=request.question.outcome_type != "continuous")

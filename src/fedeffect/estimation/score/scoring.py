@@ -43,11 +43,12 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         block = cohort.block(start, stop)
         sums, scored = row_sums(block, predictor.predict(block.labelled(cohort.models)).means)
         sums["gram"] = gram(scored.psi)
-        if start < checks.BALANCE_ROWS:
-            sums |= checks.balance_sums(block, scored.weight, request.encoding, start)
         if fourier:
             fourier.add(block.codes, scored.effect)
         if start < leading.ROWS:
+            sums["balance"] = checks.balance_sums(
+                block, scored.weight, request.encoding, leading.ROWS - start
+            )
             first_rows[start] = leading.kept(block, scored, request)
         return sums
 

@@ -35,7 +35,7 @@ from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.tracing import look_up, total
 
-_FIT_ROWS, _FIT_BLOCK = 1 << 18, 4096
+_FIT_ROWS, _FIT_BLOCK = 1 << 16, 8192  # the score is doubly robust, so the hazards' errors only multiply
 _MODELS = {Ending.EVENT: "outcome", Ending.COMPETING: "competing", Ending.CENSORED: "censored"}
 _EDGES = np.arange(CURVE_POINTS + 1) * (CELLS // CURVE_POINTS)
 _TIME_LEFT = (1 - (np.arange(CURVE_POINTS) + 0.5) / CURVE_POINTS)[:, None]
@@ -73,7 +73,9 @@ def fit_hazards(predictor: nuisance.Predictor, cohort: EncodedCohort) -> list[Ha
             kept[arm].append(np.vstack([cells, block.ending[rows], indices[:, arm, rows]]))
             wanted[arm] -= len(rows)
         held = [sum(part.shape[1] for part in parts) for parts in kept]
-        if start >= _FIT_ROWS and all(n >= 4096 or not more for n, more in zip(held, wanted, strict=True)):
+        if start + _FIT_BLOCK >= _FIT_ROWS and all(
+            n >= 4096 or not more for n, more in zip(held, wanted, strict=True)
+        ):
             break
     causes = [cause for cause, name in _MODELS.items() if any(model.name == name for model in cohort.models)]
     return [_fit_arm(np.hstack(parts), causes) for parts in kept]

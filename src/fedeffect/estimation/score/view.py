@@ -73,7 +73,8 @@ class Checks:
     balance: Floats | None = None  # standardised differences (before, after) by term; NaN if withheld
     proxies: Floats | None = None  # their correlation, their strength, and the imbalance left in them
     event_noise: float = 0.0  # its variance in each arm's count of events
-    balance_noise: float = 0.0  # and in each standardised difference
+    balance_rows: int = 1  # the most on which the differences were measured
+    balance_noise: float = 0.0  # its variance in each of them
 
 
 @dataclass(frozen=True)
