@@ -99,8 +99,11 @@ class Nodes:
         return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
     def memory_mib(self, kind: str = "VmRSS") -> int:
-        statuses = (Path(f"/proc/{process.pid}/status").read_text() for process in self.coordinators)
-        return max(int(status.partition(f"{kind}:")[2].split()[0]) for status in statuses) >> 10
+        return max(memory_mib(process.pid, kind) for process in self.coordinators)
+
+
+def memory_mib(pid: int, kind: str = "VmRSS") -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().partition(f"{kind}:")[2].split()[0]) >> 10
 
 
 def lay_out(folder: Path, ports: Ports, replicas: int) -> Nodes:
