@@ -50,6 +50,20 @@ def test_the_others_name_a_sick_coordinator_and_carry_on(simulated, strike, word
         assert (await net.analyst.until(await net.analyst.submit("k"), within_s=10)).state == "published"
 
 
+def test_a_coordinator_that_is_cut_off_fails_its_pings_within_a_quarter_of_a_second(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        victim, *others = net.world.machines.values()
+        victim.run.coordinator.network.ping()
+        net.world.network.cut.update((victim.name, other.name) for other in others)
+        await asyncio.sleep(0.25)
+        with pytest.raises(Unavailable, match="silent"):
+            victim.run.coordinator.network.ping()
+        for other in others:
+            other.run.coordinator.network.ping()
+
+
 def test_a_site_shows_as_revoked_until_it_registers_with_another_certificate(simulated):
     @simulated
     async def _(net):

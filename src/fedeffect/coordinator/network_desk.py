@@ -45,6 +45,14 @@ class NetworkDesk:
             )
         )
 
+    def ping(self) -> None:
+        """Callers ping when a call is late. If the others have just fallen silent, that is why."""
+        parts = self._parts
+        if not parts.gossip.ready:
+            raise Unavailable(parts.ledger.status().waiting_for or "this coordinator is starting")
+        if not parts.ledger.mesh.has_prompt_majority(parts.presence.beat_s / 2):
+            raise Unavailable("the other coordinators have fallen silent")
+
     async def health(self) -> api.Health:
         health = await self.coordinators()
         if health.coordinator in health.sick:

@@ -42,9 +42,12 @@ class Mesh:
             raise Unavailable("it is starting")
         return self._handlers[name]
 
-    def is_prompt(self, name: str) -> bool:
+    def is_prompt(self, name: str, slack_s: float = 0.0) -> bool:
         """A guess, which a pause overturns within a beat or two. It only decides whom to ask first."""
-        return name == self.name or asyncio.get_running_loop().time() < self.due_at[name]
+        return name == self.name or asyncio.get_running_loop().time() < self.due_at[name] + slack_s
+
+    def has_prompt_majority(self, slack_s: float) -> bool:
+        return sum(self.is_prompt(name, slack_s) for name in self.names) >= self.majority
 
     async def answer(self, request: Request[T]) -> T:
         return await self._handler(type(request).__name__)[1](request)

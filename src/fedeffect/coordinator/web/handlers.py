@@ -156,8 +156,7 @@ class Handlers:
         await self._record.save_revocations()
 
     async def _ping(self, _: Call) -> None:
-        if not self._parts.gossip.ready:
-            raise Unavailable(self._parts.ledger.status().waiting_for or "this coordinator is starting")
+        self._network.ping()
 
     async def _prometheus(self, _: Call) -> web.Response:
         return content([self._metrics.text()], {"Content-Type": CONTENT_TYPE_LATEST})

@@ -12,7 +12,7 @@ from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.web.call import Call, Handler, content
 from fedeffect.wire import api
 
-PAGE_CACHE_BYTES = 64 << 20
+PAGE_CACHE_BYTES = 16 << 20
 
 
 class Pages:
