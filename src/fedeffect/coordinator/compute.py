@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from fedeffect.coordinator.records import Round
-from fedeffect.estimation.cohort.standing import Descriptions
+from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.study.model import Question
 
@@ -28,7 +28,7 @@ class ComputeError(Exception):
 class Compute(Protocol):
     """`summaries` maps sites to files in the ledger. Any call may raise `MissingFile` or `Unavailable`."""
 
-    async def first(self, question: Question, registered: Mapping[str, Descriptions] | None = None) -> Plan:
+    async def first(self, question: Question, registered: Registered | None = None) -> Plan:
         """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan: ...

@@ -15,7 +15,7 @@ from fedeffect import estimation
 from fedeffect.coordinator.compute import Plan
 from fedeffect.coordinator.records import Round
 from fedeffect.estimation.bundle import write_bundle
-from fedeffect.estimation.cohort.standing import Descriptions
+from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.estimate import combine
 from fedeffect.estimation.protocol import Bystander, Step
 from fedeffect.exact.message import Message, sha256
@@ -50,7 +50,7 @@ def begin() -> None:
     threading.Thread(target=_exit_with_parent, daemon=True).start()
 
 
-def first(question: Question, registered: Mapping[str, Descriptions] | None = None) -> Plan:
+def first(question: Question, registered: Registered | None = None) -> Plan:
     return _plan(estimation.first_step(question, registered))
 
 

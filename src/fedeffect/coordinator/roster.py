@@ -1,15 +1,16 @@
 """The network's members as the ledger has them: each site's latest registration, and revocations."""
 
 from collections.abc import Callable
-from functools import cached_property
+from functools import cache, cached_property
 
 import msgspec
 
 from fedeffect.coordinator import records
 from fedeffect.coordinator.records import Membership, Seat, Seats
 from fedeffect.estimation.cohort.bound import bounding_columns, most_rows
-from fedeffect.estimation.cohort.conventions import conventional_columns
-from fedeffect.estimation.cohort.standing import ColumnProfile, Descriptions, StandingProfile
+from fedeffect.estimation.cohort.description import Description
+from fedeffect.estimation.cohort.registered import Registered, Standing
+from fedeffect.estimation.cohort.standing import ColumnProfile
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question
 from fedeffect.study.table import fold
@@ -56,6 +57,20 @@ class Columns:
         return Catalogue(columns=tuple(columns))
 
 
+def _standing(member: Membership) -> Standing:
+    """A column is decoded when a study first needs it, as many never are."""
+
+    @cache
+    def profile(column: str) -> ColumnProfile | None:
+        raw = member.profile.get(column)
+        return None if raw is None else msgspec.json.decode(raw, type=ColumnProfile | None)
+
+    def description(column: str) -> Description | None:
+        return found.description if (found := profile(column)) else None
+
+    return Standing(member.rows, member.profile.keys() or None, description, profile)
+
+
 class Roster:
     def __init__(self) -> None:
         self.sites: dict[str, Membership] = {}
@@ -65,7 +80,8 @@ class Roster:
         self._numbers: dict[str, int] = {}
         self._rejoins: set[tuple[str, str | None]] = set()
         self._columns: Columns | None = None
-        self._profiles: dict[str, dict[str, ColumnProfile]] = {}
+        self._standing: dict[str, Standing] = {}
+        self._registered: Registered | None = None
 
     def apply(self, key: str, value: bytes) -> None:
         """Take in a record. They may come in any order, and more than once."""
@@ -81,7 +97,7 @@ class Roster:
             self.sites[site] = member
             (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
             self._columns = None
-            self._profiles[site] = {}
+            self._standing[site], self._registered = _standing(member), None
 
     def keeps_out(self, site: str, rejoin: str | None) -> bool:
         """Only a hospital's fresh choice ends its own withdrawal. An old disk repeats an old choice."""
@@ -98,24 +114,19 @@ class Roster:
         """Each has the most rows that the question's cohort can have there, or else its whole table's."""
         seats, columns = {}, bounding_columns(question) if question else set()
         for site, member in self.members().items():
-            rows = most_rows(question, self._profile(site, columns), member.rows) if question else member.rows
+            rows = (
+                most_rows(question, self._standing[site].profiles(columns), member.rows)
+                if question
+                else member.rows
+            )
             seats[site] = Seat(rows, member.extract_date, table_rows=member.rows)
         return seats
 
-    def descriptions(self, question: Question) -> dict[str, Descriptions]:
-        """What the planner's first step reads of each member's standing profile."""
-        columns = conventional_columns(question)
-        return {
-            site: {name: each.description for name, each in self._profile(site, columns).items()}
-            for site in self.members()
-        }
-
-    def _profile(self, site: str, columns: set[str]) -> StandingProfile:
-        """A column is decoded when a study first needs it, as most never are."""
-        registered, decoded = self.sites[site].profile, self._profiles[site]
-        for name in (columns & registered.keys()) - decoded.keys():
-            decoded[name] = msgspec.json.decode(registered[name], type=ColumnProfile)
-        return {name: decoded[name] for name in columns if name in decoded}
+    @property
+    def registered(self) -> Registered:
+        if self._registered is None:
+            self._registered = Registered({site: self._standing[site] for site in self.members()})
+        return self._registered
 
     def extract_dates(self) -> dict[str, str | None]:
         return {site: member.extract_date for site, member in self.sites.items()}

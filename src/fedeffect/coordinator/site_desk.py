@@ -50,7 +50,10 @@ class SiteDesk:
             rows=registration.rows,
             extract_date=registration.extract_date,
             columns=columns,
-            profile={name: msgspec.Raw(msgspec.json.encode(each)) for name, each in profile.items()},
+            profile={
+                column.name: msgspec.Raw(msgspec.json.encode(profile.get(column.name)))
+                for column in registration.columns
+            },
             rejoin=registration.rejoin,
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:

@@ -20,6 +20,7 @@ from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.records import Answer, Roll, Round, Seats, Stage
 from fedeffect.coordinator.roster import Roster
 from fedeffect.coordinator.waiting import now
+from fedeffect.exact.message import sha256
 from fedeffect.ledger import Ledger
 from fedeffect.study.model import StudyError
 from fedeffect.wire.api import PROTOCOL, SiteCount
@@ -40,7 +41,7 @@ class Stages:
         """Open the first round, of a queued study or of one that an earlier release left unfinished."""
         async with self._failing(live):
             question = live.study.question()
-            plan = await self._compute.first(question, self._roster.descriptions(question))
+            plan = await self._compute.first(question, self._roster.registered)
             await self._open(live, live.submitted.roll, plan)
 
     async def advance(self, live: Live, answers: Mapping[str, Answer], outdated: Collection[str]) -> None:
@@ -57,9 +58,20 @@ class Stages:
             elif round.number >= MAX_ROUNDS:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
-                plan = self._compute.next(round, rounds.summaries(seats))
+                plan = self._compute.next(await self._renewed(live, round), rounds.summaries(seats))
                 missed = {*live.stage.missed_planning, *(set(rounds.asked(round, seats)) - answers.keys())}
                 await self._open(live, *await asyncio.gather(self._put_roll(seats), plan), missed)
+
+    async def _renewed(self, live: Live, round: Round) -> Round:
+        """A site registers a new table before it answers Profile, so the plan goes by the rows studied."""
+        if round.step != "profile":
+            return round
+        memo = (await self._compute.first(live.study.question(), self._roster.registered)).memo
+        return (
+            round
+            if round.memo.startswith(sha256(memo))
+            else replace(round, memo=await self._ledger.put_file(memo))
+        )
 
     @asynccontextmanager
     async def _failing(self, live: Live) -> AsyncIterator[None]:

@@ -11,7 +11,7 @@ from fedeffect.coordinator.compute import ComputeError, Plan
 from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.records import Round
-from fedeffect.estimation.cohort.standing import Descriptions
+from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.protocol import BadSummary, Bystander
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.ledger import Ledger, Unavailable
@@ -40,7 +40,7 @@ class Workers:
         self._plans: Recent[Plan] = Recent(PLAN_CACHE_BYTES, lambda plan: len(plan.request) + len(plan.memo))
         self._estimates: Recent[bytes] = Recent(ESTIMATE_CACHE_BYTES, len)
 
-    async def first(self, question: Question, registered: Mapping[str, Descriptions] | None = None) -> Plan:
+    async def first(self, question: Question, registered: Registered | None = None) -> Plan:
         """In a thread, as it only frames the question, and a submission waits for it."""
         return await asyncio.to_thread(jobs.first, question, registered)
 

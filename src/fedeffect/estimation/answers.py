@@ -25,7 +25,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     try:
         if header.encoding is None:
             vet(header.question, header.conventions, table, limits)
-            return profile.answer(header.question, table, limits, workspace)
+            return profile.answer(header.question, header.counts_only, table, limits, workspace)
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 direction.check(request, cohort)
@@ -40,7 +40,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
 def _shapes(request: Message, site: str) -> layout.Shapes:
     header = header_of(request)
     if header.step == "profile":
-        return profile.shapes(header.question)
+        return profile.shapes(header.question, header.counts_only)
     if header.step == "score":
         return _score_shapes(request)
     if header.step == "bridge":

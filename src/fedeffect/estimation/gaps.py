@@ -6,7 +6,6 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.estimation.cohort.profile import Profile
 from fedeffect.exact.maths import Floats, floats
 
 Gap = tuple[int, ...]
@@ -23,13 +22,11 @@ def gaps_of(filled: Floats) -> list[Gap]:
     return [tuple(np.flatnonzero(row).tolist()) for row in lacking]
 
 
-def gaps_to_measure(profiles: Sequence[Profile], covariates: int) -> tuple[Gap, ...]:
-    """The distinct gaps, with those that affect the most patients first."""
-    shares = [[1 - c.blanks / max(c.patients, 1) for c in site.covariates[:covariates]] for site in profiles]
-    filled = shares_of(halvings(shares)).reshape(len(profiles), covariates)
+def gaps_to_measure(shares: Floats, sizes: Sequence[int]) -> tuple[Gap, ...]:
+    """The distinct gaps, with those that affect the most patients first. `shares` is as for `gaps_of`."""
     patients = Counter[Gap]()
-    for gap, site in zip(gaps_of(filled), profiles, strict=True):
-        patients[gap] += site.rows
+    for gap, rows in zip(gaps_of(shares_of(halvings(shares))), sizes, strict=True):
+        patients[gap] += rows
     return tuple(sorted(filter(None, patients), key=lambda gap: (-patients[gap], gap))[:MOST_GAPS])
 
 

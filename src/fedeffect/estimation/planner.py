@@ -5,15 +5,15 @@ A study with proxies has a Bridge round before Score.
 
 from collections.abc import Mapping
 
+import msgspec
 from msgspec.structs import replace
 
 from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort.consensus import agree, without_fillers
-from fedeffect.estimation.cohort.conventions import agree_conventions
+from fedeffect.estimation.cohort.consensus import Columns
+from fedeffect.estimation.cohort.conventions import Convention, agree_conventions
 from fedeffect.estimation.cohort.encoded import problem
 from fedeffect.estimation.cohort.profile import read_profile
-from fedeffect.estimation.cohort.standing import Descriptions
-from fedeffect.estimation.gaps import gaps_to_measure
+from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.methods import METHOD
 from fedeffect.estimation.protocol import Step
 from fedeffect.estimation.proximal import bridge_round
@@ -21,14 +21,22 @@ from fedeffect.estimation.proximal.terms import plan_kinds
 from fedeffect.estimation.request import Header, header_of
 from fedeffect.estimation.score.basis_plan import plan_basis
 from fedeffect.exact.message import Message
-from fedeffect.study.model import Question
+from fedeffect.study.model import Question, StudyError
 
 
-def first_step(question: Question, registered: Mapping[str, Descriptions] | None = None) -> Step:
-    """`registered` is from each site's standing profile. Raises StudyError if the sites' codings conflict."""
-    return Step(
-        "profile", Header("profile", question, agree_conventions(question, registered or {})).request()
-    )
+class _Standing(msgspec.Struct, frozen=True):
+    """The first step's memo: what the standing profiles give. A coordinator may renew it before the next."""
+
+    conventions: tuple[Convention, ...]
+    columns: Columns | None
+
+
+def first_step(question: Question, registered: Registered | None = None) -> Step:
+    """Raises StudyError if the sites' codings conflict."""
+    registered = registered or Registered()
+    standing = _Standing(agree_conventions(question, registered), registered.columns(question))
+    header = Header("profile", question, standing.conventions, counts_only=standing.columns is not None)
+    return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
 
 
 def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
@@ -40,13 +48,17 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
         return _score(header, bridge_round.pooled(step.request, summaries))
     if header.encoding is not None:
         return _step(header, nuisance.advance(step.request, step.memo, summaries))
-    profiles = without_fillers({site: read_profile(summaries[site]) for site in sorted(summaries)})
-    sizes = {site: profile.rows for site, profile in profiles.items()}
-    encoding = agree(header.question, sorted(profiles.values(), key=lambda profile: -profile.rows))
+    standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
+    profiles = [read_profile(summaries[site]) for site in sorted(summaries)]
+    sizes = {site: profile.rows for site, profile in zip(sorted(summaries), profiles, strict=True)}
+    if header.counts_only and not standing.columns:
+        raise StudyError("A site's table changed as the study began. Submit it again.")
+    columns = standing.columns or Columns.of_cohort(question, profiles)
+    encoding = columns.encoding(question, profiles)
     header = replace(
-        header, encoding=encoding, basis=plan_basis(header.question, encoding, list(sizes.values()))
+        header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )
-    header = replace(header, gaps=gaps_to_measure(list(profiles.values()), len(header.question.covariates)))
+    header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return _step(header, nuisance.begin(problem(header.question, encoding), sizes))
 

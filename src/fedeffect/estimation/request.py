@@ -24,6 +24,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     step: Literal["profile", "map", "fit", "bridge", "score"]
     question: Question
     conventions: tuple[Convention, ...] = ()
+    counts_only: bool = False
+    """In Profile: the encoding comes from the standing profiles, so no column need be described."""
     encoding: Encoding | None = None
     basis: BasisPlan | None = None
     features: int = 0

@@ -8,8 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from fedeffect import estimation
-from fedeffect.estimation.cohort.conventions import conventional_columns
-from fedeffect.estimation.cohort.standing import descriptions
+from fedeffect.estimation.cohort.registered import Registered, Standing
 from fedeffect.estimation.estimate import Estimate, Interval, combine, predict
 from fedeffect.estimation.protocol import Bystander, Limits, NotEstimable, Step, Workspace
 from fedeffect.exact.message import Message
@@ -52,10 +51,11 @@ def run_study(
     With an executor's `map` as the mapper, sites answer in parallel.
     """
     question, limits = question.question() if isinstance(question, Study) else question, limits or Limits()
-    columns = conventional_columns(question)
-    step = estimation.first_step(
-        question, {site: descriptions(table, columns, limits.min_cell) for site, table in tables.items()}
-    )
+    unshared = Workspace(Path())
+    standing = {
+        site: Standing.of(table, question, limits.min_cell, unshared) for site, table in tables.items()
+    }
+    step = estimation.first_step(question, Registered(standing))
     bystanders = {
         site: Bystander(site=site, status="absent", reason="It did not answer.", rows=rows)
         for site, rows in (absent or {}).items()

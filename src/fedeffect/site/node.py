@@ -69,7 +69,14 @@ class Node:
         self._dialler, self._catch_up = Dialler(home), CatchUp(gate, database)
         self._link = Link(site, self._dialler, events)
         self._worker = Worker(
-            home, gate, self._responder, self._scheduler, self._link, events, self._catch_up.done
+            home,
+            gate,
+            self._responder,
+            self._scheduler,
+            self._link,
+            events,
+            self._catch_up.done,
+            self._declare,
         )
         self._approval = home.policy().approval
         self._troubles: dict[str, api.Trouble | None] = {}
@@ -157,6 +164,12 @@ class Node:
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
         distress = api.Poll(protocol=api.PROTOCOL, trouble="disk_full")
         self._distress = self._distress or await asyncio.to_thread(self._gate.release, distress, self._policy)
+
+    async def _declare(self) -> None:
+        """A study is planned from the standing profiles, so a new table is registered first."""
+        if self._responder.table_is_new:
+            self._offer = await self._worker.call(lambda: self._responder.registration(self._policy))
+        await self._register()
 
     def _next_poll(self) -> api.Poll:
         listed = {job.task.study for job in self._scheduler.jobs.values()}

@@ -61,6 +61,7 @@ class Responder:
         self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
         self._offers: dict[tuple[str, int, tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()
+        self._studied: str | None = None  # the version on which a study last began
         self._pins = Pins(database, self._snapshots)
         self.approvals = Approvals(database)
         self._outbox, self._budget = Outbox(database), Budget(database)
@@ -85,6 +86,11 @@ class Responder:
             self._offers = {key: api.Registration(rows=table.rows, columns=columns, profile=profile)}
             give_back()  # a new table has been read
         return replace(self._offers[key], extract_date=table.extract_date.isoformat())
+
+    @property
+    def table_is_new(self) -> bool:
+        """Whether a study began on rows that have not been profiled. Safe to ask without the turn."""
+        return self._studied not in (None, *(version for version, _, _ in self._offers))
 
     @property
     def table_hangs(self) -> bool:
@@ -120,6 +126,7 @@ class Responder:
                 self._await_approval(task, question)
             snapshot = self._pins.snapshot(task)
             pin = token(task.study, snapshot.version)
+            self._studied = snapshot.version if task.step == "profile" else self._studied
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
             return self._answer(task, pin, request, snapshot, policy, workspace, aside)
         except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):

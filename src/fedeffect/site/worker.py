@@ -3,7 +3,7 @@
 import asyncio
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -46,6 +46,8 @@ class Worker:
     events: Events
     caught_up: asyncio.Event
     """No task starts while this is clear."""
+    declare: Callable[[], Awaitable[None]]
+    """Registers the table, if it is new."""
     stirred: asyncio.Event = field(default_factory=asyncio.Event)
     """Set when the scheduler may have a new task."""
     _unsent: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(UNSENT_AT_ONCE))
@@ -167,6 +169,8 @@ class Worker:
     async def _deliver(self, job: Job, parcel: Parcel) -> None:
         """Whatever happens, the answer goes again only if the task is still listed after a wait."""
         try:
+            if job.task.step == "profile":
+                await self.declare()
             outcome = await self._send(job, parcel)
         except TROUBLE as error:
             outcome = cause(error)

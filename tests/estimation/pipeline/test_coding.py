@@ -312,5 +312,6 @@ def test_a_measurement_that_is_one_value_at_a_site_counts_as_blank_there(filler,
 def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():
     sites = network()
     sites["site_1"]["payer"] = np.array([f"plan {payer}" for payer in sites["site_1"]["payer"]], object)
-    assert not refused(run(sites).estimate)
-    assert "'payer'" in refused(run(sites, {"late": ["site_1"]}).estimate)["site_1"]
+    assert not refused(run(sites, {"late": ["site_1"]}).estimate), "the standing encoding has its levels"
+    assert not refused(run(sites, cohort="age > 68").estimate)
+    assert "'payer'" in refused(run(sites, {"late": ["site_1"]}, cohort="age > 68").estimate)["site_1"]

@@ -8,7 +8,7 @@ from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import header_of
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import study
+from tests.estimation.pipeline.wards import run, study, wards
 
 SHAPES = {
     "normal": lambda random, rows: random.normal(140, 4, rows),
@@ -40,6 +40,18 @@ def test_codes_keep_order_and_detail(shape, tmp_path):
     assert np.mean(np.abs(codes) == CODE_LIMIT) < 0.002
     assert 0.4 < codes.std() / CODE_UNIT < 1.3
     assert column.encode(np.array([np.nan, 1e308])).tolist() == [BLANK, CODE_LIMIT]
+
+
+@pytest.mark.parametrize(
+    ("cohort", "stands"), [(None, True), ("age >= 50 AND lab < 150", True), ("age > 75", False)]
+)
+def test_a_broad_cohorts_encoding_does_not_depend_on_who_answered(cohort, stands):
+    sites = wards(1500, 1200, 900)
+    found = [
+        header_of(run(sites, {"late": late}, cohort=cohort).request).encoding for late in ([], ["site_1"])
+    ]
+    assert (found[0] == found[1]) == stands
+    assert (found[0] == header_of(run(sites).request).encoding) == stands
 
 
 def test_a_count_keeps_equal_steps(tmp_path):

@@ -5,14 +5,14 @@ say how columns vary together, so conditions on several are joined by bounds tha
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from fedeffect.estimation.cohort.description import Kind
 from fedeffect.estimation.cohort.standing import ColumnProfile, StandingProfile, Tally
-from fedeffect.study.conditions import All, Condition, Mask, Not
+from fedeffect.study.conditions import All, Condition, Mask, Not, Truth
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -22,17 +22,31 @@ _ANY = 2**62
 
 
 class _Most(NamedTuple):
-    """The most rows for which a condition holds, and the most for which it fails."""
+    """The most rows for which a condition holds, for which it fails, and for which each is not so."""
 
-    holds: int
-    fails: int
+    holds: int = _ANY
+    fails: int = _ANY
+    not_holds: int = _ANY
+    not_fails: int = _ANY
+
+    @classmethod
+    def of(cls, truth: Truth, most: Callable[[Mask], int]) -> "_Most":
+        return cls(*map(most, (truth.holds, (~truth).holds, ~truth.holds, ~(~truth).holds)))
 
 
 def most_rows(question: Question, profile: StandingProfile, table_rows: int) -> int:
     """Never fewer than the rows that the study would keep. `table_rows` may have been rounded down."""
     whole = min((_up(each.tally, each.tally.rows) for each in profile.values()), default=table_rows)
     eligible = _most(parse_condition(question.cohort), profile).holds if question.cohort else whole
-    return max(0, min(whole, eligible, sum(_most(parse_condition(question.treatment), profile))))
+    return max(0, min(whole, eligible, sum(_most(parse_condition(question.treatment), profile)[:2])))
+
+
+def least_share(question: Question, profile: StandingProfile) -> float:
+    """Of the table's rows, for which the cohort's condition holds."""
+    if not question.cohort or not profile:
+        return float(not question.cohort)
+    rows = max(each.tally.rows * each.tally.step for each in profile.values())
+    return max(1 - _most(parse_condition(question.cohort), profile).not_holds / max(rows, 1), 0.0)
 
 
 def bounding_columns(question: Question) -> set[str]:
@@ -49,13 +63,14 @@ def _most(condition: Condition, profile: StandingProfile) -> _Most:
     if len(columns := condition.columns()) == 1:
         return _of_column(condition, columns[0], profile.get(columns[0]))
     if isinstance(condition, Not):
-        holds, fails = _most(condition.operand, profile)
-        return _Most(fails, holds)
+        inner = _most(condition.operand, profile)
+        return _Most(inner.fails, inner.holds, inner.not_fails, inner.not_holds)
     alike: dict[tuple[str, ...] | int, list[Condition]] = defaultdict(list)
     for place, operand in enumerate(_conjuncts(condition)):
         alike[operand.columns() if len(operand.columns()) == 1 else place].append(operand)
     parts = [_most(All(tuple(group)) if len(group) > 1 else group[0], profile) for group in alike.values()]
-    return _Most(min(part.holds for part in parts), min(sum(part.fails for part in parts), _ANY))
+    holds, fails, not_holds, not_fails = zip(*parts, strict=True)
+    return _Most(min(holds), min(sum(fails), _ANY), min(sum(not_holds), _ANY), min(not_fails))
 
 
 def _conjuncts(condition: Condition) -> Iterator[Condition]:
@@ -70,12 +85,12 @@ def _conjuncts(condition: Condition) -> Iterator[Condition]:
 
 def _of_column(condition: Condition, column: str, profile: ColumnProfile | None) -> _Most:
     if profile is None:
-        return _Most(_ANY, _ANY)
+        return _Most()
     count = _of_text if profile.description.kind == Kind.TEXT else _of_numbers
     try:
         return count(condition, column, profile.tally)
     except ValueError:  # the site would refuse the study, and then counts with its whole table
-        return _Most(_ANY, _ANY)
+        return _Most()
 
 
 def _up(tally: Tally, steps: int) -> int:
@@ -108,7 +123,7 @@ def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
         rows = np.maximum(most_through[stops - 1] - least_before[starts], 0).sum()
         return int(rows) + _up(tally, tally.blank) * bool(marked[-1])
 
-    return _Most(most(truth.holds), most((~truth).holds))
+    return _Most.of(truth, most)
 
 
 def _of_text(condition: Condition, column: str, tally: Tally) -> _Most:
@@ -133,4 +148,4 @@ def _of_text(condition: Condition, column: str, tally: Tally) -> _Most:
             max(rest, 0) if not by_name or marked[-2] else min(rest, sum(_up(tally, steps) for steps in rows))
         )
 
-    return _Most(most(truth.holds), most((~truth).holds))
+    return _Most.of(truth, most)

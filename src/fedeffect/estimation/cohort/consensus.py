@@ -2,11 +2,12 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from statistics import median_low
 
 import numpy as np
+from msgspec import Struct
 
 from fedeffect.estimation.cohort.description import (
     FEW_VALUES,
@@ -18,6 +19,7 @@ from fedeffect.estimation.cohort.description import (
 )
 from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome, Typical
 from fedeffect.estimation.cohort.profile import Profile
+from fedeffect.estimation.gaps import Gap, gaps_to_measure
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.exact.maths import Floats, total
 from fedeffect.study.model import Question
@@ -30,28 +32,77 @@ _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
 
 
-def agree(question: Question, profiles: Sequence[Profile]) -> Encoding:
-    """`profiles` has the largest site first, which settles ties."""
-    described = tuple(
-        _column(name, [profile.covariates[index] for profile in profiles])
-        for index, name in enumerate(question.described)
-    )
-    columns, proxies = described[: len(question.covariates)], described[len(question.covariates) :]
-    unknown = any(profile.unknown > _NEGLIGIBLE * profile.rows for profile in profiles)
-    outcome = Outcome(unknown=unknown)
-    if question.outcome_type == "continuous":
-        found = _number(question.outcome, [profile.outcome for profile in profiles], blanks=False)
-        outcome = Outcome(found.mean, min(max(found.scale, 1e-12), 1e18), found.typical, unknown)
-    skewed = [
-        at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
-    ]
-    plain = skewed[:_MOST_PLAIN] if sum(profile.rows for profile in profiles) < _ROWS_TO_LEARN_SHAPES else []
-    crowded = [
-        at
-        for at, column in enumerate(columns)
-        if isinstance(column, Category) and _is_crowded(column, [each.covariates[at] for each in profiles])
-    ]
-    return Encoding(columns, outcome, proxies, tuple(plain), tuple(crowded))
+@dataclass(frozen=True)
+class Agreed:
+    """One column's encoding, and each site's share of patients who have a value in it."""
+
+    column: Number | Category
+    is_crowded: bool
+    filled: list[float]
+
+    @classmethod
+    def of(cls, name: str, sites: Sequence[Description], measured: bool = False) -> "Agreed":
+        """The largest site comes first, which settles ties. A `measured` column is always a number."""
+        if any(
+            site.width for site in sites
+        ):  # a site with one value for a measurement has filled in its blanks
+            sites = [Description(Kind.BLANK, s.patients, s.patients) if s.is_constant else s for s in sites]
+        column, filled = (
+            _column(name, sites, measured),
+            [1 - site.blanks / max(site.patients, 1) for site in sites],
+        )
+        return cls(column, isinstance(column, Category) and _is_crowded(column, sites), filled)
+
+
+class Columns(Struct, frozen=True):
+    """All of an encoding that does not depend on the cohort's size."""
+
+    described: tuple[Number | Category, ...]
+    outcome: tuple[float, float]  # its centre and scale
+    crowded: tuple[int, ...]
+    gaps: tuple[Gap, ...]
+
+    @classmethod
+    def of(cls, question: Question, agreed: Sequence[Agreed], sizes: Sequence[int]) -> "Columns":
+        """`agreed` has the described columns, and then a continuous outcome."""
+        covariates, outcome = agreed[: len(question.covariates)], (0.0, 1.0)
+        if question.outcome_type == "continuous" and isinstance(found := agreed[-1].column, Number):
+            outcome = found.mean, min(max(found.scale, 1e-12), 1e18)
+        return cls(
+            tuple(each.column for each in agreed[: len(question.described)]),
+            outcome,
+            tuple(at for at, each in enumerate(covariates) if each.is_crowded),
+            gaps_to_measure(
+                np.reshape([each.filled for each in covariates], (len(covariates), len(sizes))).T, sizes
+            ),
+        )
+
+    @classmethod
+    def of_cohort(cls, question: Question, profiles: Sequence[Profile]) -> "Columns":
+        profiles = sorted(profiles, key=lambda profile: -profile.rows)
+        agreed = [
+            Agreed.of(name, [profile.covariates[index] for profile in profiles])
+            for index, name in enumerate(question.described)
+        ]
+        if question.outcome_type == "continuous":
+            agreed.append(
+                Agreed.of(question.outcome, [profile.outcome for profile in profiles], measured=True)
+            )
+        return cls.of(question, agreed, [profile.rows for profile in profiles])
+
+    def encoding(self, question: Question, profiles: Sequence[Profile]) -> Encoding:
+        columns, proxies = (
+            self.described[: len(question.covariates)],
+            self.described[len(question.covariates) :],
+        )
+        unknown = any(profile.unknown > _NEGLIGIBLE * profile.rows for profile in profiles)
+        skewed = [
+            at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
+        ]
+        plain = (
+            skewed[:_MOST_PLAIN] if sum(profile.rows for profile in profiles) < _ROWS_TO_LEARN_SHAPES else []
+        )
+        return Encoding(columns, Outcome(*self.outcome, unknown), proxies, tuple(plain), self.crowded)
 
 
 def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
@@ -64,33 +115,16 @@ def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
     return len(column.levels) > _MOST_UNCROWDED
 
 
-def without_fillers(profiles: Mapping[str, Profile]) -> dict[str, Profile]:
-    """A site that has one value for a measurement that varies elsewhere has filled its blanks with that."""
-    columns = zip(*(profile.covariates for profile in profiles.values()), strict=True)
-    measured = [any(site.width for site in sites) for sites in columns]
-
-    def blanked(site: Description, is_measured: bool) -> Description:
-        return (
-            Description(Kind.BLANK, site.patients, site.patients)
-            if is_measured and site.is_constant
-            else site
-        )
-
-    return {
-        site: replace(profile, covariates=tuple(map(blanked, profile.covariates, measured)))
-        for site, profile in profiles.items()
-    }
-
-
-def _column(name: str, sites: Sequence[Description]) -> Number | Category:
+def _column(name: str, sites: Sequence[Description], measured: bool) -> Number | Category:
     votes = Counter(site.kind for site in sites)
     blanks = any(site.blanks for site in sites)
     worded = any(site.kind == Kind.TEXT and site.levels for site in sites) and not votes[Kind.NUMBER]
     # A leading zero makes a code text at one site, and shows that it is no measurement at the others.
     padded = any(level.isdigit() and level[0] == "0" != level for site in sites for level in site.levels)
-    if worded or padded or (votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]):
+    outvoted = votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]
+    if (worded or padded or outvoted) and not measured:
         return _text(name, [site for site in sites if site.levels], blanks)
-    if votes[Kind.FLAG] > votes[Kind.NUMBER]:
+    if votes[Kind.FLAG] > votes[Kind.NUMBER] and not measured:
         return Category(name, ("0", "1"), bool(votes[Kind.NUMBER] or votes[Kind.TEXT]), blanks, expected=2)
     return _number(name, sites, blanks)
 

@@ -15,7 +15,7 @@ from msgspec import Struct
 from fedeffect.estimation.cohort.consensus import typical_of
 from fedeffect.estimation.cohort.description import FEW_VALUES, Description, Kind, level_of
 from fedeffect.estimation.cohort.encoding import Typical
-from fedeffect.estimation.cohort.standing import Descriptions
+from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.disclosure import coarse
 from fedeffect.study.conditions import Test
 from fedeffect.study.grammar import parse_condition
@@ -141,7 +141,7 @@ def reversed_flag(column: str) -> str:
     )
 
 
-def agree_conventions(question: Question, sites: Mapping[str, Descriptions]) -> tuple[Convention, ...]:
+def agree_conventions(question: Question, registered: Registered) -> tuple[Convention, ...]:
     """Sites vote, not rows. Raises StudyError where they split evenly, since neither side can be trusted."""
     tests: dict[str, list[tuple[Role, Test]]] = defaultdict(list)
     for role, condition in conditions(question):
@@ -150,22 +150,15 @@ def agree_conventions(question: Question, sites: Mapping[str, Descriptions]) -> 
     measured = {column: role for role, column in measures(question)}
     found: list[Convention] = []
     for column in sorted({*tests, *measured}):
-        described = {site: sites[site][column] for site in sorted(sites) if column in sites[site]}
-        voters = dict(sorted(described.items(), key=lambda entry: -entry[1].patients)[:_MOST_VOTERS])
+        voters = dict([*registered.descriptions(column).items()][:_MOST_VOTERS])
         found += _units(column, voters, tests[column], measured.get(column))
         found += _words(column, voters, tests[column])
         found += _numbered(column, voters, tests[column])
         if any(role in _EVENTS for role, _ in tests[column]):
             found += _majority(column, voters)
-    if len(sites) in _TOO_FEW_FOR_DISCORD:
+    if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
         found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)
-
-
-def conventional_columns(question: Question) -> set[str]:
-    """Those whose descriptions `agree_conventions` reads."""
-    tested = {column for _, condition in conditions(question) for column in condition.columns()}
-    return tested | {column for _, column in measures(question)}
 
 
 def _units(

@@ -8,7 +8,7 @@ from fedeffect.estimation.cohort import numerals
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number, Typical
 from fedeffect.estimation.cohort.leaks import Leaks
 from fedeffect.estimation.cohort.rates import Rates
-from fedeffect.estimation.cohort.sample import Sample, in_order, rough_spread
+from fedeffect.estimation.cohort.sample import PATIENTS, Sample, in_order, rough_spread
 from fedeffect.estimation.extremes import Fence
 from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.exact.maths import Floats
@@ -56,7 +56,7 @@ class Encoder:
         moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample)
         for index, column in enumerate(encoding.described):
             values, kind = sample.read(column.name), sample.table.kinds[column.name]
-            if _is_filler(column, values):
+            if _is_filler(column, values) and _is_filler(column, sample.table.read(column.name, 0, PATIENTS)):
                 values, kind, moves[index] = np.full(len(values), np.nan), "blank", (np.nan, 0.0)
             filled[column.name] = _filled(values, kind, limits)
             leaks.check(column.name, values)

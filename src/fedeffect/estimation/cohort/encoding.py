@@ -125,7 +125,6 @@ class Outcome(Struct, frozen=True):
 
     centre: float = 0.0
     scale: float = 1.0
-    typical: Typical | None = None
     unknown: bool = False
     """Whether some site lacks enough outcomes that being observed needs a model, and not just a rate."""
 

@@ -38,9 +38,9 @@ class Profile:
     outcome: Description  # blank unless the outcome is continuous
 
 
-def shapes(question: Question) -> layout.Shapes:
+def shapes(question: Question, counts_only: bool) -> layout.Shapes:
     """The last column is the outcome. `levels` is padded JSON: (column, level, count), commonest first."""
-    columns = len(question.described) + 1
+    columns = len(question.described) * (not counts_only) + 1
     return {
         "rows": ("int64", (2,)),
         "attrition": ("int64", (len(STEPS),)),
@@ -49,15 +49,22 @@ def shapes(question: Question) -> layout.Shapes:
         "counts": ("int32", (columns, 2)),  # blanks, and ones if it is a flag
         "quantiles": ("float64", (columns, len(PROBABILITIES))),
         "spreads": ("float64", (columns,)),
-        "levels": ("uint8", (8192 + 96 * columns,)),
+        "levels": ("uint8", (2 if counts_only else 8192 + 96 * columns,)),
     }
 
 
-def answer(question: Question, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+def answer(
+    question: Question, counts_only: bool, table: Table, limits: Limits, workspace: Workspace
+) -> Draft:
     census = Membership(question, table).census()
     census.check(limits)
-    sample, arrays = Sample.of(question, table), layout.zeros(shapes(question))
+    arrays = layout.zeros(shapes(question, counts_only))
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
+    if counts_only:
+        arrays["sampled"][:] = limits.min_cell
+        _pack([], arrays["levels"])
+        return Draft(Message({}, arrays), census.cells(limits))
+    sample = Sample.of(question, table)
     conditions = question.cohort, question.treatment, question.outcome
     kept = is_kept(np.arange(len(sample.outcome)), IN_SHAPES, limits, conditions)
     arrays["sampled"][:] = rounded(max(int(kept.sum()), limits.min_cell), limits)

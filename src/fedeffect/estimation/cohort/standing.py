@@ -64,8 +64,7 @@ class ColumnProfile(Struct, frozen=True):
 
 
 StandingProfile = Mapping[str, ColumnProfile]
-Descriptions = Mapping[str, Description]
-"""Both by column. A column may be missing from either, and then nothing is known of it."""
+"""By column. Nothing is known of a column that is missing."""
 
 
 def descriptions(table: Table, columns: Iterable[str], min_cell: int) -> dict[str, Description]:

@@ -6,6 +6,7 @@ from itertools import accumulate
 
 import msgspec
 
+from fedeffect.estimation.disclosure import coarse
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.terms import LONGEST_RULE, MOST_ATOMS, Columns, Room
 from fedeffect.estimation.protocol import Limits
@@ -52,6 +53,8 @@ def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
     ladders = min(rungs * columns.numbers, room, _MOST_LADDERS, features)
     learned = min(_MOST_LEARNED, rows // 100, largest // 5, features - ladders)
     fitted = sum(min(size, fit_rows(problem)) for size in sizes.values())
+    if len(sizes) > _LEAST_POOLED:  # to three bits, so that a missing site seldom changes the request
+        fitted = int(coarse(fitted, 3))
     searching = searching_sites(problem, sizes) if learned and columns.treatment else ()
     searched = [min(sizes[site], search_rows(problem)) for site in searching]
     proposal = search_room(columns, max(searched, default=0), _USUAL)

@@ -1,0 +1,95 @@
+"""What the planner makes of all sites' standing profiles, whether or not the sites answer.
+
+A cohort that holds most of the patients takes its encoding from them. That encoding then stands from study to
+study, so that a site which is missing from one round does not change the requests of the next.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
+
+from fedeffect.estimation.cohort import consensus
+from fedeffect.estimation.cohort.bound import bounding_columns, least_share
+from fedeffect.estimation.cohort.description import Description, Kind
+from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME
+from fedeffect.estimation.cohort.standing import ColumnProfile, descriptions, standing_profile
+from fedeffect.estimation.protocol import Workspace
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.model import Question
+from fedeffect.study.roles import uses
+from fedeffect.study.table import Table
+
+LEAST_SHARE = 0.5
+"""Of the rows, for the standing encoding to serve a cohort well: journal/standing-encoding.md."""
+
+_MOST_BOUNDED = 16  # sites, from which that share is judged
+
+
+@dataclass(frozen=True)
+class Standing:
+    """One site's standing profile, read a column at a time. A missing entry is None."""
+
+    rows: int
+    columns: Collection[str] | None
+    """Those that it offers, or None if it registered no profile."""
+    description: Callable[[str], Description | None]
+    profile: Callable[[str], ColumnProfile | None]
+
+    def profiles(self, columns: Collection[str]) -> dict[str, ColumnProfile]:
+        return {name: found for name in columns if (found := self.profile(name))}
+
+    @classmethod
+    def of(cls, table: Table, question: Question, min_cell: int, workspace: Workspace) -> "Standing":
+        """As much as this question needs of what the table's site would register."""
+        tallied = standing_profile(table, bounding_columns(question) & {*table.kinds}, min_cell, workspace)
+        described = descriptions(table, {column for _, column in uses(question)}, min_cell)
+        return cls(table.rows - table.rows % min_cell, table.kinds, described.get, tallied.get)
+
+
+@dataclass
+class Registered:
+    """It keeps what it has worked out, so a coordinator keeps one until a site registers again."""
+
+    sites: Mapping[str, Standing] = field(default_factory=dict)
+    _agreed: dict[tuple[str, bool], consensus.Agreed | None] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.sites = dict(sorted(self.sites.items(), key=lambda entry: (-entry[1].rows, entry[0])))
+
+    def descriptions(self, column: str) -> dict[str, Description]:
+        """By site, with the largest first."""
+        return {name: found for name, site in self.sites.items() if (found := site.description(column))}
+
+    def columns(self, question: Question) -> consensus.Columns | None:
+        """None where the cohort needs an encoding of its own."""
+        if not self._is_broad(question):
+            return None
+        names = [(name, False) for name in question.described]
+        names += [(question.outcome, True)] * (question.outcome_type == "continuous")
+        for name in {*names} - self._agreed.keys():
+            self._agreed[name] = self._agree(*name)
+        agreed = [found for name in names if (found := self._agreed[name])]
+        sizes = [site.rows for site in self.sites.values()]
+        return consensus.Columns.of(question, agreed, sizes) if len(agreed) == len(names) else None
+
+    def _is_broad(self, question: Question) -> bool:
+        """A cohort that is chosen by the outcome may leave out the very values that set its scale."""
+        if question.cohort and question.outcome in parse_condition(question.cohort).columns():
+            return False
+        sites = [*self.sites.values()][:_MOST_BOUNDED]
+        least = sum(
+            least_share(question, site.profiles(bounding_columns(question))) * site.rows for site in sites
+        )
+        return bool(sites) and least >= LEAST_SHARE * sum(site.rows for site in sites)
+
+    def _agree(self, column: str, measured: bool) -> consensus.Agreed | None:
+        sites = []
+        for site in self.sites.values():
+            if site.columns is None or (column in site.columns and not site.description(column)):
+                return None
+            sites.append(site.description(column) or Description(Kind.BLANK, site.rows, site.rows))
+        # The profile names no value of a text that is the same for everyone, but a cohort's Profile does.
+        if any(site.kind == Kind.TEXT and not site.levels and site.filled >= 100 for site in sites):
+            return None
+        if measured and any(abs(cut) >= LARGEST_OUTCOME for site in sites for cut in site.cuts):
+            return None
+        return consensus.Agreed.of(column, sites, measured)
