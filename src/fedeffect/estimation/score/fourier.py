@@ -23,10 +23,10 @@ from fedeffect.exact.rows import Shorts, look_up
 REACH = 3 * CODE_UNIT
 """A number's cells span three standard deviations each way. The outermost hold all who lie beyond."""
 
-_SHARES = {(1, 0): 0.3, (2, 0): 0.35, (1, 1): 0.17, (2, 1): 0.12, (3, 0): 0.06}
+_SHARES = {(1, 0): 0.25, (1, 1): 0.13, (2, 1): 0.1, (3, 0): 0.12, (2, 0): 0.4}
 """Of the features, by how many numbers and flags they read. See journal/fourier-effects.md."""
 _LEAST_WAVES = 4  # for any one set of modifiers
-_SLOWEST_SINGLE, _SLOWEST_JOINT = math.pi / 7, 0.75  # radians for each standard deviation
+_SLOWEST_SINGLE, _SLOWEST_JOINT = math.pi / 7, 1.05  # radians for each standard deviation
 _GOLDEN_ANGLE = 0.618034 * math.pi
 
 Support = tuple[int, ...]
@@ -106,8 +106,8 @@ class Features:
         flat = [*sets(0, 1), *sets(0, 2)[: self._most // 16]]
         groups = [Group(*each, np.zeros((1, 0)), np.zeros(1)) for each in flat]
         kinds = {kind: found for kind in _SHARES if (found := sets(*kind))}
-        room, shares = self._most - len(groups), sum(_SHARES[kind] for kind in kinds)
-        for kind, found in kinds.items():
+        for at, (kind, found) in enumerate(kinds.items()):  # what one kind cannot use goes to the later ones
+            room, shares = self._most - sum(map(len, groups)), sum(_SHARES[later] for later in [*kinds][at:])
             allowed = int(room * _SHARES[kind] / shares)
             chosen = found if kind == (1, 0) else found[: allowed // _LEAST_WAVES]
             groups += [self._waves(*each, max(allowed // len(chosen), 1)) for each in chosen]

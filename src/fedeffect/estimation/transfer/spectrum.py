@@ -15,7 +15,9 @@ from fedeffect.exact.maths import Floats
 
 _FIRST_VARIANCE = 1e-4  # of a slow feature's coefficient, over a score's
 _MOST_STEPS, _CLOSE = 30, 0.01
-_SLOW = 0.3
+_LIFT = 0.35
+"""Of the doubt in each log variance, by which intervals raise it."""
+_SLOW = 0.6
 """What no feature expresses is taken to equal what all but this share of them add."""
 
 
@@ -38,8 +40,8 @@ def regress(
     traits, centre = _traits(features)
     centre += np.log(_FIRST_VARIANCE * score_variance)
 
-    def judged(theta: Floats) -> tuple[float, Floats, Floats]:
-        root = np.exp(np.minimum(centre + traits @ theta, np.log(100 * score_variance)) / 2)
+    def judged(theta: Floats, lift: Floats | float = 0.0) -> tuple[float, Floats, Floats]:
+        root = np.exp(np.minimum(centre + traits @ theta + lift, np.log(100 * score_variance)) / 2)
         precision = np.eye(len(root)) + root[:, None] * information * root
         inverse, target = np.linalg.inv(precision), root * evidence
         return (
@@ -54,15 +56,18 @@ def regress(
         mode, determined = inverse @ (root * evidence), np.eye(len(root)) - inverse
         gradient = traits.T @ (mode * mode - np.diag(determined)) / 2 - theta
         curvature = determined * (determined + np.outer(mode, mode)) / 4
-        step = np.linalg.solve(traits.T @ curvature @ traits + np.eye(len(theta)), gradient)
+        doubt = np.linalg.inv(traits.T @ curvature @ traits + np.eye(len(theta)))
+        step = doubt @ gradient
         for length in 0.5 ** np.arange(8):
             if (tried := judged(theta + length * step))[0] > best:
                 theta, (best, root, inverse) = theta + length * step, tried
                 break
         if step @ gradient < _CLOSE:
             break
+    slope = root * (inverse @ (root * evidence))
+    # The likeliest variances are too small where the signal is spread thinly. The interval takes larger ones.
+    _, root, inverse = judged(theta, _LIFT * (traits @ doubt * traits).sum(axis=1))
     covariance = root[:, None] * inverse * root
-    slope = covariance @ evidence
     return Posterior(slope, covariance, _omitted(features, gram, np.outer(slope, slope) + covariance))
 
 
@@ -79,8 +84,11 @@ def _traits(features: Features) -> tuple[Floats, Floats]:
 
 
 def _omitted(features: Features, gram: Floats, squares: Floats) -> float:
-    """The expected variance of the effect that the slower features cannot express."""
-    slow = np.concatenate([np.arange(len(group)) < max(_SLOW * len(group), 1) for group in features.groups])
+    """The expected variance of the effect that the slower features of one or two modifiers cannot express."""
+    counts = [max(_SLOW * len(group), 1) * (len(group.support) < 3) for group in features.groups]
+    slow = np.concatenate(
+        [np.arange(len(g)) < count for g, count in zip(features.groups, counts, strict=True)]
+    )
     ridged = gram[np.ix_(slow, slow)] + 1e-6 * np.eye(int(slow.sum()))
     left = gram - gram[:, slow] @ np.linalg.solve(ridged, gram[slow])
     return max(float((left * squares).sum()), 0.0)
