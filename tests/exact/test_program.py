@@ -54,7 +54,7 @@ def path(request):
     native.use(before)
 
 
-@pytest.mark.parametrize("rows", [1, 255, 256, 5000])
+@pytest.mark.parametrize("rows", [1, 511, 512, 5000])
 def test_a_traced_function_does_what_its_code_says(rows):
     given = inputs(rows)
     found, values = Function(everything, inputs(3, 1))(given), arithmetic(given)
@@ -69,7 +69,7 @@ def test_a_traced_function_does_what_its_code_says(rows):
     assert found.kept["curved"] == pytest.approx(np.array(curved), rel=2e-11, abs=0)
 
 
-@pytest.mark.parametrize("rows", [1, 255, 256, 2049, 5000])
+@pytest.mark.parametrize("rows", [1, 511, 512, 2049, 5000])
 def test_every_path_gives_the_bits_of_numpy(path, rows):
     function, found = Function(everything, inputs(3)), []
     for name in (path, "numpy"):

@@ -52,6 +52,14 @@ def _is_truth(value: Value) -> bool:
     return value.is_truth if isinstance(value, _Node) else value in (0, 1)
 
 
+def _shared_flag(a: Value, b: Value) -> tuple[Value, Value, Value] | None:
+    """(f, x, y) if a is x f and b is y f. Then x y serves every such flag."""
+    if not (isinstance(a, _Node) and isinstance(b, _Node) and a.op == b.op == Op.MULTIPLY):
+        return None
+    flag = a.operands[1]
+    return (flag, a.operands[0], b.operands[0]) if _is_truth(flag) and flag is b.operands[1] else None
+
+
 def _apply(op: Op, *given: Any) -> Value:
     """Leaves out what cannot change a finite value, such as a product with 1, or a flag's with itself."""
     operands = [each if type(each) is _Node else float(each) for each in given]
@@ -68,6 +76,8 @@ def _apply(op: Op, *given: Any) -> Value:
             assert isinstance(other, _Node)
             if _is_truth(flag) and (other is flag or (other.op == Op.MULTIPLY and flag in other.operands)):
                 return other
+        if op == Op.MULTIPLY and (shared := _shared_flag(a, b)):
+            return _apply(op, shared[0], _apply(op, *shared[1:]))
     elif (op, operands[-1]) in ((Op.SUBTRACT, 0), (Op.DIVIDE, 1)):
         return operands[0]
     elif op == Op.SELECT and (type(operands[0]) is float or operands[1] == operands[2]):
@@ -240,9 +250,9 @@ class Function:
             for op in (Op.NUMBER, Op.SHORT, Op.BYTE)
         ]
         ends: list[_Node] = []
+        self._summed = _summed(graph, outputs.summed, ends)
         self._kept = _kept(graph, Op.KEEP, outputs.kept, ends)
         self._kept_short = _kept(graph, Op.KEEP_SHORT, outputs.kept_short, ends)
-        self._summed = _summed(graph, outputs.summed, ends)
         self.program = _assemble(graph, ends)
 
     def __call__(self, inputs: Arrays) -> Outputs:

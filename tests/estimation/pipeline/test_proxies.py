@@ -235,7 +235,7 @@ def test_absurd_moments_are_refused_and_odd_ones_cannot_stop_a_study(bridge_requ
 def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
     world = Hidden(sizes=(2000,))
     request, peaks = run(world.study(), world.draw(0)).request, []
-    for rows in (150_000, 450_000):
+    for rows in (900_000, 1_800_000):
         table = MemoryTable.of(world.columns(np.random.default_rng(0), rows))
         tracemalloc.start()
         estimation.answer(request, "site", table, Limits(), Workspace(tmp_path))

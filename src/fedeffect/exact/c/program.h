@@ -1,6 +1,6 @@
 /* The twin of program.py: every step runs over one tile of rows, so that the registers stay in cache. */
 
-enum { SLICE = 256, SLICE_VECTORS = SLICE / DOUBLES, SLICES_PER_FLUSH = 8 }; /* 2048 terms under 2**51 fit in 63 bits */
+enum { SLICE = 512, SLICE_VECTORS = SLICE / DOUBLES, SLICES_PER_FLUSH = 4 }; /* 2048 terms under 2**51 fit in 63 bits */
 
 /* A double of this size has steps of 2**-26. So adding it rounds to those, and leaves their count in the low bits. */
 #define ROUNDER 0x1.8p26
