@@ -1,16 +1,19 @@
 """A paragraph for a paper's methods section, with this study's own particulars."""
 
 from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
 
 from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural
-from fedeffect.estimation.estimate.types import Estimate
 from fedeffect.study.model import Study
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.shown import Publication
 
+if TYPE_CHECKING:
+    from fedeffect.estimation.estimate.types import Estimate
+
 
 def methods(
-    study: Study, estimate: Estimate, publication: Publication, missed_planning: Sequence[str]
+    study: Study, estimate: "Estimate", publication: Publication, missed_planning: Sequence[str]
 ) -> str:
     return " ".join(
         [
@@ -27,7 +30,7 @@ def who_shaped(missed_planning: Sequence[str]) -> Iterator[str]:
         yield f"Every hospital that was asked shaped the models, except {some_of(missed_planning, 20)}."
 
 
-def _question(study: Study, estimate: Estimate) -> Iterator[str]:
+def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
     horizon = f" at {study.follow_up.time} = {study.follow_up.horizon:g}" if study.follow_up else ""
     cohort = f" with {study.cohort}" if study.cohort else ""
@@ -45,7 +48,7 @@ def _question(study: Study, estimate: Estimate) -> Iterator[str]:
             yield f"Follow-up began at a landmark of {study.follow_up.landmark:g}."
 
 
-def _estimator(study: Study, estimate: Estimate) -> Iterator[str]:
+def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
     adjusted = f"{plural(len(study.covariates), 'covariate')} ({some_of(study.covariates, 20)})"
     adjusted = adjusted if study.covariates else "no covariates"
     if study.proxies:
@@ -72,7 +75,7 @@ def _estimator(study: Study, estimate: Estimate) -> Iterator[str]:
     )
 
 
-def _record(estimate: Estimate, publication: Publication) -> Iterator[str]:
+def _record(estimate: "Estimate", publication: Publication) -> Iterator[str]:
     if dates := _extract_dates(estimate, publication):
         yield f"The hospitals' tables were extracted {dates}."
     yield (
@@ -81,7 +84,7 @@ def _record(estimate: Estimate, publication: Publication) -> Iterator[str]:
     )
 
 
-def _extract_dates(estimate: Estimate, publication: Publication) -> str:
+def _extract_dates(estimate: "Estimate", publication: Publication) -> str:
     used = (publication.extract_dates.get(s.site) for s in estimate.sites if s.status in CONTRIBUTED)
     dates = sorted(set(filter(None, used)))
     if len(dates) > 1:
