@@ -1,6 +1,7 @@
 # One canonical row order, made once for each table
 
-How the sort was later made quick, and the snapshot small, is in [reading tables](reading-tables.md).
+How the sort was later made quick, and the snapshot small, is in [reading tables](reading-tables.md) and
+[the cold path](cold-path.md). Dates are [no longer text](misread-sources.md).
 
 ## The problem
 

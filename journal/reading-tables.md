@@ -1,5 +1,7 @@
 # Reading a table quickly
 
+The sort has since been replaced: see [the cold path](cold-path.md).
+
 ## The problem
 
 A cold study of an 8M-row site spent about 8 of its 35 s making the [snapshot](canonical-rows.md). With 1,000 covariates it
