@@ -18,6 +18,8 @@ from fedeffect.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_UNIT,
 from fedeffect.exact.lines import BLANK
 from fedeffect.exact.rows import Shorts
 
+MOST_FACTORS = 5
+
 _ONE = 32767
 _MOST_ROWS = 2048  # in a block that is made here
 _SIGMOID_WIDTHS = 3  # on either side of its start, beyond which a sigmoid is level
@@ -33,7 +35,7 @@ class Gate(IntEnum):
 
 @dataclass(frozen=True)
 class FeatureMap:
-    """Features as products of up to three atoms, each a simple function of one source.
+    """Features as products of up to five atoms, each a simple function of one source.
 
     The sources are the columns, then the directions. A column is a covariate's code, which must lie within
     2047 of zero or be -32768 for a blank and then counts as zero; or the indicator of one code. A direction
@@ -45,7 +47,7 @@ class FeatureMap:
     weights: Shorts  # (directions, leading columns)
     atoms: Shorts  # (atoms, 6), each made by `atom`
     source: NDArray[np.int32]  # (atoms,)
-    factors: NDArray[np.int32]  # (features, 3) atoms: curves, then gates, then -1
+    factors: NDArray[np.int32]  # (features, MOST_FACTORS) atoms: curves, then gates, then -1
     gain: Shorts  # (features,) what a product of 1 becomes
 
     def __len__(self) -> int:
@@ -86,7 +88,7 @@ def features(fmap: FeatureMap, codes: Shorts) -> NDArray[np.int8]:
     """(features, rows): the curves' product, times the gain, held within FULL_SCALE, and then gated."""
     block = np.empty((len(fmap), codes.shape[1]), np.int8)
     if native.kernels:
-        native.kernels.features(*_arguments(fmap, codes), block)
+        native.kernels.features(*kernel_arguments(fmap, codes), block)
         return block
     atoms, sources = fmap.atoms.tolist(), _sources(fmap, codes)[fmap.source]
     curves = {at: _curve(sources[at], *each) for at, each in enumerate(atoms) if each[0] < Gate.ABOVE}
@@ -107,7 +109,7 @@ def predict_codes(fmap: FeatureMap, codes: Shorts, coefficients: Shorts) -> NDAr
     """`predict` of `features`. The kernels do it with no block in memory."""
     if native.kernels:
         sums = np.zeros((len(coefficients), codes.shape[1]), np.int64)
-        native.kernels.predict_codes(*_arguments(fmap, codes), *native.dense(coefficients), sums)
+        native.kernels.predict_codes(*kernel_arguments(fmap, codes), *native.dense(coefficients), sums)
         return sums
     return np.hstack([predict(features(fmap, codes[:, rows]), coefficients) for rows in _spans(codes)])
 
@@ -116,7 +118,7 @@ def accumulate_codes(fmap: FeatureMap, codes: Shorts, residuals: Shorts) -> NDAr
     """`accumulate` of `features`, likewise."""
     sums = np.zeros((len(residuals), len(fmap)), np.int64)
     if native.kernels:
-        native.kernels.accumulate_codes(*_arguments(fmap, codes), *native.dense(residuals), sums)
+        native.kernels.accumulate_codes(*kernel_arguments(fmap, codes), *native.dense(residuals), sums)
         return sums
     for rows in _spans(codes):
         sums += accumulate(features(fmap, codes[:, rows]), residuals[:, rows])
@@ -127,7 +129,7 @@ def _spans(codes: Shorts) -> Iterator[slice]:
     return (slice(at, at + _MOST_ROWS) for at in range(0, codes.shape[1] or 1, _MOST_ROWS))
 
 
-def _arguments(fmap: FeatureMap, codes: Shorts) -> list[NDArray[Any]]:
+def kernel_arguments(fmap: FeatureMap, codes: Shorts) -> list[NDArray[Any]]:
     """A range of rows is read where it lies."""
     return [*vars(fmap).values(), codes if codes.strides[1] == 2 and codes.flags.aligned else codes.copy()]
 

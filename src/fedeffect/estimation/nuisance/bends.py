@@ -7,16 +7,20 @@ It may only flatten, and with no evidence it flattens a little. At the very end,
 to confirm a chance so small, it is level.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.nuisance.likelihood import Index, Likelihood, Linear
+from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, exp, expit, log, total
 
+CHANCE_STEPS = 128
+
 _STEPS, _END = 32, 16  # bins to a logit, and logits either side
 _GRID = np.arange(-_END * _STEPS, _END * _STEPS + 1) / _STEPS
+_CHANCES = expit(_GRID)
 _EVENTS_BEYOND = (2000, 250, 30, 4)
 _LEAST_EVENTS = 700  # with fewer, a bend would be mostly its prior, and the score's cap on weights is tight
 _MOST_BEYOND = 0.25  # as a share of the rarer label
@@ -34,19 +38,26 @@ class Bend:
         held = predictor.clip(-_END, _END)
         return held + self.shift[_bins(held)]
 
+    def chances(self) -> Floats:
+        """At every 1 / CHANCE_STEPS of a logit, with 0 in the middle."""
+        return expit(self(np.arange(-_END * CHANCE_STEPS, _END * CHANCE_STEPS + 1) / CHANCE_STEPS))
 
-def fit_bends(likelihood: Likelihood, coefficients: Floats) -> list[Bend | None]:
-    """None for a model that is not logistic."""
-    linear, logistic = Linear(coefficients), np.flatnonzero(likelihood.logistic)
-    rows, events = np.zeros((2, len(coefficients), len(_GRID)))
-    for block in likelihood.sample:
-        bins = _bins(linear.of_codes(likelihood.fmap, block.codes).clip(-_END, _END))
+
+STRAIGHT = Bend(np.zeros(len(_GRID)))
+
+
+def fit_bends(likelihood: Likelihood, predictors: Sequence[Floats]) -> list[Bend | None]:
+    """From the predictors in each of the sample's chunks. None for a model that is not logistic."""
+    logistic = np.flatnonzero(likelihood.logistic)
+    rows, events = np.zeros((2, len(likelihood.models), len(_GRID)))
+    for chunk, predictor in zip(likelihood.sample.chunks(), predictors, strict=True):
         for m in logistic:
-            rows[m] += np.bincount(bins[m], block.known[m], len(_GRID))
+            bins = _bins(predictor[m].clip(-_END, _END))
+            rows[m] += np.bincount(bins, chunk.known[m], len(_GRID))
             events[m] += np.bincount(
-                bins[m], np.rint(block.labels[m] * block.known[m] * _LABEL_UNIT), len(_GRID)
+                bins, np.rint(chunk.labels[m] * chunk.known[m] * _LABEL_UNIT), len(_GRID)
             )
-    bends: list[Bend | None] = [None] * len(coefficients)
+    bends: list[Bend | None] = [None] * len(rows)
     for m in logistic:
         ones = events[m] / _LABEL_UNIT
         bends[m] = Bend(_lift(rows[m], ones) - _lift(rows[m, ::-1], (rows[m] - ones)[::-1])[::-1])
@@ -59,7 +70,7 @@ def _bins(predictor: Floats) -> Index:
 
 def _lift(rows: Floats, events: Floats) -> Floats:
     """How far to raise the lower end, from the rows and events in each bin. It costs little likelihood."""
-    expected = np.add.accumulate(rows * expit(_GRID))
+    expected = np.add.accumulate(rows * _CHANCES)
     rarer = min(expected[-1], float(total(rows)) - expected[-1])
     if rarer < _LEAST_EVENTS:
         return np.zeros(len(_GRID))
@@ -93,4 +104,5 @@ def _floor(rows: Floats, predictor: Floats) -> float:
 
 
 def _loss(rows: Floats, events: Floats, predictor: Floats) -> float:
-    return float(total(rows * log(1 + exp(predictor)) - events * predictor))
+    held = rows > 0
+    return float(total(rows[held] * log(1 + exp(predictor[held])) - events[held] * predictor[held]))

@@ -1,30 +1,31 @@
 """Loss, score and curvature of several regressions on one feature map, from exact sums over a sample.
 
-A feature is its integer divided by FULL_SCALE, and feature 0 is the constant. The loss is the negative log
-likelihood of a logistic model, or half the squared error (Huber's, beyond 30 standard deviations).
+A feature is its integer divided by FULL_SCALE, and feature 0 is the constant.
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation import blocks
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Map
 from fedeffect.exact import features as exact
+from fedeffect.exact import regression
 from fedeffect.exact.features import FULL_SCALE
-from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
+from fedeffect.exact.regression import LOGISTIC_UNIT, LOSS_UNIT, PLAIN_UNIT
 
 Index = NDArray[np.intp]
 Features = NDArray[np.int8]
 
-_WORST_ERROR = 30.0
 _CLEARLY_BETTER = 4.0
-LOSS_UNIT = 2**14
+_HELD_BLOCKS, _SHARED_TERMS = 8, range(100, 1500)
 _DITHER = Stream("dither").integers(256, 2**13).astype(np.int16)
 
 
@@ -33,13 +34,13 @@ class Linear:
 
     def __init__(self, coefficients: Floats) -> None:
         step = np.maximum(np.abs(coefficients).max(axis=1, keepdims=True), 1e-9) / 32767
-        self._whole, self._unit = np.rint(coefficients / step).astype(np.int16), step / FULL_SCALE
+        self.whole, self.unit = np.rint(coefficients / step).astype(np.int16), step / FULL_SCALE
 
     def __call__(self, features: Features) -> Floats:
-        return exact.predict(features, self._whole) * self._unit
+        return exact.predict(features, self.whole) * self.unit
 
     def of_codes(self, fmap: Map, codes: NDArray[np.int16]) -> Floats:
-        return fmap.predict(codes, self._whole) * self._unit
+        return fmap.predict(codes, self.whole) * self.unit
 
 
 @dataclass(frozen=True)
@@ -52,34 +53,27 @@ class Errors:
 
     def whole_loss(self) -> NDArray[np.int64]:
         """Each model's sum, in steps of 1 / LOSS_UNIT."""
-        return np.rint(np.minimum(self.loss, 1e6) * LOSS_UNIT).astype(np.int64).sum(axis=1)
+        return regression.whole_loss(self.loss)
 
 
 @dataclass(frozen=True)
 class Evaluation:
     loss: Floats  # (models,)
     score: Floats  # (models, features): the sum of residual times feature, which is minus the gradient
+    predictors: list[Floats]  # (models, rows) for each of the sample's chunks
 
 
 class Likelihood:
     def __init__(self, sample: Sample, models: Sequence[Model], fmap: Map) -> None:
         self.sample, self.models, self.fmap = sample, models, fmap
         self.logistic = np.array([model.link == "logistic" for model in models])
-        self._plain = np.flatnonzero(~self.logistic).tolist()
-        self._residual_unit = np.where(self.logistic, 32767.0, 1024.0)[:, None]
+        self._residual_unit = np.where(self.logistic, LOGISTIC_UNIT, PLAIN_UNIT)[:, None]
 
     def first(self, rows: int) -> "Likelihood":
         return Likelihood(self.sample.first(rows), self.models, self.fmap)
 
     def errors(self, predictor: Floats, labels: NDArray[np.float32], known: NDArray[np.bool_]) -> Errors:
-        loss, residual, weight = logistic_errors(predictor, labels, known)
-        for m in self._plain:
-            error = labels[m] - predictor[m]
-            held = error.clip(-_WORST_ERROR, _WORST_ERROR)
-            loss[m], residual[m], weight[m] = held * (error - held / 2) * known[m], held * known[m], known[m]
-        if (shares := self.sample.shares[:, None]).min() < 1:
-            return Errors(loss * shares, residual * shares, weight * shares)
-        return Errors(loss, residual, weight)
+        return Errors(*regression.errors(self.logistic, self.sample.shares, predictor, labels, known))
 
     def each(
         self, coefficients: Floats, work: Callable[[Block, Features, Errors], Result]
@@ -97,19 +91,25 @@ class Likelihood:
 
     def sums(self, features: Features, values: Floats) -> NDArray[np.int64]:
         """Exact sums of residuals or weights times features; `unscaled` restores their units."""
-        return exact.accumulate(features, np.rint(values * self._residual_unit).astype(np.int16))
+        return exact.accumulate(features, regression.whole_residuals(self.logistic, values))
 
     def unscaled(self, sums: NDArray[np.int64]) -> Floats:
         return sums / (self._residual_unit * FULL_SCALE)
 
     def evaluate(self, coefficients: Floats) -> Evaluation:
+        linear, shares = Linear(coefficients), self.sample.shares
+
+        def work(chunk: Block) -> regression.Pass:
+            model = linear.whole, linear.unit[:, 0], self.logistic, shares
+            codes = self.fmap.extended(chunk.codes)
+            return regression.one_pass(self.fmap.outer, codes, *model, chunk.labels, chunk.known)
+
         loss, score = np.zeros(len(coefficients), np.int64), np.zeros(coefficients.shape, np.int64)
-        for part in self.each(
-            coefficients, lambda _, block, e: (e.whole_loss(), self.sums(block, e.residual))
-        ):
-            loss += part[0]
-            score += part[1]
-        return Evaluation(loss / LOSS_UNIT, self.unscaled(score))
+        predictors = []
+        for part in self.sample.each_chunk(work):
+            loss, score = loss + part.loss, score + part.score
+            predictors.append(part.predictor)
+        return Evaluation(loss / LOSS_UNIT, self.unscaled(score), predictors)
 
     def curvature(self, coefficients: Floats, used: Sequence[Index], rows: int) -> list[Floats]:
         """Each model's Hessian over the features that it uses, estimated from about so many rows.
@@ -120,15 +120,27 @@ class Likelihood:
         if not any(map(len, used)):
             return [np.zeros((0, 0))] * len(used)
         subsample, grams = self.first(rows), [Gram(len(index)) for index in used]
-        for _, features, errors in subsample.stream(coefficients):
-            for gram, index, weight in zip(grams, used, errors.weight, strict=True):
-                if len(index):
-                    gram.add(features if len(index) == len(features) else features[index], weight)
+        stream = subsample.stream(coefficients)
+        while held := list(islice(stream, _HELD_BLOCKS)):
+
+            def add(m: int, held: Sequence[tuple[Block, Features, Errors]] = held) -> None:
+                for _, features, errors in held:
+                    grams[m].add(
+                        features if len(used[m]) == len(features) else features[used[m]], errors.weight[m]
+                    )
+
+            self.each_model(add, [m for m, index in enumerate(used) if len(index)])
         seen = np.maximum(subsample.sample.known, 1)
         return [
             gram.matrix(max(known / rows, 1.0), rows) if len(index) else np.zeros((0, 0))
             for gram, index, known, rows in zip(grams, used, self.sample.known, seen, strict=True)
         ]
+
+    def each_model(self, work: Callable[[int], object], models: Sequence[int]) -> None:
+        """On two threads, where the matrices are large enough to repay that and small enough to hold twice."""
+        workspace = self.sample.cohort.workspace
+        most = 2 if len(models) > 1 and len(self.fmap) in _SHARED_TERMS else 1
+        list(blocks.each(work, models, replace(workspace, threads=min(workspace.threads, most))))
 
     def calibrate(self, starts: Sequence[Floats], rows: int) -> Floats:
         """For each model, the start that best fits a subsample once its intercept is refitted there.
@@ -136,10 +148,10 @@ class Likelihood:
         A later start must beat an earlier one by more than chance.
         """
         linear, best = Linear(np.concatenate(starts)), starts[-1].copy()
-        blocks = [(linear.of_codes(self.fmap, b.codes), b.labels, b.known) for b in self.sample.first(rows)]
-        if not blocks:
+        chunks = self.sample.first(rows).chunks()
+        if not (parts := [(linear.of_codes(self.fmap, c.codes), c.labels, c.known) for c in chunks]):
             return best
-        predictors, labels, known = (np.concatenate(part, axis=1) for part in zip(*blocks, strict=True))
+        predictors, labels, known = (np.concatenate(part, axis=1) for part in zip(*parts, strict=True))
         least = np.full(len(best), np.inf)
         for start, predictor in zip(starts, np.split(predictors, len(starts)), strict=True):
             shift, loss = self._intercepts(predictor, labels, known)

@@ -24,7 +24,8 @@ _SLOPE_VARIANCE = 0.09
 _PROBES = 16
 _CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
 _ROWS_PER_FEATURE = 12
-_STALE_LOGITS = 0.1  # root mean square; a smaller move changes the weights less than subsampling does
+_SURE = 0.15  # a step of this chi-square for each coefficient is too short to need checking
+_STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less than subsampling does
 
 
 @dataclass(frozen=True)
@@ -87,10 +88,22 @@ class Quadratic:
 
 @dataclass(frozen=True)
 class Fit:
+    """`score` and `predictors` are at `checked`, from which `coefficients` may be one short step more."""
+
     coefficients: Floats  # (models, features)
-    score: Floats  # (models, features), at those coefficients
-    curvature: list[Floats]  # over the features that each model uses
-    dispersion: Floats  # (models,)
+    checked: Floats
+    score: Floats
+    predictors: list[Floats]  # (models, rows) for each of the sample's chunks
+    descents: Sequence["_Descent"]
+
+    @property
+    def curvature(self) -> list[Floats]:
+        """Over the features that each model uses."""
+        return [descent.curvature for descent in self.descents]
+
+    @property
+    def dispersion(self) -> Floats:
+        return np.array([descent.dispersion for descent in self.descents])
 
 
 def fit(
@@ -102,10 +115,12 @@ def fit(
     borrowed: bool,
     steps: int,
     refreshes: int,
+    like: Fit | None = None,
 ) -> Fit:
     """Fit all the models in the same passes. The first `refreshes` steps renew curvature and penalties.
 
-    A step is kept only if it lowers the exact penalised loss, so the result is never worse than `start`.
+    A step is kept only if it lowers the exact penalised loss, but for a short last one after a step that did.
+    `like` is another fold's fit. Its curvature and penalties serve this one too, if it started nearby.
     """
     first, known = likelihood.evaluate(start), likelihood.sample.known * likelihood.sample.shares
     descents = [
@@ -116,25 +131,35 @@ def fit(
     ]
     for m, descent in enumerate(descents):
         descent.judge(first.loss[m], first.score[m, used[m]])
-    best, score = start.copy(), first.score
-    rows = curvature_rows(used)
+        if like:
+            descent.follow(like.descents[m])
+    best, score, predictors = start.copy(), first.score, first.predictors
     for step in range(steps):
         if step < refreshes:
-            stale = [index[: len(index) * d.wants_curvature] for d, index in zip(descents, used, strict=True)]
-            for descent, curvature in zip(descents, likelihood.curvature(best, stale, rows), strict=True):
-                descent.refresh(curvature)
+            _refresh(likelihood, used, descents, best)
         trial = best.copy()
         for m, descent in enumerate(descents):
             trial[m, used[m]] = descent.propose()
-        if all(descent.settled for descent in descents):
-            break
+        if all(descent.sure for descent in descents):
+            return Fit(trial, best, score, predictors, descents)
         result = likelihood.evaluate(trial)
         for m, descent in enumerate(descents):
             if descent.judge(result.loss[m], result.score[m, used[m]]):
                 best[m], score[m] = trial[m], result.score[m]
-    return Fit(
-        best, score, [d.curvature.copy() for d in descents], np.array([d.dispersion for d in descents])
-    )
+                for kept, chunk in zip(predictors, result.predictors, strict=True):
+                    kept[m] = chunk[m]
+    return Fit(best, best, score, predictors, descents)
+
+
+def _refresh(
+    likelihood: Likelihood, used: Sequence[Index], descents: Sequence["_Descent"], at: Floats
+) -> None:
+    stale = [
+        index[: len(index) * descent.wants_curvature] for descent, index in zip(descents, used, strict=True)
+    ]
+    curvatures = likelihood.curvature(at, stale, curvature_rows(used))
+    tuning = [m for m, descent in enumerate(descents) if len(stale[m]) or not descent.following]
+    likelihood.each_model(lambda m: descents[m].refresh(curvatures[m]), tuning)
 
 
 def curvature_rows(used: Sequence[Index]) -> int:
@@ -161,8 +186,17 @@ class _Descent:
         self._loss, self._score, self._stride = np.inf, np.zeros_like(self._at), 1.0
         self._history: list[tuple[Floats, Floats]] = []
         self.curvature, self.dispersion = np.zeros((0, 0)), 1.0
-        self._joint, self._curved_at, self.settled = self.curvature, self._at, False
-        self._factor = self.curvature
+        self._joint, self._curved_at, self._factor = self.curvature, self._at, self.curvature
+        self.sure = self.following = self._borne_out = False
+
+    def follow(self, other: "_Descent") -> None:
+        """The two starts must differ by less than the prior would notice, or `a` would mean something else."""
+        apart, spread = self._centre - other._centre, other._variance[:-1] / other.dispersion
+        stiffness = dot(other._centre, other._centre / spread)
+        if dot(apart, matvec(other.curvature, apart)) < stiffness / 4:
+            self.curvature, self._joint, self._factor = other.curvature, other._joint, other._factor
+            self._variance, self.dispersion = other._variance, other.dispersion
+            self._curved_at, self.following = self._at, True
 
     @property
     def wants_curvature(self) -> bool:
@@ -202,7 +236,8 @@ class _Descent:
         direction = linalg.solve_factored(self._factor, direction)
         for step, change in pairs:
             direction = direction + (shares.pop() - dot(change, direction) / dot(step, change)) * step
-        self.settled = bool(dot(direction, downhill) < self.dispersion * (0.05 + 0.01 * len(direction)))
+        most = 0.05 + (_SURE if self._borne_out else 0.01) * len(direction)
+        self.sure = bool(dot(direction, downhill) < self.dispersion * most)
         self._trial = self._at + self._stride * direction
         return self._origin + self._trial[:-1] + self._trial[-1] * self._centre
 
@@ -213,6 +248,7 @@ class _Descent:
             self._history.append((self._trial - self._at, self._score - score))
         added = dot(penalty, self._trial * self._trial - self._at * self._at) / 2
         better = bool(loss + added <= self._loss)
+        self._borne_out = better and self._loss < np.inf
         if better:
             self._at, self._loss, self._score = self._trial, loss, score
         self._stride = min(2 * self._stride, 1.0) if better else self._stride / 2

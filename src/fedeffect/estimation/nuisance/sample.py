@@ -1,14 +1,15 @@
 """The rows on which a model is fitted, streamed in blocks."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
+from itertools import chain, pairwise
 from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.blocks import each_block
+from fedeffect.estimation import blocks
 from fedeffect.estimation.nuisance.inputs import Cohort, Rows
 from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats, total
@@ -16,8 +17,10 @@ from fedeffect.exact.maths import Floats, total
 Result = TypeVar("Result")
 
 BLOCK_ROWS = 2048
-_KEPT_BYTES = 48 << 20
-_MOST_TERMS = 1500
+"""So many rows' features fit the second-level cache."""
+
+_CHUNK_CODES, _CHUNK_BLOCKS = 1 << 20, 8
+_KEPT_BYTES = 48 << 20  # for each fold
 _MOST_THREADS = 4  # more would only queue for the interpreter
 
 
@@ -29,13 +32,25 @@ class Block:
     known: NDArray[np.bool_]  # (models, n)
     first: NDArray[np.bool_]  # (n,)
 
+    def part(self, number: int, start: int, stop: int) -> "Block":
+        rows = slice(start, stop)
+        return Block(number, self.codes[:, rows], self.labels[:, rows], self.known[:, rows], self.first[rows])
+
+
+@dataclass(frozen=True)
+class _Chunk:
+    """Several blocks' rows, which are read together. Passes that hold no features take them together too."""
+
+    rows: Block
+    ends: list[int]  # of its blocks
+
 
 @dataclass(frozen=True)
 class Sample:
     """The cohort's first `stop` rows, less those of the fold that is held out, with some models' labels.
 
-    A patient's fold is their lot modulo `folds`. With one fold, nothing is held out. The leading blocks are
-    kept in memory once read, and shared with the subsamples that `first` makes.
+    A patient's fold is their lot modulo `folds`. With one fold, nothing is held out. The leading rows are
+    kept in memory once read, and shared with the samples that `first` and `fold` make.
     """
 
     cohort: Cohort
@@ -43,40 +58,38 @@ class Sample:
     stop: int
     folds: int = 1
     held_out: int = 0
-    _kept: dict[tuple[int, int], Block] = field(default_factory=dict, init=False, compare=False)
+    _kept: dict[tuple[int, int, int], _Chunk] = field(default_factory=dict, init=False, compare=False)
 
     def first(self, rows: int) -> "Sample":
         """A subsample of at least about so many rows, in whole blocks."""
         stop = -(-rows * self.folds // max(self.folds - 1, 1) // self._stride) * self._stride
-        if stop >= min(self.stop, self.cohort.rows):
-            return self
-        subsample = replace(self, stop=stop)
-        object.__setattr__(subsample, "_kept", self._kept)
-        return subsample
+        return self if stop >= min(self.stop, self.cohort.rows) else self._sharing(replace(self, stop=stop))
+
+    def fold(self, held_out: int) -> "Sample":
+        return self._sharing(replace(self, held_out=held_out))
 
     def __iter__(self) -> Iterator[Block]:
-        return filter(None, (self._block(*span) for span in self._spans()))
+        return (block for start in self._starts for block in self._blocks(start))
+
+    def chunks(self) -> Iterator[Block]:
+        """The same rows, in fewer and longer blocks."""
+        return (chunk for start in self._starts if len((chunk := self._chunk(start).rows).first))
 
     def each(self, work: Callable[[Block], Result]) -> Iterator[Result]:
-        """The work on each block, in order. It takes the threads, unless other folds are using them."""
-        spans = self._spans()
-        if self.folds > 1 or len(spans) < 4:
-            return map(work, self)
-        workspace = self.cohort.workspace
-        workspace = replace(workspace, threads=min(workspace.threads, _MOST_THREADS))
-        return each_block(lambda start, stop: work(self._read(start, stop)), spans, workspace)
+        """The work on each block, in order, on the site's threads."""
+        return self._spread(lambda start: list(map(work, self._blocks(start))), self._starts)
+
+    def each_chunk(self, work: Callable[[Block], Result]) -> Iterator[Result]:
+        def on(start: int) -> list[Result]:
+            return [work(chunk)] if len((chunk := self._chunk(start).rows).first) else []
+
+        return self._spread(on, self._starts)
 
     @cached_property
     def known(self) -> NDArray[np.int64]:
         """How many rows have each model's label."""
-        counts = np.zeros(len(self.models), np.int64)
-        for span in self._spans():
-            if block := self._kept.get(span):
-                counts += np.count_nonzero(block.known, axis=1)
-            else:  # and it is not kept, as nothing else may need it
-                rows = self.cohort.read(*span)
-                counts += np.count_nonzero(rows.known[list(self.models)] & self._inside(rows), axis=1)
-        return counts
+        counts = self.each_chunk(lambda chunk: [np.count_nonzero(row) for row in chunk.known])
+        return np.sum([[0] * len(self.models), *counts], axis=0, dtype=np.int64)
 
     @cached_property
     def shares(self) -> Floats:
@@ -95,33 +108,66 @@ class Sample:
         apart, together = total(deviations * deviations), total(by_patient * by_patient)
         return np.minimum((apart + 1e-9) / (together + 1e-9), 1.0)
 
-    def _inside(self, rows: Rows) -> NDArray[np.bool_]:
-        return (rows.lots % self.folds != self.held_out) | (self.folds == 1)
+    def _sharing(self, other: "Sample") -> "Sample":
+        object.__setattr__(other, "_kept", self._kept)
+        vars(other)["_length"] = self._length
+        return other
+
+    def _spread(self, work: Callable[[int], list[Result]], starts: range) -> Iterator[Result]:
+        workspace = self.cohort.workspace
+        workspace = replace(workspace, threads=min(workspace.threads, _MOST_THREADS, max(len(starts), 1)))
+        return chain.from_iterable(blocks.each(work, starts, workspace))
 
     @property
     def _stride(self) -> int:
+        """The cohort's rows behind a block."""
         return BLOCK_ROWS * (2 if self.folds == 2 else 1)
 
-    def _spans(self) -> list[tuple[int, int]]:
-        stop = min(self.stop, self.cohort.rows)
-        return [(start, min(start + self._stride, stop)) for start in range(0, stop, self._stride)]
+    @cached_property
+    def _length(self) -> int:
+        """The cohort's rows behind a chunk."""
+        width = len(self.cohort.read(0, 1).codes) + 1
+        return self._stride * min(max(_CHUNK_CODES // (width * BLOCK_ROWS), 1), _CHUNK_BLOCKS)
 
-    def _block(self, start: int, stop: int) -> Block | None:
+    @property
+    def _starts(self) -> range:
+        return range(0, min(self.stop, self.cohort.rows), self._length)
+
+    def _blocks(self, start: int) -> list[Block]:
+        chunk = self._chunk(start)
+        spans = enumerate(pairwise([0, *chunk.ends]), chunk.rows.number)
+        return [chunk.rows.part(number, first, end) for number, (first, end) in spans if end > first]
+
+    def _chunk(self, start: int) -> _Chunk:
+        """A chunk that runs past `stop` is cut from a whole one, which a larger sample can then use."""
         self.cohort.workspace.checkpoint()
-        block = self._read(start, stop)
-        return block if len(block.first) else None
+        stop = min(start + self._length, self.stop, self.cohort.rows)
+        whole = stop if stop % self._stride else min(start + self._length, self.cohort.rows)
+        chunk = self._kept.get((self.held_out, start, whole)) or self._read(start, whole)
+        ends = chunk.ends[: -((start - stop) // self._stride)]
+        return chunk if stop == whole else _Chunk(chunk.rows.part(chunk.rows.number, 0, ends[-1]), ends)
 
-    def _read(self, start: int, stop: int) -> Block:
-        if block := self._kept.get((start, stop)):
-            return block
-        rows, models, number = self.cohort.read(start, stop), list(self.models), start // self._stride
-        kept = np.flatnonzero(self._inside(rows))
-        codes = with_arm(rows, kept, rows.treated[kept])
-        labels = rows.labels[models].take(kept, axis=1).astype(np.float32)
-        block = Block(number, codes, labels, rows.known[models].take(kept, axis=1), rows.first[kept])
-        if (number + 1) * (codes.nbytes + labels.nbytes) <= _KEPT_BYTES:
-            self._kept[start, stop] = block
-        return block
+    def _read(self, start: int, stop: int) -> _Chunk:
+        """Two folds are made from one reading, if they can be kept."""
+        rows, models = self.cohort.read(start, stop), list(self.models)
+        keeping = start // self._stride * BLOCK_ROWS * (2 * len(rows.codes) + 5 * len(models)) < _KEPT_BYTES
+        labels, known, fold = (
+            rows.labels[models].astype(np.float32),
+            rows.known[models],
+            rows.lots % self.folds,
+        )
+        made = {}
+        for held_out in range(2) if keeping and self.folds == 2 else [self.held_out]:
+            kept = np.flatnonzero((fold != held_out) | (self.folds == 1))
+            codes = with_arm(rows, kept, rows.treated[kept])
+            block = Block(
+                start // self._stride, codes, labels.take(kept, 1), known.take(kept, 1), rows.first[kept]
+            )
+            ends = kept.searchsorted(range(self._stride, stop - start + self._stride, self._stride))
+            made[held_out, start, stop] = _Chunk(block, ends.tolist())
+        if keeping:
+            self._kept.update(made)
+        return made[self.held_out, start, stop]
 
 
 def with_arm(rows: Rows, kept: NDArray[np.intp], arm: NDArray[np.bool_] | bool) -> NDArray[np.int16]:
@@ -133,11 +179,3 @@ def with_arm(rows: Rows, kept: NDArray[np.intp], arm: NDArray[np.bool_] | bool) 
     else:
         take(rows.codes, kept, codes[:-1])
     return codes
-
-
-def each_fold(work: Callable[[int], Result], folds: int, cohort: Cohort, terms: int) -> Sequence[Result]:
-    """The folds share nothing, so each can have a thread, if there is memory for two sets of matrices."""
-    workspace = replace(
-        cohort.workspace, threads=min(cohort.workspace.threads, 2 if terms <= _MOST_TERMS else 1)
-    )
-    return list(each_block(lambda fold, _: work(fold), [(fold, fold) for fold in range(folds)], workspace))

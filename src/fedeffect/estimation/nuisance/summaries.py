@@ -15,7 +15,7 @@ from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_ra
 from fedeffect.estimation.nuisance.deep.turn import take_turn
 from fedeffect.estimation.nuisance.design import Design, Header
 from fedeffect.estimation.nuisance.inputs import Cohort
-from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Index, Likelihood
+from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, fit
 from fedeffect.estimation.nuisance.pairs import crossings, safe_factor
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
@@ -28,6 +28,7 @@ from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.random import Stream
+from fedeffect.exact.regression import LOSS_UNIT
 
 Arrays = dict[str, NDArray[Any]]
 

@@ -5,7 +5,7 @@ or along a direction. So one form holds rules (products of steps), splines and t
 Fourier features, and functions of a severity index.
 
 A direction may also mix *units*: atoms of the columns, used as columns themselves. That second layer holds
-such things as a threshold on a points score. It also computes the first cuts of a rule with more than three.
+such things as a threshold on a points score.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -23,9 +23,9 @@ from fedeffect.exact.feature_map import FeatureMap, Gate
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_BUDGET, WEIGHT_UNIT, Shape
 
 MOST_ATOMS = 3
-"""In one product of the kernels."""
+"""In a term that is not a rule."""
 
-LONGEST_RULE = 5
+LONGEST_RULE = exact.MOST_FACTORS
 MOST_MIXED = 64
 _FIRST_UNIT = 1 << 16
 
@@ -63,15 +63,16 @@ class Map:
         return len(self.outer)
 
     def features(self, codes: NDArray[np.int16]) -> NDArray[np.int8]:
-        return exact.features(self.outer, self._extended(codes))
+        return exact.features(self.outer, self.extended(codes))
 
     def predict(self, codes: NDArray[np.int16], coefficients: NDArray[np.int16]) -> NDArray[np.int64]:
-        return exact.predict_codes(self.outer, self._extended(codes), coefficients)
+        return exact.predict_codes(self.outer, self.extended(codes), coefficients)
 
     def accumulate(self, codes: NDArray[np.int16], residuals: NDArray[np.int16]) -> NDArray[np.int64]:
-        return exact.accumulate_codes(self.outer, self._extended(codes), residuals)
+        return exact.accumulate_codes(self.outer, self.extended(codes), residuals)
 
-    def _extended(self, codes: NDArray[np.int16]) -> NDArray[np.int16]:
+    def extended(self, codes: NDArray[np.int16]) -> NDArray[np.int16]:
+        """The codes that `outer` reads."""
         return (
             codes
             if self.units is None
@@ -112,7 +113,6 @@ class Columns:
         return len(source) == 1 and source[0][0] >= self.numbers
 
     def compile(self, terms: Sequence[Term]) -> Map:
-        gains, terms = [gain(term) for term in terms], list(map(_folded, terms))
         atoms = _numbered(chain.from_iterable(terms))
         directions = _numbered(atom.source for atom in atoms if len(atom.source) > 1)
         mixed = _numbered(index for source in directions for index, _ in source)
@@ -132,8 +132,8 @@ class Columns:
             np.int16,
         ).reshape(-1, 6)
         factors = np.array(
-            [[atoms[atom] for atom in term] + [-1] * (MOST_ATOMS - len(term)) for term in terms], np.int32
-        ).reshape(-1, MOST_ATOMS)
+            [[atoms[atom] for atom in term] + [-1] * (LONGEST_RULE - len(term)) for term in terms], np.int32
+        ).reshape(-1, LONGEST_RULE)
         late = np.append(table[:, 0] >= Gate.ABOVE, 2)[factors]
         outer = FeatureMap(
             covariate=np.array([units[i] if i in units else self.covariate[i] for i in order], np.int32),
@@ -142,7 +142,7 @@ class Columns:
             atoms=table,
             source=np.array(places, np.int32),
             factors=np.take_along_axis(factors, late.argsort(axis=1, kind="stable"), 1),
-            gain=FULL_SCALE * np.array(gains, np.int16),
+            gain=FULL_SCALE * np.array(list(map(gain, terms)), np.int16),
         )
         inner = self.compile(list(map(_term_of, units))).outer if units else None
         return Map(outer, inner, np.array([_unit_scale(index) for index in units], np.int16)[:, None])
@@ -180,6 +180,7 @@ def wide_atoms(term: Term) -> int:
     return sum(atom.shape in (Shape.LINE, Shape.RAMP) and abs(atom.width) >= REACH for atom in term)
 
 
+@lru_cache(maxsize=8192)
 def gain(term: Term) -> int:
     """Products of wide atoms are enlarged, or eight bits would leave little of them."""
     return 1 << max(wide_atoms(term) - 1, 0)
@@ -209,19 +210,6 @@ def _term_of(index: int) -> Term:
 
 def _unit_scale(index: int) -> int:
     return 16 if wide_atoms(_term_of(index)) else 4
-
-
-def _folded(term: Term) -> Term:
-    """A long term with its leading atoms made one unit. Cuts go first, as eight bits hold them exactly."""
-    if len(term) <= MOST_ATOMS:
-        return term
-    *inner, second, third = sorted(term, key=lambda atom: (len(atom.source) > 1, not is_cut(atom)))
-    index = unit(*inner)
-    return (
-        Atom(column(index), Shape.LINE, 0, FULL_SCALE * _unit_scale(index) * gain(tuple(inner))),
-        second,
-        third,
-    )
 
 
 class Room(NamedTuple):
@@ -285,10 +273,7 @@ def unpack(arrays: Mapping[str, NDArray[np.int16]], columns: Columns) -> list[Te
     resolve()  # before any unit is known, so that units cannot hold units
     inputs |= {-at - 1: unit(atom(*row)) for at, row in enumerate(arrays["units"].tolist()) if row[0]}
     resolve()
-    terms = [product(*(atom(*row) for row in term if row[0])) for term in arrays["terms"].tolist()]
-    if any(len(term) > MOST_ATOMS and sum(len(atom.source) > 1 for atom in term) > 1 for term in terms):
-        raise ValueError("a long term has more than one direction")
-    return terms
+    return [product(*(atom(*row) for row in term if row[0])) for term in arrays["terms"].tolist()]
 
 
 def directions_of(terms: Iterable[Term]) -> list[Source]:

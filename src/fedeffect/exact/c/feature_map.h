@@ -34,7 +34,7 @@ INLINE Shorts held(Shorts x, int16_t low, int16_t high) { return short_min(short
 INLINE int start_work(Work *work, const FeatureMap *map) {
     const Size sources = map->columns + map->directions;
     int32_t *place = zeros((map->atom_count + 1) * sizeof *place), stored = 0;
-    for (Size i = 0; place && i < 3 * map->features; i++) place[map->factors[i] < 0 ? map->atom_count : map->factors[i]]++;
+    for (Size i = 0; place && i < FACTORS * map->features; i++) place[map->factors[i] < 0 ? map->atom_count : map->factors[i]]++;
     for (Size a = 0; place && a < map->atom_count; a++) place[a] = place[a] > 1 && map->atoms[a].kind < ABOVE ? ++stored : 0;
     Tile *tiles = scratch((sources + stored + map->mixes) * sizeof(Tile));
     *work = (Work){map, tiles, tiles + sources, (Wide *)(tiles + sources + stored), place};
@@ -112,7 +112,7 @@ KERNEL void read_tile(const Work *work, Codes codes, Size row, Size count) {
 /* One feature's values in the tile that was read last. */
 INLINE void feature(const Work *work, Size f, Shorts values[DEPTH]) {
     const FeatureMap *map = work->map;
-    const int32_t *factor = map->factors + 3 * f, *first = factor, *end = factor + 3;
+    const int32_t *factor = map->factors + FACTORS * f, *first = factor, *end = factor + FACTORS;
     EACH(j, DEPTH) values[j] = every(ONE);
     for (; factor < end && *factor >= 0 && map->atoms[*factor].kind < ABOVE; factor++) {
         Shorts t[DEPTH];
@@ -184,31 +184,65 @@ INLINE void flush_wide(Wide *sums, Size count, int64_t *total) {
     memset(sums, 0, sizeof *sums);
 }
 
+/* (pairs of features, models): two coefficients in each. */
+KERNEL int32_t *paired_coefficients(const int16_t *coefficients, Size models, Size features) {
+    int32_t *paired = zeros((features + 1) / 2 * models * sizeof *paired);
+    for (Size m = 0; paired && m < models; m++)
+        for (Size f = 0; f < features; f++)
+            paired[f / 2 * models + m] |= (int32_t)((uint32_t)(uint16_t)coefficients[m * features + f] << f % 2 * 16);
+    return paired;
+}
+
+/* Add the predictions for the tile that was read last to `total`. `values` has room for a batch, or with `keep` for all. */
+KERNEL void predict_tile(const Work *work, const int32_t *paired, Size models, Tile *values, int keep, Wide *sums,
+                         Size count, int64_t *total, Size stride) {
+    const Size features = work->map->features;
+    for (Size at = 0; at < features; at += BATCH, values += keep * BATCH) {
+        const Size some = least(BATCH, features - at);
+        for (Size f = 0; f < some; f++) {
+            Shorts made[DEPTH];
+            feature(work, at + f, made);
+            EACH(j, DEPTH) values[f].part[j] = made[j];
+        }
+        predict_models(values, (some + 1) / 2, paired + at / 2 * models, models, sums);
+        if ((at + some) % (2 * SAFE_TERMS) == 0 || at + some == features)
+            for (Size m = 0; m < models; m++) flush_wide(sums + m, count, total + m * stride);
+    }
+}
+
 KERNEL Status predict_codes(const FeatureMap *map, Codes codes, const int16_t *coefficients, Size models, int64_t *total) {
     Work work;
-    int16_t *paired = zeros(round_up(map->features, 2) * models * sizeof *paired);
+    int32_t *paired = paired_coefficients(coefficients, models, map->features);
     Wide *sums = zeros(models * sizeof *sums);
     _Alignas(64) Tile batch[BATCH] = {0};
     const Status status = start_work(&work, map) && paired && sums ? DONE : NO_MEMORY;
-    for (Size m = 0; status == DONE && m < models; m++)
-        for (Size f = 0; f < map->features; f++) paired[2 * (f / 2 * models + m) + f % 2] = coefficients[m * map->features + f];
     for (Size row = 0; status == DONE && row < codes.rows; row += TILE) {
         const Size count = least(TILE, codes.rows - row);
         read_tile(&work, codes, row, count);
-        for (Size at = 0; at < map->features; at += BATCH) {
-            const Size some = least(BATCH, map->features - at);
-            for (Size f = 0; f < some; f++) {
-                Shorts values[DEPTH];
-                feature(&work, at + f, values);
-                EACH(j, DEPTH) batch[f].part[j] = values[j];
-            }
-            predict_models(batch, (some + 1) / 2, (const int32_t *)paired + at / 2 * models, models, sums);
-            if ((at + some) % (2 * SAFE_TERMS) == 0 || at + some == map->features)
-                for (Size m = 0; m < models; m++) flush_wide(sums + m, count, total + m * codes.rows + row);
-        }
+        predict_tile(&work, paired, models, batch, 0, sums, count, total + row, codes.rows);
     }
     end_work(&work), free(paired), free(sums);
     return status;
+}
+
+/* Add one feature's products with each model's residuals to the lanes of `sums`. */
+INLINE void add_pulls(const Shorts values[DEPTH], const Tile *residuals, Size models, Ints *sums) {
+    for (Size m = 0; m < models; m++) {
+        Ints chains[2] = {sums[m]};
+        EACH(j, DEPTH) chains[j % 2] = add_pairs(chains[j % 2], values[j], residuals[m].part[j]);
+        sums[m] = chains[0] + chains[1];
+    }
+}
+
+/* Move the lanes into `total` after the last tile, or before they could overflow. */
+KERNEL void flush_pulls(Ints *sums, Size features, Size models, Size row, Size rows, int64_t *total) {
+    if ((row / TILE + 1) % SAFE_TILES && row + TILE < rows) return;
+    for (Size f = 0; f < features; f++)
+        for (Size m = 0; m < models; m++, sums++) {
+            int64_t sum = 0;
+            for (int i = 0; i < LANES; i++) sum += ((const int32_t *)sums)[i];
+            total[m * features + f] += sum, *sums = (Ints){0};
+        }
 }
 
 KERNEL Status accumulate_codes(const FeatureMap *map, Codes codes, const int16_t *residuals, Size models, int64_t *total) {
@@ -224,20 +258,9 @@ KERNEL Status accumulate_codes(const FeatureMap *map, Codes codes, const int16_t
         for (Size f = 0; f < map->features; f++) {
             Shorts values[DEPTH];
             feature(&work, f, values);
-            for (Size m = 0; m < models; m++) {
-                Ints chains[2] = {sums[f * models + m]};
-                EACH(j, DEPTH) chains[j % 2] = add_pairs(chains[j % 2], values[j], tiles[m].part[j]);
-                sums[f * models + m] = chains[0] + chains[1];
-            }
+            add_pulls(values, tiles, models, sums + f * models);
         }
-        if ((row / TILE + 1) % SAFE_TILES && row + count < codes.rows) continue;
-        for (Size f = 0; f < map->features; f++)
-            for (Size m = 0; m < models; m++) {
-                const int32_t *lanes = (const int32_t *)(sums + f * models + m);
-                int64_t sum = 0;
-                for (int i = 0; i < LANES; i++) sum += lanes[i];
-                total[m * map->features + f] += sum, sums[f * models + m] = (Ints){0};
-            }
+        flush_pulls(sums, map->features, models, row, codes.rows, total);
     }
     end_work(&work), free(sums), free(tiles);
     return status;

@@ -63,10 +63,10 @@ class _DeepMap(Map):
     reader: Reader
     network: Network
 
-    def _extended(self, codes: Shorts) -> Shorts:
+    def extended(self, codes: Shorts) -> Shorts:
         heads = self.network(self.reader(codes))
         whole = np.rint(heads * _HEAD_UNIT).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)
-        return super()._extended(np.vstack([codes, whole]))
+        return super().extended(np.vstack([codes, whole]))
 
 
 class DeepColumns(Columns):

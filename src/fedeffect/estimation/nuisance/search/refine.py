@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.basis import prior_of
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Errors, Features, Gram, Linear, weigh
+from fedeffect.estimation.nuisance.likelihood import Errors, Features, Gram, Linear, weigh
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.sample import Block
 from fedeffect.estimation.nuisance.search.directions import FAINT, Space
@@ -21,6 +21,7 @@ from fedeffect.estimation.nuisance.terms import REACH, Atom, Source, Term, direc
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, Shape
 from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.regression import LOSS_UNIT
 
 _NUDGE = CODE_UNIT // 4
 _STEEPEST = 2.0  # logits to a standard deviation

@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.basis import prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import Model
-from fedeffect.estimation.nuisance.likelihood import LOSS_UNIT, Features, Index, Likelihood, Linear
+from fedeffect.estimation.nuisance.likelihood import Features, Index, Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, fit
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.regression import LOSS_UNIT
 
 
 @dataclass(frozen=True)
