@@ -5,7 +5,7 @@
 typedef ptrdiff_t Size;
 
 enum { BINS = 4096, CODE_LIMIT = 2047, BLANK = -32768 };
-enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127, ONE = 32767 };
+enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127, ONE = 32767, FACTORS = 5 };
 enum { LINE, RAMP, WAVE, SIGMOID, BUMP, ABOVE, BELOW, SIGN };
 enum { LAYER_ROWS = 64, LAYER_LANES = 16 };
 
@@ -29,6 +29,16 @@ typedef struct {
     const int16_t *at;
     Size stride, rows;
 } Codes;
+
+/* What each of several regressions predicts, and how. */
+typedef struct {
+    const uint8_t *logistic;
+    const double *shares;
+    const float *labels;
+    const uint8_t *known;
+    const double (*table)[2];
+    Size size;
+} Labels;
 
 /* A matrix in any layout: entry (i, k) is at[i * down + k * across]. */
 typedef struct {
@@ -57,6 +67,8 @@ typedef struct {
     Status (*features)(const FeatureMap *, Codes, int8_t *block);
     Status (*predict_codes)(const FeatureMap *, Codes, const int16_t *coefficients, Size models, int64_t *total);
     Status (*accumulate_codes)(const FeatureMap *, Codes, const int16_t *residuals, Size models, int64_t *total);
+    Status (*regression_pass)(const FeatureMap *, Codes, const int16_t *coefficients, const double *units, Size models,
+                              const Labels *, int64_t *loss, int64_t *score, double *predictor);
     Status (*predict)(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
                       int64_t *total);
     Status (*accumulate)(const int8_t *block, Size features, Size rows, const int16_t *residuals, Size models,

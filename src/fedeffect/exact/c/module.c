@@ -7,8 +7,8 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 10, /* native.py expects this number; raise both when a signature changes */
-    MOST_ARRAYS = 16,
+    INTERFACE = 11, /* native.py expects this number; raise both when a signature changes */
+    MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
 
@@ -80,14 +80,14 @@ static int all_below(const int32_t *indices, Size count, Size limit) {
     return sound;
 }
 
-#define MAP_AND_CODES "ic ic hdx ha6 ia if3 hf hvr~ "
+#define MAP_AND_CODES "ic ic hdx ha6 ia if5 hf hvr~ "
 
 static int read_map(Call *call, FeatureMap *map, Codes *codes) {
     *map = (FeatureMap){SIZE('c'), SIZE('x'), SIZE('d'), SIZE('a'), SIZE('f'), ARRAY(0), ARRAY(1), ARRAY(2),
                         ARRAY(3),  ARRAY(4),  ARRAY(5),  ARRAY(6)};
     *codes = (Codes){ARRAY(7), call->array[7].strides[0] / 2, SIZE('r')};
     int sound = map->mixes % 2 == 0 && map->mixes <= map->columns;
-    for (Size i = 0; i < 3 * map->features; i++) sound &= (map->factors[i] >= -1) & (map->factors[i] < SIZE('a'));
+    for (Size i = 0; i < FACTORS * map->features; i++) sound &= (map->factors[i] >= -1) & (map->factors[i] < SIZE('a'));
     return sound && (SIZE('r') < 2 || call->array[7].strides[1] == 2) && all_below(map->covariate, map->columns, SIZE('v')) &&
            all_below(map->source, SIZE('a'), map->columns + map->directions);
 }
@@ -110,6 +110,14 @@ FUNCTION(accumulate_codes, MAP_AND_CODES "hmr qmf!") {
     Codes codes;
     if (!read_map(call, &map, &codes)) return OUT_OF_RANGE;
     return kernels->accumulate_codes(&map, codes, ARRAY(8), SIZE('m'), ARRAY(9));
+}
+
+FUNCTION(regression_pass, MAP_AND_CODES "hmf dm ?m dm fmr ?mr dt2 qm! qmf! dmr!") {
+    FeatureMap map;
+    Codes codes;
+    if (!read_map(call, &map, &codes) || !SIZE('t') || SIZE('t') > INT32_MAX) return OUT_OF_RANGE;
+    const Labels given = {ARRAY(10), ARRAY(11), ARRAY(12), ARRAY(13), ARRAY(14), SIZE('t')};
+    return kernels->regression_pass(&map, codes, ARRAY(8), ARRAY(9), SIZE('m'), &given, ARRAY(15), ARRAY(16), ARRAY(17));
 }
 
 FUNCTION(predict, "bfr hmf qmr!") {
@@ -362,7 +370,7 @@ static PyMethodDef methods[] = {
     METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
     METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values),
-    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(run_program), {NULL},
+    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program), {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -7,11 +7,12 @@
 #include "linalg.h"
 #include "maths.h"
 #include "program.h"
+#include "regression.h"
 #include "rows.h"
 #include "whole.h"
 
 const Kernels KERNELS = {
-    features, predict_codes, accumulate_codes, predict, accumulate, curvature, weigh, histogram,
+    features, predict_codes, accumulate_codes, regression_pass, predict, accumulate, curvature, weigh, histogram,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logarithm, logistic_errors, encode,
     take, look_up, decode, spread_bits, take_bits, number_values,
     choose, rounded_sums, short_product, short_gram,
