@@ -17,7 +17,7 @@ def one_atom(shape, start, width, level=NUMBER):
         weights=np.zeros((0, 0), np.int16),
         atoms=np.array([atom(shape, start, width, level != NUMBER)], np.int16),
         source=np.array([0], np.int32),
-        factors=np.array([[0, -1, -1], [-1, -1, -1], [0, 0, 0]], np.int32),
+        factors=np.array([[0] * atoms + [-1] * (5 - atoms) for atoms in (1, 0, 3)], np.int32),
         gain=np.full(3, 127, np.int16),
     )
 

@@ -16,6 +16,7 @@ from fedeffect.exact import whole as products
 from fedeffect.exact.feature_map import FeatureMap, Gate, atom
 from fedeffect.exact.features import BINS, NUMBER, Shape
 from fedeffect.exact.logistic import logistic_errors
+from fedeffect.exact.regression import one_pass
 from fedeffect.exact.rows import choose, look_up
 
 pytestmark = pytest.mark.skipif(native.path == "numpy", reason="the kernels are not in use")
@@ -90,7 +91,7 @@ def map_of(rng, covariates, features):
         row[:] = atom(
             row[0] % len(Shape), int(rng.choice([0, 1, 256, -300, -32768])), width, rng.random() < 0.5
         )
-    factors = (rng.integers(0, atoms + 1, (features, 3)) * (rng.random((features, 3)) < 0.6) - 1).astype(
+    factors = (rng.integers(0, atoms + 1, (features, 5)) * (rng.random((features, 5)) < 0.6) - 1).astype(
         np.int32
     )
     late = np.append(table[:, 0] >= Gate.ABOVE, 2)[factors]
@@ -113,6 +114,17 @@ def test_features(rng, features, rows, models):
     assert_twins(lambda: feature_map.features(fmap, codes))
     assert_twins(lambda: feature_map.predict_codes(fmap, codes, coefficients))
     assert_twins(lambda: feature_map.accumulate_codes(fmap, codes, residuals))
+    units, logistic, shares = (
+        rng.choice([1e-9, 1e-6, 0.1], models),
+        rng.random(models) < 0.5,
+        rng.choice([1, 0.3], models),
+    )
+    labels, known = (
+        rng.choice([0, 1, 0.3], (models, rows)).astype(np.float32),
+        rng.random((models, rows)) < 0.8,
+    )
+    given = fmap, codes, coefficients, units, logistic, shares, labels, known
+    assert_twins(lambda: np.concatenate([part.ravel().view(np.int64) for part in one_pass(*given)]))
 
 
 @thorough

@@ -1,4 +1,4 @@
-"""A regression's errors, and one pass from codes to its loss and score. The kernels are twins of the NumPy code.
+"""A regression's errors, and one pass from codes to its loss and score.
 
 The loss is the negative log likelihood of a logistic model, or half the squared error (Huber's, beyond 30).
 """

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.terms import directions_of
@@ -133,9 +132,9 @@ def test_no_row_is_predicted_from_its_own_fold():
 def test_the_number_of_features_asked_for_is_used(features):
     site = make_site(1500, 0, network.rule)
     shared = share(problem(features=features), {"only": site})
-    predictor = nuisance.correct(shared.message, site)
+    design = Design.of(shared.message)
     assert shared.features == features
-    assert features < len(predictor.fmap) < features + 40  # with the linear terms and those by arm
+    assert len(design.ladders) + len(design.learned) + design.plan.seeded(len(design.learned)) == features
     assert outcome_error(shared, site) < 0.13
 
 

@@ -1,6 +1,7 @@
 """The terms that need no learning, the order of a map's terms, and the prior on their coefficients."""
 
 from collections.abc import Container, Sequence
+from functools import lru_cache
 
 import numpy as np
 
@@ -123,6 +124,7 @@ def _group(columns: Columns, term: Term) -> int:
     return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.WAVE else _LEARNED
 
 
+@lru_cache(maxsize=8192)
 def _scale(term: Term) -> float:
     """Lines and hinges are judged per standard deviation, and quick waves are expected to be small."""
     scale = (1 << 2 * wide_atoms(term)) / gain(term)

@@ -12,11 +12,11 @@ from collections.abc import Mapping
 import numpy as np
 
 from fedeffect.estimation.nuisance.basis import SPARSE, linear_terms, prior_of
-from fedeffect.estimation.nuisance.correction import Predictor
 from fedeffect.estimation.nuisance.design import Design, Header
 from fedeffect.estimation.nuisance.inputs import Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Gram
 from fedeffect.estimation.nuisance.newton import factorise
+from fedeffect.estimation.nuisance.predictor import Predictor
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, with_arm
 from fedeffect.estimation.nuisance.terms import Map
 from fedeffect.exact import linalg

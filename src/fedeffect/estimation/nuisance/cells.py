@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import chain, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.nuisance.inputs import Covariate, Recoded, Rows
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.sample import Sample
-from fedeffect.estimation.nuisance.terms import REACH, Columns, Term
+from fedeffect.estimation.nuisance.terms import REACH, Columns, Map, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import Shape
 from fedeffect.exact.rows import Shorts, look_up
@@ -25,7 +26,7 @@ Counts = NDArray[np.int64]
 
 WITHHELD = -1
 
-_COUNTED_ROWS = 65536
+_COUNTED_ROWS = 32768
 _MOST_LEVELS = 256  # a level is stored in a byte
 
 
@@ -55,7 +56,7 @@ def without_rare_levels(
     sizes = {j: covariate.levels for j, covariate in enumerate(covariates) if covariate.levels > 2}
     counts = {j: np.zeros((len(samples), size), np.int64) for j, size in sizes.items()}
     for at, sample in enumerate(samples):
-        for block in sample.first(_COUNTED_ROWS):
+        for block in sample.first(_COUNTED_ROWS).chunks():
             counted = np.flatnonzero(block.first & block.known.all(axis=0))
             for j, size in sizes.items():
                 counts[j][at] += np.bincount(block.codes[j, counted], minlength=size)
@@ -67,10 +68,10 @@ def without_rare_levels(
         for j, count in fewest.items()
         if count.min() < least
     }
-    merged = partial(_merged, levels)
-    return [
-        replace(sample, cohort=Recoded(sample.cohort, merged)) if levels else sample for sample in samples
-    ]
+    if not levels:
+        return list(samples)
+    merged = replace(samples[0], cohort=Recoded(samples[0].cohort, partial(_merged, levels)))
+    return [merged.fold(sample.held_out) for sample in samples]
 
 
 def view(samples: Sequence[Sample], columns: Columns, terms: Sequence[Term], least: int) -> View:
@@ -79,10 +80,10 @@ def view(samples: Sequence[Sample], columns: Columns, terms: Sequence[Term], lea
     A term times the arm, with the term itself, gives away each arm's sum. So its cells are counted by arm.
     """
     groups = _comparable(terms)
-    holds, together = zip(
-        *(_count(s.first(_COUNTED_ROWS), columns, terms, groups) for s in samples), strict=True
-    )
-    sizes, twin = np.array(holds), np.array([columns.arm in term for term in terms])
+    order = np.array(list(dict.fromkeys([*chain.from_iterable(groups), *range(len(terms))])))
+    fmap, ends = columns.compile([terms[at] for at in order]), np.cumsum([0, *map(len, groups)]).tolist()
+    holds, together = zip(*(_count(s.first(_COUNTED_ROWS), fmap, ends) for s in samples), strict=True)
+    sizes, twin = np.array(holds)[:, :, order.argsort()], np.array([columns.arm in term for term in terms])
     cells = np.where(twin, sizes.min(axis=1), sizes.sum(axis=1)).min(axis=0)
     stand_in = np.where(cells >= least, np.arange(len(terms)), WITHHELD)
     _hide_remainders(stand_in, columns, terms, sizes.sum(axis=(0, 1)))
@@ -124,20 +125,22 @@ def _comparable(terms: Sequence[Term]) -> list[Index]:
     return [np.array(group) for group in groups.values() if len(group) > 1]
 
 
-def _count(
-    sample: Sample, columns: Columns, terms: Sequence[Term], groups: Sequence[Index]
-) -> tuple[Counts, list[Counts]]:
-    """In each arm, the patients for whom each term is not zero; and likewise each pair within a group."""
-    fmap, holds = columns.compile(terms), np.zeros((2, len(terms)), np.int64)
-    together = [np.zeros((2, len(group), len(group)), np.int64) for group in groups]
-    for block in sample:
-        counted = block.first & block.known.all(axis=0)
+def _count(sample: Sample, fmap: Map, ends: Sequence[int]) -> tuple[Counts, list[Counts]]:
+    """In each arm, the patients for whom each term is not zero; and likewise each pair within a group.
+
+    The groups are the map's leading terms, one after another.
+    """
+    holds = np.zeros((2, len(fmap)), np.int64)
+    together = [np.zeros((2, end - start, end - start), np.int64) for start, end in pairwise(ends)]
+    for chunk in sample.chunks():
+        counted = chunk.first & chunk.known.all(axis=0)
         for arm in (0, 1):
-            if len(rows := np.flatnonzero(counted & (block.codes[-1] == arm))):
-                support = (fmap.features(exact.take(block.codes, rows)) != 0).view(np.int8)
+            if len(rows := np.flatnonzero(counted & (chunk.codes[-1] == arm))):
+                support = fmap.features(exact.take(chunk.codes, rows))
+                np.not_equal(support, 0, out=support.view(bool))
                 holds[arm] += exact.accumulate(support, np.ones((1, len(rows)), np.int16))[0]
-                for group, sums in zip(groups, together, strict=True):
-                    members = support[group]
+                for (start, end), sums in zip(pairwise(ends), together, strict=True):
+                    members = support[start:end]
                     exact.curvature(members, members, sums[arm])
     return holds, together
 

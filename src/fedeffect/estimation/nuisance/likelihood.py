@@ -111,6 +111,20 @@ class Likelihood:
             predictors.append(part.predictor)
         return Evaluation(loss / LOSS_UNIT, self.unscaled(score), predictors)
 
+    def weight_sums(self, predictors: Sequence[Floats], rows: int) -> Floats:
+        """(models, features): sums of weight x feature over the sample, estimated from about so many rows."""
+        sums, seen = (
+            np.zeros((len(self.models), len(self.fmap)), np.int64),
+            np.zeros(len(self.models), np.int64),
+        )
+        for chunk, predictor in zip(self.sample.chunks(), predictors, strict=True):
+            weights = self.errors(predictor, chunk.labels, chunk.known).weight
+            sums += self.fmap.accumulate(chunk.codes, regression.whole_residuals(self.logistic, weights))
+            seen += np.count_nonzero(chunk.known, axis=1)
+            if seen.min() >= rows:
+                break
+        return self.unscaled(sums) * (self.sample.known / np.maximum(seen, 1))[:, None]
+
     def curvature(self, coefficients: Floats, used: Sequence[Index], rows: int) -> list[Floats]:
         """Each model's Hessian over the features that it uses, estimated from about so many rows.
 
@@ -137,7 +151,7 @@ class Likelihood:
         ]
 
     def each_model(self, work: Callable[[int], object], models: Sequence[int]) -> None:
-        """On two threads, where the matrices are large enough to repay that and small enough to hold twice."""
+        """On two threads, where the matrices are large enough to repay that and small enough for memory."""
         workspace = self.sample.cohort.workspace
         most = 2 if len(models) > 1 and len(self.fmap) in _SHARED_TERMS else 1
         list(blocks.each(work, models, replace(workspace, threads=min(workspace.threads, most))))

@@ -190,7 +190,7 @@ class _Descent:
         self.sure = self.following = self._borne_out = False
 
     def follow(self, other: "_Descent") -> None:
-        """The two starts must differ by less than the prior would notice, or `a` would mean something else."""
+        """The two starts must differ by less than the prior would notice, or `a` would differ."""
         apart, spread = self._centre - other._centre, other._variance[:-1] / other.dispersion
         stiffness = dot(other._centre, other._centre / spread)
         if dot(apart, matvec(other.curvature, apart)) < stiffness / 4:

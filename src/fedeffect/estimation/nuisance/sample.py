@@ -89,7 +89,7 @@ class Sample:
     def known(self) -> NDArray[np.int64]:
         """How many rows have each model's label."""
         counts = self.each_chunk(lambda chunk: [np.count_nonzero(row) for row in chunk.known])
-        return np.sum([[0] * len(self.models), *counts], axis=0, dtype=np.int64)
+        return sum(map(np.array, counts), np.zeros(len(self.models), np.int64))
 
     @cached_property
     def shares(self) -> Floats:

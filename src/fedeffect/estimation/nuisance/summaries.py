@@ -19,7 +19,7 @@ from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, fit
 from fedeffect.estimation.nuisance.pairs import crossings, safe_factor
 from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
-from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample, each_fold
+from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import Columns, Room, pack, unpack
 from fedeffect.estimation.nuisance.thinning import Thinned
@@ -28,12 +28,12 @@ from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.random import Stream
-from fedeffect.exact.regression import LOSS_UNIT
 
 Arrays = dict[str, NDArray[Any]]
 
 _LEAST_ROWS = 8
-_CALIBRATION_ROWS = 16384
+_CALIBRATION_ROWS, _COUNTED_ROWS = 16384, 8192
+_WEIGHED_ROWS = 65536
 _LARGEST = 1e12
 
 
@@ -96,10 +96,10 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
     cohort = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
-    samples = [
-        Sample(cohort, tuple(parts), fit_rows(design.plan.problem), folds, fold) for fold in range(folds)
-    ]
-    samples = without_rare_levels(samples, design.plan.problem.covariates, limits.min_cell)
+    every = Sample(cohort, tuple(parts), fit_rows(design.plan.problem), folds)
+    samples = without_rare_levels(
+        [every.fold(fold) for fold in range(folds)], design.plan.problem.covariates, limits.min_cell
+    )
     allowed = view(samples, design.columns, terms, limits.min_cell)
     if not allowed.own[:2].all():  # too few patients, or too few in an arm
         return Draft(Message(arrays=arrays))
@@ -134,12 +134,23 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
 
 
 def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, list[Part]]:
-    """The models that have rows enough behind their sums, each with the sizes of those sums."""
-    every, folds, found = tuple(range(len(design.models))), design.plan.folds, {}
-    inside = np.zeros((folds, len(every)), np.int64)
-    for start in range(0, stop := min(cohort.rows, fit_rows(design.plan.problem)), 4 * BLOCK_ROWS):
-        rows = cohort.read(start, min(start + 4 * BLOCK_ROWS, stop))
+    """The models that have rows enough behind their sums, each with the sizes of those sums.
+
+    Rows are counted only until every model has enough.
+    """
+    folds, stop = design.plan.folds, min(cohort.rows, fit_rows(design.plan.problem))
+    inside, found = np.zeros((folds, len(design.models)), np.int64), {}
+    for start in range(0, stop, _COUNTED_ROWS):
+        rows = cohort.read(start, min(start + _COUNTED_ROWS, stop))
         inside += [np.count_nonzero(rows.known & (rows.lots % folds == k), axis=1) for k in range(folds)]
+        if len(found := _with_enough(design, inside, limits)) == len(design.models):
+            break
+    return found
+
+
+def _with_enough(design: Design, inside: NDArray[np.int64], limits: Limits) -> dict[int, list[Part]]:
+    """`inside` counts each model's labels in each fold."""
+    folds, found = design.plan.folds, {}
     known = inside.sum(axis=0) - inside
     values = known.sum(axis=0) // (folds - 1) * len(design.plan.problem.covariates)
     for m, (model, index) in enumerate(zip(design.models, design.pooled, strict=True)):
@@ -167,9 +178,11 @@ def _expand(
             likelihoods[fold], used, [design.prior] * len(sent), start, borrowed=False, steps=4, refreshes=3
         )
 
-    fits = each_fold(fit_fold, len(likelihoods), likelihoods[0].sample.cohort, design.width)
+    fits = list(map(fit_fold, range(len(likelihoods))))
     whole = replace(likelihoods[0].sample, folds=1)
-    needed = max(triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(whole))
+    needed = max(
+        triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(likelihoods[0].sample)
+    )
     rows = max(
         curvature_rows(used), int(1.2 * needed * limits.rows_per_entry / len(design.plan.problem.covariates))
     )
@@ -186,9 +199,7 @@ def _expand(
         curvature = triangle.square(arrays["factor"][ends[m] : ends[m + 1]], arrays["steps"][part])
         for row, result in zip(arrays["score"], fits, strict=True):
             score = result.score[at, index] - factor[:, 0] / factor[0, 0] * result.score[at, 0]
-            row[part] = score[place] * (place > 0) + matvec(
-                curvature, result.coefficients[at, design.pooled[m]]
-            )
+            row[part] = score[place] * (place > 0) + matvec(curvature, result.checked[at, design.pooled[m]])
         arrays["weight"][m] = min(factor[0, 0] * factor[0, 0], FIT_ROWS)
         arrays["dispersion"][m] = min(
             float(total([result.dispersion[at] for result in fits])) / len(fits), 1e6
@@ -200,26 +211,23 @@ def _gradient(design: Design, likelihoods: list[Likelihood], allowed: View, arra
     sent = list(likelihoods[0].sample.models)
 
     def fill(fold: int) -> Floats:
-        likelihood, row, loss = likelihoods[fold], arrays["score"][fold], np.zeros(len(sent), np.int64)
+        likelihood, row = likelihoods[fold], arrays["score"][fold]
         coefficients = design.spread(design.candidates[0, fold])[sent, : design.width]
-        coefficients = likelihood.calibrate([coefficients], _CALIBRATION_ROWS)
-        sums = np.zeros((2, *coefficients.shape), np.int64)
-        for _, features, errors in likelihood.stream(coefficients):
-            sums += [likelihood.sums(features, errors.residual), likelihood.sums(features, errors.weight)]
-            loss += errors.whole_loss()
-        arrays["loss"][fold, sent] = np.maximum(loss, 0) / LOSS_UNIT * ~likelihood.logistic
-        for m, score, weight in zip(sent, *likelihood.unscaled(sums), strict=True):
+        found = likelihood.evaluate(likelihood.calibrate([coefficients], _CALIBRATION_ROWS))
+        weights = likelihood.weight_sums(found.predictors, _WEIGHED_ROWS)
+        arrays["loss"][fold, sent] = np.maximum(found.loss, 0) * ~likelihood.logistic
+        for m, score, weight in zip(sent, found.score, weights, strict=True):
             stand_in = allowed.stand_in[design.pooled[m]]
             centred: Floats = score - weight * score[0] / max(weight[0], 1e-6)
             row[design.parts[m]] = centred[stand_in] * (stand_in > 0)
-        return likelihood.unscaled(sums[1])[:, 0]
+        return weights[:, 0]
 
-    weights = each_fold(fill, len(likelihoods), likelihoods[0].sample.cohort, design.width)
+    weights = list(map(fill, range(len(likelihoods))))
     arrays["weight"][sent] = total(weights, axis=0) / len(weights)
 
 
 def _rows_per_label(sample: Sample) -> list[tuple[int, float]]:
-    rows = min(sample.stop, sample.cohort.rows)
+    rows = min(sample.stop, sample.cohort.rows) * (1 - 1 / sample.folds)
     return [(m, rows / int(known)) for m, known in zip(sample.models, sample.known, strict=True)]
 
 
