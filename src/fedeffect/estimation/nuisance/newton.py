@@ -24,6 +24,7 @@ _SLOPE_VARIANCE = 0.09
 _PROBES = 16
 _CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
 _ROWS_PER_FEATURE = 12
+_ROWS_TO_SHARE = 8  # for each feature. With fewer, two folds' curvatures differ too much
 _SURE = 0.15  # a step of this chi-square for each coefficient is too short to need checking
 _STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less than subsampling does
 
@@ -132,7 +133,7 @@ def fit(
     for m, descent in enumerate(descents):
         descent.judge(first.loss[m], first.score[m, used[m]])
         if like:
-            descent.follow(like.descents[m])
+            descent.follow(like.descents[m], known[m] >= _ROWS_TO_SHARE * len(used[m]))
     best, score, predictors = start.copy(), first.score, first.predictors
     for step in range(steps):
         if step < refreshes:
@@ -189,14 +190,13 @@ class _Descent:
         self._joint, self._curved_at, self._factor = self.curvature, self._at, self.curvature
         self.sure = self.following = self._borne_out = False
 
-    def follow(self, other: "_Descent") -> None:
-        """The two starts must differ by less than the prior would notice, or `a` would differ."""
+    def follow(self, other: "_Descent", rows_enough: bool) -> None:
+        """Take its penalties, and with rows enough its curvature, unless their starts differ much."""
         apart, spread = self._centre - other._centre, other._variance[:-1] / other.dispersion
-        stiffness = dot(other._centre, other._centre / spread)
-        if dot(apart, matvec(other.curvature, apart)) < stiffness / 4:
-            self.curvature, self._joint, self._factor = other.curvature, other._joint, other._factor
-            self._variance, self.dispersion = other._variance, other.dispersion
-            self._curved_at, self.following = self._at, True
+        if dot(apart, matvec(other.curvature, apart)) < dot(other._centre, other._centre / spread) / 4:
+            self._variance, self.dispersion, self.following = other._variance, other.dispersion, True
+            if rows_enough:
+                self.curvature, self._joint, self._factor = other.curvature, other._joint, other._factor
 
     @property
     def wants_curvature(self) -> bool:
@@ -216,7 +216,8 @@ class _Descent:
             self._joint = np.block([[curvature, along[:, None]], [along, dot(along, self._centre)]])
             self.curvature = self._joint[:-1, :-1]  # so that one copy is held
         quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows)
-        tunings, known = 1 if len(self._joint) > 400 else 3, None if len(curvature) else self._factor
+        tunings = 0 if self.following else 1 if len(self._joint) > 400 else 3
+        known = None if len(curvature) else self._factor
         posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings, known)
         self._factor, self._variance, self.dispersion = (
             posterior.factor,
