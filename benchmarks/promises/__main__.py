@@ -69,7 +69,9 @@ def check(fleet: Path, folder: Path) -> None:
 @click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
 @click.option("--submitters", default=3)
 @click.option("--probe-every", default=0.4, help="Seconds between the probe's studies. Sites start on each.")
-@click.option("--repeats", is_flag=True, help="Pose near-repeats, and refresh sites' tables.")
+@click.option(
+    "--repeats", is_flag=True, help="Pose near-repeats; strike sites' helpers and refresh their tables."
+)
 @click.option("--cold", "rerun", is_flag=True, help="Run each strict study again, alone in a new network.")
 @click.option("--seed", default=0)
 def local(

@@ -62,6 +62,24 @@ async def freeze(strike: Strike[Node]) -> None:
     await pause(strike, helpers=True)
 
 
+async def kill_helper(strike: Strike[Node]) -> None:
+    """A site's child process dies, and so does any that replaces it."""
+    for _ in range(1 + int(strike.seconds)):
+        for node in strike.victims:
+            node.signal_children(signal.SIGKILL)
+        await asyncio.sleep(1)
+
+
+async def pause_helper(strike: Strike[Node]) -> None:
+    for node in strike.victims:
+        node.signal_children(signal.SIGSTOP)
+    try:
+        await asyncio.sleep(strike.seconds)
+    finally:
+        for node in strike.victims:
+            node.signal_children(signal.SIGCONT)
+
+
 async def refresh(strike: Strike[Node]) -> None:
     await asyncio.gather(*(asyncio.to_thread(node.refresh_table) for node in strike.victims))
     await asyncio.sleep(strike.seconds)
@@ -189,6 +207,8 @@ ON_HOSTS: dict[str, Fault] = ON_LOOPBACK | {
 TOO_MUCH = "old-disk-all"
 """Not tolerated, so it shows that the checker notices a real loss."""
 ONLY_AT_SITES: dict[str, Fault] = {
+    "kill-helper": kill_helper,
+    "pause-helper": pause_helper,
     "refresh": refresh,
     "damage": damage,
     "old-record": old_record,
@@ -206,5 +226,5 @@ _OF_ANY_SITE = (
     "table-away",
 )
 OF_SITES = (*_OF_ANY_SITE, "old-record", "empty-disk", "damage")
-OF_BUSY_SITES = (*_OF_ANY_SITE, "freeze", "refresh")
+OF_BUSY_SITES = (*_OF_ANY_SITE, "freeze", "kill-helper", "pause-helper", "refresh")
 """No empty or damaged disk: a site that has neither a study's table nor a sound copy of it must decline."""

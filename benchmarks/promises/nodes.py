@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -51,6 +52,12 @@ class Node:
             self.crashes += 1
             self.start()
         (os.killpg if helpers else os.kill)(self._process.pid, number)
+
+    def signal_children(self, number: int) -> None:
+        assert self._process is not None
+        with suppress(psutil.NoSuchProcess):
+            for child in psutil.Process(self._process.pid).children():
+                child.send_signal(number)
 
     def refresh_table(self) -> None:
         """A new version of a site's table, which differs only in a column that no study reads."""

@@ -33,6 +33,10 @@ def each_block(
         running: deque[Future[Result]] = deque()
         for span in spans:
             workspace.checkpoint()
+            if workspace.crowded():
+                yield from (running.popleft().result() for _ in range(len(running)))
+                yield work(*span)
+                continue
             running.append(pool.submit(work, *span))
             if len(running) > workspace.threads:
                 yield running.popleft().result()

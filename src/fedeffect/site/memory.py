@@ -3,8 +3,12 @@
 import ctypes
 import io
 import mmap
+import os
 
 MB = 1 << 20
+
+children: set[int] = set()
+"""The processes whose memory counts as this one's."""
 
 _LIBC = ctypes.CDLL(None)
 _IS_GLIBC = hasattr(_LIBC, "gnu_get_libc_version")
@@ -13,12 +17,16 @@ _TRIM_THRESHOLD, _MMAP_THRESHOLD, _ARENA_MAX = -1, -3, -8  # mallopt's names for
 
 def private_bytes() -> int:
     """Resident memory that the system cannot reclaim, so without mapped files. Known on Linux only."""
+    return sum(map(_private_pages, [os.getpid(), *children])) * mmap.PAGESIZE
+
+
+def _private_pages(process: int) -> int:
     try:
-        with io.FileIO("/proc/self/statm") as file:
+        with io.FileIO(f"/proc/{process}/statm") as file:
             _, resident, shared, *_ = map(int, file.read(256).split())
-    except FileNotFoundError:
+    except (FileNotFoundError, ProcessLookupError):
         return 0
-    return (resident - shared) * mmap.PAGESIZE
+    return resident - shared
 
 
 def keep_between_blocks() -> None:

@@ -251,6 +251,7 @@ class Node:
         """Notice a new table or policy, and delete what no study needs any more."""
         with self._responder.repairing():
             self._responder.forget(finished)
+            self._responder.cores.rest()
             if not self._worker.in_hand:
                 memory.give_back()
             self._catch_up.note_progress()

@@ -23,6 +23,7 @@ from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.gate import Answer, Refusal, denied_use
+from fedeffect.site.helper import Cores
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.memory import MB, give_back
 from fedeffect.site.outbox import Outbox
@@ -66,6 +67,7 @@ class Responder:
         self.approvals = Approvals(database)
         self._outbox, self._budget = Outbox(database), Budget(database)
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
+        self.cores = Cores(events)
 
     def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
@@ -110,6 +112,7 @@ class Responder:
         policy: Policy,
         wanted: Callable[[], bool],
         aside: Aside = nullcontext,
+        crowded: Callable[[], bool] = lambda: False,
     ) -> Answer | Refusal:
         """Raises only what is worth another try. No unexpected exception's text is released.
 
@@ -127,7 +130,7 @@ class Responder:
             snapshot = self._pins.snapshot(task)
             pin = token(task.study, snapshot.version)
             self._studied = snapshot.version if task.step == "profile" else self._studied
-            workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted)
+            workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
             return self._answer(task, pin, request, snapshot, policy, workspace, aside)
         except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):
             raise
@@ -180,6 +183,7 @@ class Responder:
 
     def free_memory(self) -> None:
         self._workspaces.free_memory()
+        self.cores.rest(0)
         give_back()
 
     def drop_old_tables(self) -> None:
@@ -221,5 +225,12 @@ class Responder:
         ):
             self._await_approval(task, question)
         with aside():
-            draft = estimation.answer(request, self._site, Permitted(snapshot, question), limits, workspace)
+            draft = self.cores.answer(
+                request,
+                self._site,
+                Permitted(snapshot, question),
+                limits,
+                workspace,
+                spare=task.late or task.need == "spare",
+            )
         return Answer(task, pin, request, limits, key, draft)

@@ -66,6 +66,7 @@ class Worker:
         finally:
             self.scheduler.update((), time.monotonic())
             await asyncio.to_thread(self._lanes.close)
+            self.responder.cores.rest(0)
 
     async def call(self, work: Callable[[], T]) -> T:
         """Run with the sole use of the responder."""
@@ -158,7 +159,7 @@ class Worker:
         try:
             with self.responder.repairing():
                 self.responder.make_room(policy, [each.task.study for each in list(self.in_hand)])
-                return self.responder.respond(task, request, policy, watch.wanted, aside)
+                return self.responder.respond(task, request, policy, watch.wanted, aside, watch.crowded)
         except MemoryError:
             if job.frugal:
                 reason = "The study needs more memory than the site allows."
@@ -227,6 +228,9 @@ class _Watch:
                 time.sleep(_PAUSE_S)
             self.job.paused = False
         return wanted
+
+    def crowded(self) -> bool:
+        return sum(not job.is_spare for job in self._in_hand()) > 1
 
     def _is_wanted(self) -> bool:
         """Short of memory, the lesser of two tasks gives way; only a task on its own is ever declined."""

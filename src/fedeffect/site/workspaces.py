@@ -50,7 +50,14 @@ class Workspaces:
         for unfinished in folder.glob("*/*/tmp*"):
             shutil.rmtree(unfinished)
 
-    def lend(self, study: str, version: str, resources: Resources, wanted: Callable[[], bool]) -> Workspace:
+    def lend(
+        self,
+        study: str,
+        version: str,
+        resources: Resources,
+        wanted: Callable[[], bool],
+        crowded: Callable[[], bool] = lambda: False,
+    ) -> Workspace:
         due_at = 0.0
 
         def checkpoint() -> None:
@@ -67,7 +74,7 @@ class Workspaces:
         folder.mkdir(parents=True, exist_ok=True)
         folder.touch()
         common = folder.with_name(_COMMON)
-        return Workspace(folder, threads(resources), checkpoint, common, self._memos[version])
+        return Workspace(folder, threads(resources), checkpoint, common, self._memos[version], crowded)
 
     def free_memory(self) -> None:
         for memo in self._memos.values():
