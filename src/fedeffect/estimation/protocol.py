@@ -54,7 +54,7 @@ class Workspace:
     """Like `folder`, but for every study of the snapshot, and perhaps lent to two at once."""
     memo: Memo = field(default_factory=Memo)
     """For every study of the snapshot too, but in memory."""
-    crowded: Callable[[], bool] = lambda: False
+    crowded: Callable[[], bool] = bool  # always False, and unlike a lambda it can cross to another process
     """Whether another task wants the cores just now. More than one thread would then only slow both."""
 
 
