@@ -48,6 +48,13 @@ def test_spread_bits(size):
     np.testing.assert_array_equal(spread(), np.r_[masks[1, 5 : 5 + size], masks[0, 13:]])
 
 
+@pytest.mark.parametrize("size", [*SIZES, 70_000])
+def test_pair_counts(size):
+    masks = np.random.default_rng(size).random((4, size)) < np.array([[0.1], [0.5], [1.0], [1.0]])
+    assert_twins(lambda: rows.pair_counts(rows.pack(masks)))
+    np.testing.assert_array_equal(rows.pair_counts(rows.pack(masks)), np.tril(1 * masks @ masks.T))
+
+
 def test_numbering():
     values = np.r_[np.random.default_rng(0).integers(0, 3000, 9000) / 10, np.nan, np.nan]
 

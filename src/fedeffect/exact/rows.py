@@ -83,6 +83,17 @@ def take_bits(masks: Words, chosen: Words) -> Words:
     return taken[:, : -(-count // 64)]
 
 
+def pair_counts(masks: Words) -> NDArray[np.int64]:
+    """For each two masks, the bits that are set in both. The upper triangle is left as zeros."""
+    counts = np.zeros((len(masks), len(masks)), np.int64)
+    if native.kernels:
+        native.kernels.pair_counts(native.dense(masks)[0].view(np.int64), counts)
+        return counts
+    for at, mask in enumerate(masks):
+        counts[at, : at + 1] = np.bitwise_count(masks[: at + 1] & mask).sum(axis=1)
+    return counts
+
+
 class Numbering:
     """Gives each distinct value a place, in order of first appearance, and counts its rows."""
 

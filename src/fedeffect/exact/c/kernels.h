@@ -98,6 +98,7 @@ typedef struct {
     void (*take_bits)(const uint64_t *bits, Size columns, Size words, const uint64_t *chosen, uint64_t *taken, Size room);
     Size (*number_values)(const uint64_t *values, Size count, uint64_t *known, Size knowns, Size room, int64_t *counts,
                           uint16_t *places, uint16_t *slots);
+    void (*pair_counts)(const uint64_t *bits, Size masks, Size words, int64_t *counts);
     void (*choose)(const double *pair, const uint8_t *second, Size count, double *chosen);
     Status (*rounded_sums)(const double *terms, Size rows, const int32_t (*factors)[2], Size pairs,
                            const uint8_t *members, Size groups, uint64_t *sums, uint64_t *large);

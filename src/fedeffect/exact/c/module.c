@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 11, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 12, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -215,6 +215,11 @@ FUNCTION(number_values, "qn q1 qv! qv! hn!") {
     return DONE;
 }
 
+FUNCTION(pair_counts, "qmw qmm!") {
+    kernels->pair_counts(ARRAY(0), SIZE('m'), SIZE('w'), ARRAY(1));
+    return DONE;
+}
+
 FUNCTION(choose, "d2n ?n dn!") {
     kernels->choose(ARRAY(0), ARRAY(1), SIZE('n'), ARRAY(2));
     return DONE;
@@ -369,7 +374,7 @@ static PyMethodDef methods[] = {
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
     METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
-    METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values),
+    METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values), METHOD(pair_counts),
     METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program), {NULL},
 };
 

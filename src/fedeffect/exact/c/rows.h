@@ -210,3 +210,46 @@ KERNEL Size number_values(const uint64_t *values, Size count, uint64_t *known, S
     return knowns;
 #undef SLOT
 }
+
+/* Adds two vectors of bits to `low`, and returns the carries. */
+INLINE Longs carry_save(Longs *low, Longs a, Longs b) {
+    const Longs odd = *low ^ a, carries = (*low & a) | (odd & b);
+    *low = odd ^ b;
+    return carries;
+}
+
+/* The set bits in each 16-bit lane. */
+INLINE Halves lane_bits(Longs bits) {
+    Halves v = (Halves)bits;
+    v -= v >> 1 & 0x5555;
+    v = (v & 0x3333) + (v >> 2 & 0x3333);
+    v = (v + (v >> 4)) & 0x0F0F;
+    return (v + (v >> 8)) & 0xFF;
+}
+
+/* Adds to the lower triangle of `counts`. Only one vector in eight is counted, after Harley and Seal. */
+KERNEL void pair_counts(const uint64_t *bits, Size masks, Size words, int64_t *counts) {
+    enum { RUN = 8 * DOUBLES, AT_ONCE = 512 }; /* words, so that a mask stays in cache and no lane overflows */
+    for (Size start = 0; start < words; start += AT_ONCE) {
+        const Size end = least(start + AT_ONCE, words);
+        for (Size i = 0; i < masks; i++)
+            for (Size j = 0; j <= i; j++) {
+                const uint64_t *a = bits + i * words, *b = bits + j * words;
+                Longs ones = {0}, twos = {0}, fours = {0};
+                Halves eights = {0};
+                Size w = start;
+                for (; w + RUN <= end; w += RUN) {
+                    Longs both[8], pairs[4];
+                    EACH(k, 8) both[k] = ((const Longs *)(a + w))[k] & ((const Longs *)(b + w))[k];
+                    EACH(k, 4) pairs[k] = carry_save(&ones, both[2 * k], both[2 * k + 1]);
+                    const Longs first = carry_save(&twos, pairs[0], pairs[1]);
+                    eights += lane_bits(carry_save(&fours, first, carry_save(&twos, pairs[2], pairs[3])));
+                }
+                const Halves lanes = 8 * eights + 4 * lane_bits(fours) + 2 * lane_bits(twos) + lane_bits(ones);
+                uint32_t count = 0;
+                for (int k = 0; k < WIDTH / 2; k++) count += lanes[k];
+                for (; w < end; w++) count += __builtin_popcountll(a[w] & b[w]);
+                counts[i * masks + j] += count;
+            }
+    }
+}
