@@ -24,9 +24,9 @@ from benchmarks.disclosure import FLAGS, STUDY, SUBGROUPS, hospital
 from benchmarks.speed import traffic
 from fedeffect import estimation, synth
 from fedeffect.client.progress import Steps
-from fedeffect.estimation.cohort.selection import take_census
+from fedeffect.estimation.cohort.membership import Membership
 from fedeffect.estimation.disclosure.protect import Protected
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.reading import read_summary
 from fedeffect.exact.message import Message
@@ -63,7 +63,7 @@ def _week_at(site: str) -> tuple[int, int, float]:
             question = parse_study(studies[arrival.study].document() | arrival.changes).question()
             if not columns_read(question) <= table.kinds.keys():
                 continue
-            if min(take_census(question, table, Workspace(Path())).patients) < Limits().min_cell:
+            if min(Membership(question, table).census().patients) < Limits().min_cell:
                 continue
             held += is_held(ledger, question, table)
             ledger.charge(repr(question), "ann", question, Protected(Message(), 1.0, 1.0), Policy())

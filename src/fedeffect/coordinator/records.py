@@ -40,6 +40,7 @@ class Membership(Record, frozen=True, kw_only=True):
     extract_date: str | None
     columns: msgspec.Raw
     profile: dict[str, msgspec.Raw] = {}
+    pairs: msgspec.Raw = msgspec.Raw(b"null")
     withdrawn: bool = False
     by_operator: bool = False
     rejoin: str | None = None

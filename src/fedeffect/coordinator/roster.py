@@ -4,17 +4,21 @@ from collections.abc import Callable
 from functools import cache, cached_property
 
 import msgspec
+from cachetools import LRUCache
 
 from fedeffect.coordinator import records
 from fedeffect.coordinator.records import Membership, Seat, Seats
-from fedeffect.estimation.cohort.bound import bounding_columns, most_rows
+from fedeffect.estimation.cohort.bound import bounding_columns, most_rows, needs_pairs
 from fedeffect.estimation.cohort.description import Description
+from fedeffect.estimation.cohort.pairs import Pairs
 from fedeffect.estimation.cohort.registered import Registered, Standing
 from fedeffect.estimation.cohort.standing import ColumnProfile
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question
 from fedeffect.study.table import fold
 from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
+
+_BOUNDS_KEPT = 128  # for each site
 
 
 class Columns:
@@ -82,6 +86,7 @@ class Roster:
         self._columns: Columns | None = None
         self._standing: dict[str, Standing] = {}
         self._registered: Registered | None = None
+        self._bounds: dict[str, LRUCache[tuple[str | None, str], int]] = {}
 
     def apply(self, key: str, value: bytes) -> None:
         """Take in a record. They may come in any order, and more than once."""
@@ -98,6 +103,7 @@ class Roster:
             (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
             self._columns = None
             self._standing[site], self._registered = _standing(member), None
+            self._bounds[site] = LRUCache(_BOUNDS_KEPT)
 
     def keeps_out(self, site: str, rejoin: str | None) -> bool:
         """Only a hospital's fresh choice ends its own withdrawal. An old disk repeats an old choice."""
@@ -112,15 +118,24 @@ class Roster:
 
     def seats(self, question: Question | None = None) -> Seats:
         """Each has the most rows that the question's cohort can have there, or else its whole table's."""
-        seats, columns = {}, bounding_columns(question) if question else set()
+        seats = {}
         for site, member in self.members().items():
-            rows = (
-                most_rows(question, self._standing[site].profiles(columns), member.rows)
-                if question
-                else member.rows
-            )
+            rows = self._bound(site, question) if question else member.rows
             seats[site] = Seat(rows, member.extract_date, table_rows=member.rows)
         return seats
+
+    def _bound(self, site: str, question: Question) -> int:
+        """Cohorts recur, and at a thousand sites one's bounds take a second."""
+        known, key = self._bounds[site], (question.cohort, question.treatment)
+        if key not in known:
+            member, profile = self.sites[site], self._standing[site].profiles(bounding_columns(question))
+            pairs = (
+                msgspec.json.decode(member.pairs, type=Pairs | None)
+                if needs_pairs(question, profile)
+                else None
+            )
+            known[key] = most_rows(question, profile, member.rows, pairs)
+        return known[key]
 
     @property
     def registered(self) -> Registered:

@@ -18,6 +18,7 @@ from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.records import Answer, Membership
 from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.estimation.cohort.pairs import Pairs
 from fedeffect.estimation.cohort.standing import ColumnProfile
 from fedeffect.estimation.protocol import BadSummary
 from fedeffect.ledger import Unavailable
@@ -44,12 +45,15 @@ class SiteDesk:
         columns = msgspec.Raw(msgspec.json.encode(registration.columns))
         try:
             profile = msgspec.convert(registration.profile, dict[str, ColumnProfile])
-        except msgspec.ValidationError as error:
+            if pairs := msgspec.convert(registration.pairs, Pairs | None):
+                pairs.counts()
+        except (msgspec.ValidationError, ValueError) as error:
             raise Denied(400, f"The standing profile of {site} is not well formed: {error}") from None
         member = Membership(
             rows=registration.rows,
             extract_date=registration.extract_date,
             columns=columns,
+            pairs=msgspec.Raw(msgspec.json.encode(pairs)),
             profile={
                 column.name: msgspec.Raw(msgspec.json.encode(profile.get(column.name)))
                 for column in registration.columns

@@ -31,7 +31,7 @@ from fedeffect.wire import api
 REASON_LENGTH = 600
 _LONGEST_COUNT = 1 << 40
 _LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 256, 65_536
-_PROFILE_BYTES_A_COLUMN = 1500  # a number takes about 1,200, and a flag 170
+_PROFILE_BYTES_A_COLUMN = 2000  # a number takes about 1,200, a flag 170, and the pairs up to 60,000 in all
 _REGISTRATION_BYTES = 480 << 10  # a coordinator stores it as one record, of at most 512 KiB
 _MISSHAPEN = "The summary did not have the fixed shape that the request sets, so the site kept it."
 _NUMBER = re.compile(r"\d+")
@@ -198,7 +198,11 @@ def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
     )
     rows = max(_coarse(registration.rows, policy.release), min(registration.rows, 1))
     profile = {name: each for name, each in registration.profile.items() if policy.columns.roles(name)}
-    return replace(registration, rows=rows, columns=columns, profile=profile)
+    paired = registration.pairs.indicators if registration.pairs else ()
+    pairs = (
+        registration.pairs if all("cohort" in policy.columns.roles(each.column) for each in paired) else None
+    )
+    return replace(registration, rows=rows, columns=columns, profile=profile, pairs=pairs)
 
 
 def _coarse(count: int, release: Release) -> int:
@@ -209,9 +213,9 @@ def _coarse(count: int, release: Release) -> int:
 def _padded_offer(offer: api.Registration) -> bytes:
     """More rows make more levels common enough to name, so levels get a fixed room, or go unnamed.
 
-    The standing profile has a fixed room too, which its shortest entries fill first.
+    The standing profile has a fixed room too, which its shortest entries fill first, and its pairs last.
     """
-    profile, offer = offer.profile, replace(offer, profile={})
+    profile, pairs, offer = offer.profile, offer.pairs, replace(offer, profile={}, pairs=None)
     bare = replace(offer, columns=tuple(replace(c, levels=(), complete=False) for c in offer.columns))
     room = min(_LEVEL_BYTES_A_COLUMN * len(offer.columns), _LEVEL_BYTES)
     fits = len(msgspec.json.encode(offer)) <= len(msgspec.json.encode(bare)) + room
@@ -222,7 +226,9 @@ def _padded_offer(offer: api.Registration) -> bytes:
     sizes = sorted((len(msgspec.json.encode({name: each})), name) for name, each in profile.items())
     ends = np.cumsum([size for size, _ in sizes])
     kept = {name: profile[name] for _, name in sizes[: np.count_nonzero(ends <= profile_room)]}
-    return _padded(replace(offer if fits else bare, profile=kept), longest, room + profile_room)
+    if len(msgspec.json.encode([kept, pairs])) > profile_room:
+        pairs = None
+    return _padded(replace(offer if fits else bare, profile=kept, pairs=pairs), longest, room + profile_room)
 
 
 def _padded(message: api.Wire, longest: api.Wire, room: int = 0) -> bytes:

@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 
 from fedeffect import estimation
 from fedeffect.checked import Damaged
+from fedeffect.estimation.cohort.pairs import count_pairs
 from fedeffect.estimation.cohort.standing import standing_profile
 from fedeffect.estimation.protocol import NotEstimable, Workspace
 from fedeffect.estimation.request import header_of
@@ -60,7 +61,7 @@ class Responder:
         self._site, self._events = site, events
         self._home = home
         self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
-        self._offers: dict[tuple[str, int, tuple[str, ...]], api.Registration] = {}
+        self._offers: dict[tuple[str, int, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._studied: str | None = None  # the version on which a study last began
         self._pins = Pins(database, self._snapshots)
@@ -75,24 +76,30 @@ class Responder:
         allowed = tuple(
             name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
         )
-        key = (table.version, min_cell, allowed)
+        selecting = tuple(name for name in allowed if "cohort" in policy.columns.roles(name))
+        key = (table.version, min_cell, allowed, selecting)
         if key not in self._offers:
             offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
             columns = tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())
             lent = self._workspaces.lend(_REGISTRATION, table.version, policy.resources, lambda: True)
             workspace = Workspace(lent.folder, lent.threads, common=lent.common)
-            try:
+
+            def profiled(workspace: Workspace) -> api.Registration:
                 profile = standing_profile(table, allowed, min_cell, workspace)
+                pairs = count_pairs(table, {name: profile[name] for name in selecting}, min_cell, workspace)
+                return api.Registration(rows=table.rows, columns=columns, profile=profile, pairs=pairs)
+
+            try:
+                self._offers = {key: profiled(workspace)}
             except OSError:  # the common files only save time, and a full disk must not keep a site out
-                profile = standing_profile(table, allowed, min_cell, Workspace(workspace.folder))
-            self._offers = {key: api.Registration(rows=table.rows, columns=columns, profile=profile)}
+                self._offers = {key: profiled(Workspace(workspace.folder))}
             give_back()  # a new table has been read
         return replace(self._offers[key], extract_date=table.extract_date.isoformat())
 
     @property
     def table_is_new(self) -> bool:
         """Whether a study began on rows that have not been profiled. Safe to ask without the turn."""
-        return self._studied not in (None, *(version for version, _, _ in self._offers))
+        return self._studied not in (None, *(version for version, *_ in self._offers))
 
     @property
     def table_hangs(self) -> bool:

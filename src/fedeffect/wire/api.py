@@ -80,11 +80,13 @@ class Registration(Wire, frozen=True):
 
     A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before.
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
+    `pairs` is its counts of rows that meet two conditions.
     """
 
     rows: Count
     columns: Annotated[tuple[Column, ...], Meta(max_length=MAX_COLUMNS)]
     profile: dict[Name, Any] = {}
+    pairs: Any = None
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
 

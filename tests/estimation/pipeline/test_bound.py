@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fedeffect.estimation.cohort.bound import most_rows
+from fedeffect.estimation.cohort.pairs import Pairs, count_pairs
 from fedeffect.estimation.cohort.selection import select
 from fedeffect.estimation.cohort.standing import ColumnProfile, standing_profile
 from fedeffect.estimation.protocol import Workspace
@@ -18,6 +19,8 @@ from tests.estimation.pipeline.wards import study
 def hospital(rows, seed=0):
     random = np.random.default_rng(seed)
 
+    age = random.normal(65, 12, rows).round()
+
     def with_blanks(values):
         return np.where(random.random(rows) < 0.1, "" if values.dtype == object else np.nan, values)
 
@@ -26,11 +29,11 @@ def hospital(rows, seed=0):
             "patient_id": random.integers(0, 2 * rows, rows),
             "treated": with_blanks(random.integers(0, 2, rows)),
             "days": random.random(rows),
-            "age": random.normal(65, 12, rows).round(),
+            "age": age,
             "lab": with_blanks(random.lognormal(0, 0.5, rows).round(2)),
             "large": random.integers(0, 10**10, rows),
             "admitted": np.datetime64("2020-01-01T00:00") + random.integers(0, 2_000_000, rows),
-            "stage": random.binomial(4, 0.3, rows),
+            "stage": random.binomial(4, np.clip(age / 100 - 0.35, 0, 1)),
             "flag": (random.random(rows) < 0.02) + 2 * (np.arange(rows) < seed % 2),
             "sparse": np.where(np.arange(rows) < 15, random.normal(0, 1, rows), np.nan),
             "payer": with_blanks(
@@ -42,14 +45,15 @@ def hospital(rows, seed=0):
 
 
 def registered(table):
-    sent = msgspec.json.encode(standing_profile(table, table.kinds, 11, Workspace(Path())))
-    return msgspec.json.decode(sent, type=dict[str, ColumnProfile])
+    profile = standing_profile(table, table.kinds, 11, Workspace(Path()))
+    sent = msgspec.json.encode([profile, count_pairs(table, profile, 11, Workspace(Path()))])
+    return msgspec.json.decode(sent, type=tuple[dict[str, ColumnProfile], Pairs])
 
 
 def bound_and_truth(table, profile, cohort):
     question = study(covariates=[], cohort=cohort).question()
     truth = np.count_nonzero(select(question, table, 0, table.rows).kept)
-    return most_rows(question, profile, table.rows), truth
+    return most_rows(question, profile[0], table.rows, profile[1]), truth
 
 
 def any_condition(table, random, depth):
@@ -83,8 +87,8 @@ def any_condition(table, random, depth):
 def test_the_bound_is_never_below_the_cohort(rows):
     table, random, tried = hospital(rows, rows), np.random.default_rng(rows), 0
     profile = registered(table)
-    for _ in range(400):
-        cohort = any_condition(table, random, 3)
+    for trial in range(600):
+        cohort = " AND ".join(any_condition(table, random, 0 if trial % 2 else 2) for _ in range(2))
         try:
             bound, truth = bound_and_truth(table, profile, cohort)
         except ColumnMismatch:
@@ -118,6 +122,23 @@ def test_a_condition_on_one_column_is_bounded_closely(cohort, slack):
     assert 0 <= bound - truth <= slack
 
 
+@pytest.mark.parametrize(
+    "cohort",
+    [
+        "age >= 80 AND payer = 'b'",
+        "age < 50 AND lab >= 2",
+        "flag = 1 AND stage >= 2",
+        "age >= 60 AND payer <> 'b' AND flag = 0",
+        "(flag = 1 AND age >= 70) AND lab > 0",
+    ],
+)
+def test_two_conditions_together_are_bounded_closely(cohort):
+    table = hospital(100_000)
+    table.columns["treated"][:] = 1
+    bound, truth = bound_and_truth(table, registered(table), cohort)
+    assert truth <= bound < 1.25 * truth
+
+
 def test_a_column_with_no_profile_bounds_nothing():
     table = hospital(1000)
-    assert bound_and_truth(table, {}, "age > 90")[0] == 1000
+    assert bound_and_truth(table, ({}, None), "age > 90")[0] == 1000

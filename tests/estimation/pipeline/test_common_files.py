@@ -6,6 +6,7 @@ import pytest
 from fedeffect import estimation
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort import columns, common, distinct, masks, membership, packing
+from fedeffect.estimation.cohort.pairs import count_pairs
 from fedeffect.estimation.cohort.selection import first_rows, select
 from fedeffect.estimation.cohort.standing import standing_profile
 from fedeffect.estimation.protocol import Limits, Workspace
@@ -81,7 +82,9 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
 def test_the_standing_profile_is_the_same_from_the_common_files(tmp_path, monkeypatch):
     table = hospital(0)
     afresh = standing_profile(table, table.kinds, 11, Workspace(tmp_path))
+    pairs = count_pairs(table, afresh, 11, Workspace(tmp_path))
     monkeypatch.setattr(common, "LEAST_ROWS", 0)
+    assert count_pairs(table, afresh, 11, Workspace(tmp_path, 2, common=tmp_path)) == pairs
     assert standing_profile(table, table.kinds, 11, Workspace(tmp_path, 2, common=tmp_path)) == afresh
     assert any(tmp_path.glob("places-*"))
 

@@ -1,24 +1,31 @@
 """The most rows that a site's cohort can have, from its standing profile alone.
 
-A condition on one column is tried on every kind of value that the tally counts apart. The profile does not
-say how columns vary together, so conditions on several are joined by bounds that hold for any dependence.
+A condition on one column is tried on every kind of value that the tally counts apart. Conditions on several
+are joined by the bounds that hold for any dependence, and an AND is then tightened by the counts of pairs.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from itertools import combinations, product
 from typing import NamedTuple
 
 import numpy as np
 
 from fedeffect.estimation.cohort.description import Kind
+from fedeffect.estimation.cohort.pairs import Counts, Indicator, Pairs
 from fedeffect.estimation.cohort.standing import ColumnProfile, StandingProfile, Tally
+from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import All, Condition, Mask, Not, Truth
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
-from fedeffect.study.table import Labels, to_precision
+from fedeffect.study.table import Labels, Values, to_precision
 
 _ANY = 2**62
+_MOST_PAIRED = 6
+
+_Cover = list[tuple[int | None, int]]
+"""Signed indicators, whose sum is 1 where a condition holds and never negative. None is the whole table."""
 
 
 class _Most(NamedTuple):
@@ -34,11 +41,23 @@ class _Most(NamedTuple):
         return cls(*map(most, (truth.holds, (~truth).holds, ~truth.holds, ~(~truth).holds)))
 
 
-def most_rows(question: Question, profile: StandingProfile, table_rows: int) -> int:
+def most_rows(
+    question: Question, profile: StandingProfile, table_rows: int, pairs: Pairs | None = None
+) -> int:
     """Never fewer than the rows that the study would keep. `table_rows` may have been rounded down."""
     whole = min((_up(each.tally, each.tally.rows) for each in profile.values()), default=table_rows)
-    eligible = _most(parse_condition(question.cohort), profile).holds if question.cohort else whole
+    counts = pairs.counts() if pairs else None
+    eligible = _most(parse_condition(question.cohort), profile, counts).holds if question.cohort else whole
     return max(0, min(whole, eligible, sum(_most(parse_condition(question.treatment), profile)[:2])))
+
+
+def needs_pairs(question: Question, profile: StandingProfile) -> bool:
+    """Not where the tallies alone give the cohort's size as closely as a pair's count would."""
+    if not question.cohort or not profile:
+        return False
+    most = _most(parse_condition(question.cohort), profile)
+    rows = max(each.tally.rows * each.tally.step for each in profile.values())
+    return len(parse_condition(question.cohort).columns()) > 1 and most.holds > 1.06 * (rows - most.not_holds)
 
 
 def least_share(question: Question, profile: StandingProfile) -> float:
@@ -59,18 +78,65 @@ def bounding_columns(question: Question) -> set[str]:
     }
 
 
-def _most(condition: Condition, profile: StandingProfile) -> _Most:
+def _most(condition: Condition, profile: StandingProfile, counts: Counts | None = None) -> _Most:
     if len(columns := condition.columns()) == 1:
         return _of_column(condition, columns[0], profile.get(columns[0]))
     if isinstance(condition, Not):
-        inner = _most(condition.operand, profile)
+        inner = _most(condition.operand, profile, counts)
         return _Most(inner.fails, inner.holds, inner.not_fails, inner.not_holds)
     alike: dict[tuple[str, ...] | int, list[Condition]] = defaultdict(list)
     for place, operand in enumerate(_conjuncts(condition)):
         alike[operand.columns() if len(operand.columns()) == 1 else place].append(operand)
-    parts = [_most(All(tuple(group)) if len(group) > 1 else group[0], profile) for group in alike.values()]
-    holds, fails, not_holds, not_fails = zip(*parts, strict=True)
-    return _Most(min(holds), min(sum(fails), _ANY), min(sum(not_holds), _ANY), min(not_fails))
+    parts = [All(tuple(group)) if len(group) > 1 else group[0] for group in alike.values()]
+    holds, fails, not_holds, not_fails = zip(*(_most(part, profile, counts) for part in parts), strict=True)
+    narrowest = [part for _, part in sorted(zip(holds, parts, strict=True), key=lambda pair: pair[0])]
+    joint = _jointly(narrowest[:_MOST_PAIRED], profile, counts) if counts else _ANY
+    return _Most(min(*holds, joint), min(sum(fails), _ANY), min(sum(not_holds), _ANY), min(not_fails))
+
+
+def _jointly(parts: Sequence[Condition], profile: StandingProfile, counts: Counts) -> int:
+    """The most rows for which any two of the parts hold. Their covers multiply, term by term."""
+    covers = [list(_covers(part, profile, counts.pairs.indicators)) for part in parts]
+    sums = (
+        sum(a * b * counts.rows(i, j)[a * b > 0] for i, a in first for j, b in second)
+        for one, other in combinations(covers, 2)
+        for first, second in product(one, other)
+    )
+    return int(min([_ANY, *sums]))
+
+
+def _covers(
+    condition: Condition, profile: StandingProfile, indicators: Sequence[Indicator]
+) -> Iterator[_Cover]:
+    """The least indicators that hold all of its rows; and the table, less the largest that hold none."""
+    column, *others = condition.columns()
+    if others or column not in profile:
+        return
+    values: Values
+    try:
+        if profile[column].description.kind == Kind.TEXT:
+            values, by_name = _kinds_of_text(condition, profile[column].tally)
+        else:
+            values, by_name = _kinds_of_number(condition, profile[column].tally), True
+        holds = condition.evaluate({column: values}).holds
+        families = defaultdict(list)  # of nested indicators. Those of different families share no row
+        for place, each in enumerate(indicators):
+            if each.column == column and by_name:
+                families[each.test, each.test == "=" and each.value].append(
+                    (place, np.asarray(each.among(values)))
+                )
+    except ValueError:
+        return
+    inside: _Cover = []
+    outside: _Cover = [(None, 1)]
+    uncovered = holds.copy()
+    for family in families.values():
+        family.sort(key=lambda member: int(member[1].sum()))
+        if (wanted := holds & family[-1][1]).any():
+            inside += [(place, 1) for place, marks in family if marks[wanted].all()][:1]
+            uncovered &= ~wanted
+        outside += [(place, -1) for place, marks in family if not (marks & holds).any()][-1:]
+    yield from ([inside] if by_name and not uncovered.any() else []) + [outside]
 
 
 def _conjuncts(condition: Condition) -> Iterator[Condition]:
@@ -97,20 +163,42 @@ def _up(tally: Tally, steps: int) -> int:
     return (steps + 1) * tally.step - 1
 
 
-def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
-    """The cuts part the line into cells: below the first, at it, between it and the next, and so on."""
+def _kinds_of_number(condition: Condition, tally: Tally) -> Floats:
+    """A value in every stretch over which neither the condition nor the tally changes, and then a blank."""
     tests, temporal = list(condition.tests()), TEMPORAL.get(tally.temporal or "")
     if any(test.operator == "flag" for test in tests):  # any other value makes the site refuse
-        values = np.array([0.0, 1.0])
-    else:
-        written = [constant for test in tests for constant in test.constants]
-        constants = (
-            [temporal.parse(str(c)) for c in written] if temporal else to_precision([*map(float, written)])
-        )
-        points = np.unique([0.0, *tally.cuts, *map(float, constants)])
-        values = np.r_[np.nextafter(points, -np.inf), points, np.nextafter(points, np.inf)]
-    cells = np.searchsorted(tally.cuts, values, "left") + np.searchsorted(tally.cuts, values, "right")
-    truth = condition.evaluate({column: np.append(values, np.nan).view(temporal or np.ndarray)})
+        return np.array([0.0, 1.0, np.nan])
+    written = [constant for test in tests for constant in test.constants]
+    constants = (
+        [temporal.parse(str(c)) for c in written] if temporal else to_precision([*map(float, written)])
+    )
+    points = np.unique([0.0, *tally.cuts, *map(float, constants)])
+    values = np.r_[np.nextafter(points, -np.inf), points, np.nextafter(points, np.inf), np.nan]
+    return values.view(temporal or np.ndarray)
+
+
+def _kinds_of_text(condition: Condition, tally: Tally) -> tuple[Labels, bool]:
+    """Each level that is named or listed, and then a blank; and whether the condition only compares names.
+
+    If so, a level longer than any other comes before the blank, and stands for all the rest.
+    """
+    tests = list(condition.tests())
+    listed = {constant for test in tests for constant in test.constants if isinstance(constant, str)}
+    levels = sorted({*tally.levels, *listed})
+    by_name = all(
+        test.operator in ("=", "in", "blank") and listed.issuperset(test.constants) for test in tests
+    )
+    stranger = [max(levels, key=len, default="") + "?"] * by_name
+    return Labels(np.r_[: len(levels) + by_name, -1].astype(np.int32), (*levels, *stranger)), by_name
+
+
+def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
+    """The cuts part the line into cells: below the first, at it, between it and the next, and so on."""
+    values = _kinds_of_number(condition, tally)
+    cells = np.searchsorted(tally.cuts, values[:-1], "left") + np.searchsorted(
+        tally.cuts, values[:-1], "right"
+    )
+    truth = condition.evaluate({column: values})
     least_before = np.array([0, *tally.running]) * tally.step
     filled = _up(tally, tally.rows) - tally.blank * tally.step
     most_through = np.array([*(_up(tally, steps) for steps in tally.running), filled])
@@ -127,16 +215,8 @@ def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
 
 
 def _of_text(condition: Condition, column: str, tally: Tally) -> _Most:
-    tests = list(condition.tests())
-    listed = {constant for test in tests for constant in test.constants if isinstance(constant, str)}
-    levels = sorted({*tally.levels, *listed})
-    by_name = all(
-        test.operator in ("=", "in", "blank") and listed.issuperset(test.constants) for test in tests
-    )
-    # Where only names are compared, a level longer than any other stands for all that are not named.
-    stranger = [max(levels, key=len, default="") + "?"] * by_name
-    labels = Labels(np.r_[: len(levels) + by_name, -1].astype(np.int32), (*levels, *stranger))
-    truth = condition.evaluate({column: labels})
+    labels, by_name = _kinds_of_text(condition, tally)
+    levels, truth = labels.levels[: len(labels.levels) - by_name], condition.evaluate({column: labels})
 
     def most(marked: Mask) -> int:
         inside = dict(zip(levels, marked.tolist(), strict=False))

@@ -83,12 +83,17 @@ def standing_profile(
     table: Table, columns: Collection[str], min_cell: int, workspace: Workspace
 ) -> dict[str, ColumnProfile]:
     """Counting a column also leaves its bits or places among the common files, where studies find them."""
-    is_narrow = sum(table.flag(column, 0, 0) is None for column in columns) <= _MOST_KEPT
-    sample = Sample.of_table(WithCommon(table, Common.of(table, workspace) if is_narrow else None))
+    sample = Sample.of_table(
+        WithCommon(table, Common.of(table, workspace) if is_worth_keeping(table, columns) else None)
+    )
     profiles = blocks.each(
         lambda column: _column_profile(sample, column, min_cell), sorted(columns), workspace
     )
     return dict(zip(sorted(columns), profiles, strict=True))
+
+
+def is_worth_keeping(table: Table, columns: Iterable[str]) -> bool:
+    return sum(table.flag(column, 0, 0) is None for column in columns) <= _MOST_KEPT
 
 
 def _column_profile(sample: Sample, column: str, min_cell: int) -> ColumnProfile:
