@@ -165,11 +165,11 @@ def _pulls(
     leading = own - level[:, None] * portion
     slopes = solve(spread.exact_covariance + _RIDGE * np.eye(size), exact.T)
     agreed = exact + matmul(spread.covariance - spread.exact_covariance, slopes).T
-    bound, pulls = math.sqrt((size - count) * scales.influence.max()) / rows, np.empty_like(exact)
+    bound, pulls = math.sqrt((size - count) * scales.influence.max()) / rows, np.zeros_like(exact)
     pulls[0], each = _whitened(
         noise, SCORES, spread.root, agreed[0], leading[0], bound, sampling / (rows * rows)
     )
-    for term in range(1, len(exact)):
+    for term in np.flatnonzero(level[1:]) + 1:
         pulls[term], _ = _whitened(
             noise, BIAS, spread.root, agreed[term], leading[term], BIAS_REACH * bound, 0.0
         )

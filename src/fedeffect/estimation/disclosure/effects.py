@@ -26,7 +26,7 @@ BIAS, GLANCE = Share(0.005, reads_outcome=True), Share(0.01, reads_outcome=True)
 SUBGROUP_ROWS = Share(0.02)
 
 BIAS_REACH = 0.007
-"""A bias term is a product of two fitted errors, which one patient moves by about this share of an event."""
+"""The allowance for proxies is a product of fitted errors, which a patient moves by this much of an event."""
 _BARRED_REACH = 0.5
 _DOUBT = 0.7  # how far off, as a fraction, a variance may be that is worked out from the means
 _GAP = 0.2  # and how far from the one that the models expect
@@ -114,7 +114,8 @@ def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales,
         relations |= kind
     if relations:
         _other_squares(noise, site, others, relations, sent)
-    _add_bias(noise, sums, sent, barred=bool(exact.arrays["barred"].any()))
+    if (barred := bool(exact.arrays["barred"].any())) or request.question.proxies:
+        _add_bias(noise, sums, sent, barred=barred)
     sent |= {name: site.headline for name in same if name in sums and sums[name][at.ROWS]}
     return np.array([sent.get(name, np.zeros_like(site.headline)) for name in sums])
 
@@ -297,7 +298,7 @@ def _fill_squares(row: Floats, best: Noisy, scales: Scales, size: Floats | float
 
 
 def _add_bias(noise: Noise, sums: dict[str, Floats], sent: dict[str, Floats], *, barred: bool) -> None:
-    """Where patients lack an arm, the last term also holds a bound for each of them."""
+    """The term is an allowance for weak proxies, and a bound for each patient who lacks an arm."""
     exact, rows = np.array([sums[name] for name in sent]), np.array([*sent.values()])
     bias = exact[:, at.BIAS] * (rows[:, at.WEIGHT] / np.maximum(exact[:, at.WEIGHT], 1e-300))[:, None]
     reach = np.full(bias.shape, BIAS_REACH) * np.sqrt(total(rows[:, at.ONE_EVENT]) / 2)[:, None]

@@ -53,9 +53,10 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)
     sent["sensitivity"] = _sensitivity(site, headline, worth)
     reach = _BIAS_REACH * math.sqrt(site.influence.max()) / site.total
-    sent["bias"] = noise.add(BIAS, arrays["bias"], reach).values
+    if arrays["bias"].size:
+        sent["bias"] = noise.add(BIAS, arrays["bias"], reach).values.clip(-1e6, 1e6)
     groups = np.split(arrays["knockouts"], [len(request.gaps)])
-    sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups])
+    sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups]).clip(-1e6, 1e6)
     if "proxies" in arrays:
         sent["proxies"] = noise.scale(PROXIES, arrays["proxies"], 2 / site.total)
     if "fourier" in arrays:

@@ -44,12 +44,13 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> Floats:
     """As the learned terms imply it, and as the fixed ones do, in the outcome's standardised units.
 
     Fixed terms are shrunk rather than missed. Faint ones only hint at a shape that the search cannot follow.
+    Where nothing predicts the treatment, as in a trial, there are no figures, and so none that need noise.
     """
     design, rows = predictor.design, cohort.read(0, _SAMPLE_ROWS)
     means = predictor.predict(rows).means
     index, (control, treated) = selection(means), means[predictor.models[1].name]
     if not (confounded := _confounded(design, index)):
-        return np.zeros(2)
+        return np.zeros(0)
     prognosis, slope = (control + treated) / 2, np.ones(len(index))
     if predictor.models[1].link == "logistic":
         prognosis, slope = _log_odds(prognosis), prognosis * (1 - prognosis)
