@@ -164,7 +164,7 @@ def _pair(rows: int, risk: float, seed: int) -> tuple[float, float]:
         apart = sum(
             sign * (part.estimate - estimate.effect.estimate) for part, sign in parts if part.estimate
         )
-        readings.append(rows * (0.44 * estimate.arms.treated.outcome.estimate + 0.02 * apart))
+        readings.append(rows * (0.5 * estimate.arms.treated.outcome.estimate + 0.02 * apart))
     return seed % 2, readings[0] - readings[1]
 
 

@@ -18,7 +18,7 @@ from fedeffect.estimation.score import summary as at
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
-HEADLINE, PROGNOSIS = Share(0.44, reads_outcome=True), Share(0.03, reads_outcome=True)
+HEADLINE, PROGNOSIS = Share(0.5, reads_outcome=True), Share(0.03, reads_outcome=True)
 SUBGROUPS, TIMES = Share(0.22, reads_outcome=True), Share(0.1, reads_outcome=True)
 POPULATIONS, CONTROLS = Share(0.04, reads_outcome=True), Share(0.1)
 SQUARES, OTHER_SQUARES = Share(0.045, reads_outcome=True), Share(0.015, reads_outcome=True)
