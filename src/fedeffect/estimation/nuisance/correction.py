@@ -26,7 +26,7 @@ _MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
 def correct(request: Message, cohort: Cohort) -> Predictor:
     design = Design.of(request)
     predictor = _corrected(design, cohort)
-    if own := local.own_terms(design, cohort, predictor.guiding):
+    if own := local.own_terms(predictor, cohort):
         return _corrected(replace(design, own=own), cohort)
     return predictor
 

@@ -124,8 +124,13 @@ def pooled_width(problem: Problem, folds: int, sizes: Mapping[str, int]) -> int:
 
 
 def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]:
-    """Those that can send a vector so wide, largest first; or else all, as their limits may be looser."""
-    ranked = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit")
+    """Those that can send a vector so wide, largest first; or else all, as their limits may be looser.
+
+    The sites that limit the Score round are left out, if enough others have rows to fill a fit.
+    """
+    ranked, least = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit"), _least_spared(sizes, FIT_ROWS)
+    if sum(FIT_ROWS / 2 <= rows < least for rows in sizes.values()) >= 2 * _LEAST_POOLED:
+        ranked = [site for site in ranked if sizes[site] < least]
     return [site for site in ranked if _vector_room(plan.folds, sizes[site]) >= width] or ranked
 
 
@@ -144,11 +149,13 @@ def _vector_room(folds: int, rows: int) -> int:
 def ranked_sites(problem: Problem, sizes: Mapping[str, int], enough: int, task: str) -> list[str]:
     """Largest first, up to `enough` rows. Beyond that, a hash spreads different studies' work over the sites
     and spares those with the most rows to score."""
+    least = _least_spared(sizes, enough)
     return sorted(
         sizes,
-        key=lambda site: (
-            -min(sizes[site], enough),
-            sizes[site] > 5 * enough,
-            hash64(task, problem.seed, site),
-        ),
+        key=lambda site: (-min(sizes[site], enough), sizes[site] >= least, hash64(task, problem.seed, site)),
     )
+
+
+def _least_spared(sizes: Mapping[str, int], enough: int) -> int:
+    """A study's last round waits for its largest sites, and a queue of studies forms at them."""
+    return max(2 * enough, max(sizes.values(), default=0) // 4)

@@ -1,9 +1,9 @@
 """Terms for one site alone, such as its own protocols, which no shared map can hold.
 
 The site's fitted predictors stand in for the whole map, as two more covariates, so this search starts
-where the fit ended and costs less than the Map round's. It goes past its first stage only if that removes
-bias: what moves the treatment alone is no confounder, and to model it would only add variance. The terms
-never leave the site.
+where the fit ended and costs less than the Map round's. It begins only if a glance finds something, and
+goes past its first stage only if that removes bias: what moves the treatment alone is no confounder,
+and to model it would only add variance. The terms never leave the site.
 """
 
 from collections.abc import Callable
@@ -12,11 +12,12 @@ from functools import partial
 import numpy as np
 
 from fedeffect.estimation.nuisance.basis import ladder_terms
-from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT, Cohort, Covariate, Recoded, Rows
 from fedeffect.estimation.nuisance.plan import fit_rows, search_rows
+from fedeffect.estimation.nuisance.predictor import Predictor
 from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, Sample
 from fedeffect.estimation.nuisance.search.choose import renew
+from fedeffect.estimation.nuisance.search.glance import glance
 from fedeffect.estimation.nuisance.search.grow import additive, by_relevance, stages
 from fedeffect.estimation.nuisance.search.offers import Scope
 from fedeffect.estimation.nuisance.search.state import State
@@ -29,6 +30,7 @@ from fedeffect.exact.rows import Shorts
 LEAST_ROWS = 20_000
 
 _TRIAL_ROWS = 131_072
+_LEAST_SEEN = 8.5  # see journal/fast-fits.md: sites with terms to find showed over 10
 _LEAST_REMOVED = 70.0  # sites with nothing of their own seldom show 50
 _RUNGS, _MOST_RUNGS = 3, 150
 _ROOM = Room(200, 0, 0)
@@ -41,10 +43,13 @@ def _extended(predictors: Callable[[Rows], Floats], centres: Floats, rows: Rows)
     return np.vstack([rows.codes, codes.astype(np.int16)])
 
 
-def own_terms(design: Design, cohort: Cohort, predictors: Callable[[Rows], Floats]) -> tuple[Term, ...]:
+def own_terms(predictor: Predictor, cohort: Cohort) -> tuple[Term, ...]:
     """None at a small site, nor at the only site, for which the map was made."""
+    design, predictors = predictor.design, predictor.guiding
     plan, problem = design.plan, design.plan.problem
     if cohort.rows < LEAST_ROWS or not plan.learned or plan.rows <= min(cohort.rows, fit_rows(problem)):
+        return ()
+    if glance(predictor, cohort, min(cohort.rows, _TRIAL_ROWS)) < _LEAST_SEEN:
         return ()
     guides = problem.guides
     leading = predictors(cohort.read(0, BLOCK_ROWS))
