@@ -106,7 +106,7 @@ def predictions(shared, site):
 
 
 def allowance(request, site):
-    return max(nuisance.remaining_bias(site, nuisance.correct(request, site)), key=abs, default=0.0)
+    return max(nuisance.remaining_bias(site, nuisance.correct(request, site))[:2], key=abs)
 
 
 def outcome_error(shared, site):

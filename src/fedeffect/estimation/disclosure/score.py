@@ -13,6 +13,7 @@ from fedeffect.estimation.disclosure.fourier import fourier
 from fedeffect.estimation.disclosure.knockouts import knockouts
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales, scales
+from fedeffect.estimation.nuisance import probe
 from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import summary as at
@@ -29,7 +30,7 @@ BALANCE, PROXIES = Share(0.02), Share(0.01)
 VERDICTS = ("released", "levelled", "odd", "filled")
 """Arrays that hold no sum: what the rule of 11 withheld, and which columns are miscoded or mostly blank."""
 
-_BIAS_REACH = 0.07  # of an event: how far one patient moves the sums of products of faint coefficients
+_BIAS_REACH = 0.15  # of an event: how far one patient moves the signs of bias, each a product of small errors
 _SURE = 2.5  # standard deviations of noise that a count must exceed to be shown
 _LEAST_EVENTS = 30  # or their worth, to measure anything off the basis
 
@@ -52,9 +53,9 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)
     sent["sensitivity"] = _sensitivity(site, headline, worth)
-    reach = _BIAS_REACH * math.sqrt(site.influence.max()) / site.total
-    if arrays["bias"].size:
-        sent["bias"] = noise.add(BIAS, arrays["bias"], reach).values.clip(-1e6, 1e6)
+    reach = _BIAS_REACH * math.sqrt(site.influence.max()) / min(site.total, probe.MOST_ROWS)
+    if (signs := arrays["bias"]).any():  # a zero is a figure that the study's design leaves out
+        sent["bias"] = noise.add(BIAS, signs, reach).values.clip(-1e6, 1e6) * (signs != 0)
     groups = np.split(arrays["knockouts"], [len(request.gaps)])
     sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups]).clip(-1e6, 1e6)
     if "proxies" in arrays:

@@ -5,18 +5,16 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedeffect.estimation.nuisance.bias import share_expected
+from fedeffect.estimation.estimate.model_bias import model_bias
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.moments import PRODUCTS, TOTALS, Effect
 from fedeffect.estimation.score.view import SiteSums
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats
 
 
 def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str, SiteSums]:
-    """The models' allowance is whichever of the sites' two figures is the larger over the whole network."""
-    learned, fixed = np.abs(total([site.rows * np.array(site.bias) for site in sites.values()], 0))
-    share, larger = share_expected(request.message), int(fixed > learned)
-    return {name: _corrected(site, share * site.bias[0], site.bias[larger]) for name, site in sites.items()}
+    biases = model_bias(request, list(sites.values())).tolist()
+    return {name: _corrected(site, *pair) for (name, site), pair in zip(sites.items(), biases, strict=True)}
 
 
 def _corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:

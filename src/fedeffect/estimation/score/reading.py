@@ -8,6 +8,7 @@ import numpy as np
 from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.gaps import shares_of
+from fedeffect.estimation.nuisance.bias import Signs
 from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
 from fedeffect.estimation.score import leading, legacy, moments
 from fedeffect.estimation.score import summary as at
@@ -90,7 +91,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
         checks=_checks(request, summary, released),
         fourier=_waves(summary, outcome.scale),
-        bias=tuple((arrays.get("bias", np.zeros(2)) * outcome.scale).tolist()),
+        bias=Signs(*(arrays.get("bias", np.zeros(0)) * outcome.scale).tolist()),
         filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
         knockouts=arrays["knockouts"] * [outcome.scale, 1, outcome.scale]
         if released.get("knockouts")

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import TypeVar
 
+import numpy as np
+
 from fedeffect.estimation import blocks, nuisance
 from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
@@ -56,7 +58,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     sums |= {name: sums[name] / ONE for name in sums.keys() - {"gram", "balance"}}
     sums |= leading.measure(request, survey, cohort.rows, [first_rows[start] for start in sorted(first_rows)])
     sums["barred by"] = causes
-    sums["bias"] = recall("bias", lambda: nuisance.remaining_bias(cohort, predictor))
+    sums["bias"] = recall("bias", lambda: np.array(nuisance.remaining_bias(cohort, predictor)))
     sums["knockouts"] = recall(f"gaps {request.gaps}", lambda: knockout.measure(request, cohort, predictor))
     if proximal:
         sums["proxies"] = proximal.evidence

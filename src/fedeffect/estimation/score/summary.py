@@ -9,6 +9,7 @@ from fedeffect.estimation import layout
 from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
 from fedeffect.estimation.methods import LACKING_COLUMNS, NOISE
+from fedeffect.estimation.nuisance.bias import Signs
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import knockout, legacy, off_basis
 from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
@@ -48,7 +49,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     size, grids = request.basis.size, len(off_basis.grids(request))
     noisy: layout.Shapes = {
         "effects": ("float64", (len(request.effects), BIAS.stop)),
-        "bias": ("float64", (2,)),  # as `nuisance.remaining_bias` gives it
+        "bias": ("float64", (len(Signs._fields),)),
         "vectors": ("float64", (2 + BIAS_TERMS, size)),  # psi times 1, G and each bias term
         "sensitivity": ("float64", (4,)),  # sigma^2 and nu^2, and the variance of each
         "crossed": ("float64", (2, len(request.question.subgroups), size)),  # as in `BasisSums`

@@ -1,10 +1,11 @@
 """A Score summary, decoded. `None` stands for a part that the site withheld."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.nuisance.bias import Signs
 from fedeffect.estimation.score.moments import Effect, Moments
 from fedeffect.exact.maths import Floats
 
@@ -105,7 +106,7 @@ class SiteSums:
     time_lost: Effect | None = None  # survival: time after the event, which is the area under `curve`
     checks: Checks = Checks()
     fourier: WaveSums | None = None
-    bias: tuple[float, float] = (0.0, 0.0)  # as `nuisance.remaining_bias` gives it
+    bias: Signs = field(default_factory=Signs)
     filled: Floats | None = None  # the rough share of patients who have each covariate
     knockouts: Floats | None = None  # see `knockout.measure`
     lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

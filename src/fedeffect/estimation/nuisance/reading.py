@@ -1,0 +1,54 @@
+"""The fitted models as the measures of bias see them, whatever learned them."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.nuisance.inputs import Model, Rows
+from fedeffect.exact.maths import Floats, logit, total
+
+_EDGE, _LEAST_CHANCE, _USUAL_SLOPE = 1e-6, 0.005, 0.1
+
+
+@dataclass(frozen=True)
+class Reading:
+    """To first order, the score's bias is the mean of `slope` times the errors of two linear predictors.
+
+    One is `prognosis`, the outcome's, and the other decides who is weighted: see `bias.selection`.
+    """
+
+    prognosis: Floats
+    slope: Floats  # of the outcome's mean in its linear predictor
+    residual: Floats  # 0 where not known
+    known: NDArray[np.bool_]
+    weight: Floats  # of the residual in the effect's score, roughly
+
+    @property
+    def worth(self) -> float:
+        """What a row is worth to a probe: less than 1 where outcomes are missing, or events are rare."""
+        count = len(self.slope)
+        return (
+            max(int(self.known.sum()), 1) / count * min(float(total(self.slope)) / count / _USUAL_SLOPE, 1.0)
+        )
+
+    @property
+    def noise(self) -> float:
+        """The outcome's residual variance."""
+        return float(total(np.square(self.residual))) / max(int(self.known.sum()), 1)
+
+
+def read(models: Sequence[Model], means: Mapping[str, Floats], rows: Rows) -> Reading:
+    """The first model is the treatment's, and the second the outcome's."""
+    control, treated = means[models[1].name]
+    residual = (rows.labels[1] - np.where(rows.treated, treated, control)) * rows.known[1]
+    mean, propensity = (control + treated) / 2, means[models[0].name].clip(_LEAST_CHANCE, 1 - _LEAST_CHANCE)
+    weight = 1 / (propensity - ~rows.treated)
+    if models[1].link == "identity":
+        return Reading(mean, np.ones_like(mean), residual, rows.known[1], weight)
+    return Reading(log_odds(mean), mean * (1 - mean), residual, rows.known[1], weight)
+
+
+def log_odds(chance: Floats) -> Floats:
+    return logit(chance.clip(_EDGE, 1 - _EDGE))
