@@ -62,6 +62,14 @@ _INTERVALS = (
     _covers("site borrowed", m.sites("borrowed")),
     _BIAS,
     Measure("share of sites contributing", m.share_contributing),
+    Measure("studies with a warning", m.warned),
+)
+_SHARPNESS = (
+    Measure("median world's width / oracle's", m.median_world(m.width(m.headline)), at_most=1.5),
+    replace(_NETWORK, at_most=0.985),
+    replace(_covers("subgroup", m.subgroups), at_most=0.985),
+    replace(_covers("site effect", m.sites("effect")), at_most=0.985),
+    _covers("site borrowed", m.sites("borrowed")),
 )
 
 
@@ -110,6 +118,7 @@ CASES: dict[str, list[Check]] = {
     "coverage": [
         *_each(("mild",), *_INTERVALS, *_profiles("mild"), *_widths(1.3)),
         *(Check((name,), (*_INTERVALS, *_profiles(name), *_widths(None))) for name in HARSH + AWKWARD),
+        Check(("mild", *HARSH, *AWKWARD), _SHARPNESS),
     ],
     "shared": [
         *_each(

@@ -1,6 +1,7 @@
 """Statistics of a set of draws. An error is a root mean square; a width is a multiple of the oracle's."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from operator import attrgetter
@@ -84,6 +85,16 @@ def width(intervals: Intervals) -> Statistic:
     )
 
 
+def median_world(statistic: Statistic) -> Statistic:
+    def median(draws: Sequence[Draw]) -> float:
+        by_world = defaultdict(list)
+        for draw in draws:
+            by_world[draw.product.world].append(draw)
+        return statistics.median(map(statistic, by_world.values()))
+
+    return median
+
+
 def _standard_errors(intervals: Intervals, draws: Sequence[Draw]) -> list[float]:
     return [
         item.error / (item.oracle_error or math.nan) for draw in draws for item in intervals(draw).values()
@@ -156,6 +167,10 @@ def largest_flagged(draws: Sequence[Draw]) -> float:
 
 def anyone_flagged(draws: Sequence[Draw]) -> float:
     return _mean(any(site.status == "discordant" for site in draw.product.sites.values()) for draw in draws)
+
+
+def warned(draws: Sequence[Draw]) -> float:
+    return _mean(bool(draw.product.warnings) for draw in draws)
 
 
 def false_positives(draws: Sequence[Draw]) -> float:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from benchmarks.accuracy.records import Product, Scored, SiteRecord, Target
 from benchmarks.accuracy.trial import Spread, Trial
@@ -34,7 +35,7 @@ def measure(trial: Trial, spread: Spread) -> Product:
         absent = {name: present.pop(name).rows for name in world.marks.get("absent", ())}
         start = time.perf_counter()
         run = run_study(parse_study(world.study.document()).question(), present, absent=absent, mapper=spread)
-        return score(world, run, reduce(or_, truths), start)
+        return replace(score(world, run, reduce(or_, truths), start), world=trial.name)
 
 
 def _in_memory(trial: Trial, site: str) -> tuple[Table, Truth]:
@@ -72,6 +73,7 @@ def score(world: World, run: Run, truth: Truth, start: float) -> Product:
         profiles=tuple(Scored(*pair) for pair in zip(covered.profiles, intervals, strict=True)),
         sites={site.site: _site(world, site, truth.sites[site.site].cohort) for site in estimate.sites},
         seconds=time.perf_counter() - start,
+        warnings=estimate.warnings,
     )
 
 

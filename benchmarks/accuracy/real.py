@@ -108,7 +108,11 @@ def references(data: Path) -> Iterator[Figure]:
         yield Figure("real", name, "estimate", float(effect[0]))
         yield Figure("real", name, "distance from the reference, in its SEs", abs(distance), at_most=1)
         yield Figure(
-            "real", name, "width / reference's", (high - low) / 3.92, at_most=1.3 if name == "ist" else None
+            "real",
+            name,
+            "width / reference's",
+            (high - low) / 3.92,
+            at_most=1.3 if name in ("ist", "rhc") else None,
         )
         yield Figure("real", name, "sites contributing", len(result.transfer.sites))
 

@@ -63,6 +63,8 @@ class Product(Struct, frozen=True):
     profiles: tuple[Scored, ...]
     sites: dict[str, SiteRecord]
     seconds: float
+    world: str = ""
+    warnings: tuple[str, ...] = ()
 
 
 class Fit(Struct, frozen=True):
