@@ -1,5 +1,7 @@
 # Allowing for the bias that is left
 
+The rules here are superseded by [sharp intervals](sharp-intervals.md). What the probe can see still holds.
+
 ## The problem
 
 Learned models leave from 0.2 to 20 standard errors (SE) of bias at 60M rows, and up to 4 at 60,000. A plain interval then

@@ -1,5 +1,7 @@
 """How much of the models' bias do pairs of similar patients reveal? Less than the product's probe does.
 
+It runs on release 0.2.0.
+
     python journal/paths/cell_probes.py WORLD ROWS
 
 Six sites of so many rows learn the models. A seventh gives the true errors a and b of the propensity and the
