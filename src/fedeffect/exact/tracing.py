@@ -259,9 +259,7 @@ class Function:
         """The sums lose their last axis, and are Python integers in steps of 1 / ONE."""
         count = next(iter(inputs.values())).shape[-1]
         stacks: list[Any] = [
-            np.concatenate(
-                [np.empty((0, count), dtype), *(inputs[name].reshape(-1, count) for name in names)]
-            )
+            _stacked([inputs[name] for name in names], dtype, count)
             for names, dtype in zip(self._inputs, (np.float64, np.int16, np.uint8), strict=True)
         ]
         results = self.program.run(*stacks)
@@ -273,6 +271,13 @@ class Function:
                 for name, (at, shape) in self._kept_short.items()
             },
         )
+
+
+def _stacked(arrays: list[NDArray[Any]], dtype: type, count: int) -> NDArray[Any]:
+    parts: list[NDArray[Any]] = [
+        array.reshape(math.prod(array.shape[:-1]), count).view(dtype) for array in arrays
+    ]
+    return parts[0] if len(parts) == 1 else np.concatenate([np.empty((0, count), dtype), *parts])
 
 
 def _values(array: NDArray[Any]) -> list[Value]:

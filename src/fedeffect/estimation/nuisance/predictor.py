@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -12,6 +13,10 @@ from fedeffect.estimation.nuisance.likelihood import Linear
 from fedeffect.estimation.nuisance.sample import with_arm
 from fedeffect.estimation.nuisance.terms import Map, Term
 from fedeffect.exact.maths import Floats, logit, total
+from fedeffect.exact.tracing import Arrays, Function, Outputs, look_up
+
+_PRODUCTS_PER_MOVE = 55
+"""Moving one code of a row takes as long as so many products with coefficients. See journal/score-pass.md."""
 
 
 @dataclass(frozen=True)
@@ -61,22 +66,57 @@ class Predictor:
         return self.design.models
 
     def predict(self, rows: Rows) -> Predictions:
-        outputs, own = np.empty((len(self.folds[0].chances), len(rows.lots))), rows.lots % len(self.folds)
-        for number, fold in enumerate(self.folds):
-            members = np.flatnonzero(own == number)
-            sums = self.fmap.predict(with_arm(rows, members, True), fold.outputs.whole)
-            for output, table, row, unit in zip(outputs, fold.chances, sums, fold.outputs.unit, strict=True):
-                if table is None:
-                    output[members] = row * unit
-                else:
-                    places = row * (unit * CHANCE_STEPS)
-                    places += len(table) / 2
-                    output[members] = table.take(places.astype(np.intp), mode="clip")
+        inputs: Arrays = {"sums": self._sums(rows), "fold": rows.lots % len(self.folds)}
+        outputs = self._links(inputs).kept["means"]
         means, at = {}, 0
         for model in self.models:
             means[model.name] = outputs[at : at + 2] if model.by_arm else outputs[at]
             at += 1 + model.by_arm
         return Predictions(means)
+
+    def _sums(self, rows: Rows) -> Floats:
+        """(1, outputs, rows), each row's from its own fold; or (2, outputs, rows), from both folds, where the
+        extra products cost less than sorting the rows into folds would."""
+        wholes, everyone = [fold.outputs.whole for fold in self.folds], np.arange(len(rows.lots))
+        if self._predicts_both:
+            beyond = self.fmap.units is not None or (self.fmap.outer.covariate >= len(rows.codes)).any()
+            both = self.fmap.predict(
+                with_arm(rows, everyone, True) if beyond else rows.codes, np.vstack(wholes)
+            )
+            return both.astype(np.float64).reshape(2, len(wholes[0]), -1)
+        sums, own = np.empty((1, len(wholes[0]), len(everyone))), rows.lots % len(wholes)
+        for number, whole in enumerate(wholes):
+            members = np.flatnonzero(own == number)
+            for output, row in zip(
+                sums[0], self.fmap.predict(with_arm(rows, members, True), whole), strict=True
+            ):
+                output[members] = row
+        return sums
+
+    @cached_property
+    def _predicts_both(self) -> bool:
+        outputs, covariates = len(self.folds[0].chances), len(self.design.plan.problem.covariates)
+        return len(self.folds) == 2 and outputs * len(self.fmap) < _PRODUCTS_PER_MOVE * (
+            covariates + 4 * outputs
+        )
+
+    @cached_property
+    def _links(self) -> Function:
+        def linked(rows: Arrays) -> Outputs:
+            fold, sums, means = rows["fold"], rows["sums"], []
+            sums = np.where(fold, sums[1], sums[0]) if self._predicts_both else sums[0]
+            units = sum((fold == number) * each.outputs.unit for number, each in enumerate(self.folds))
+            for at, predictor in enumerate(sums * units):
+                tables = [table for each in self.folds if (table := each.chances[at]) is not None]
+                if tables:
+                    reach = len(tables[0]) // 2
+                    place = np.rint(np.clip(predictor * CHANCE_STEPS, -reach, reach))
+                    predictor = look_up(np.concatenate(tables), place + (fold * len(tables[0]) + reach))
+                means.append(predictor)
+            return Outputs({}, {"means": np.stack(means)}, {})
+
+        shape = (1 + self._predicts_both, len(self.folds[0].chances), 0)
+        return Function(linked, {"sums": np.empty(shape), "fold": np.empty(0, np.uint8)})
 
     def guiding(self, rows: Rows) -> Floats:
         """The guiding models' linear predictors, averaged over the arms."""
