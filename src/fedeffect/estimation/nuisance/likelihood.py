@@ -5,7 +5,9 @@ A feature is its integer divided by FULL_SCALE, and feature 0 is the constant.
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import islice
+from functools import reduce
+from itertools import dropwhile, islice
+from operator import itemgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +16,7 @@ from fedeffect.estimation import blocks
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Map
+from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact import features as exact
 from fedeffect.exact import regression
 from fedeffect.exact.features import FULL_SCALE
@@ -133,28 +136,33 @@ class Likelihood:
         """
         if not any(map(len, used)):
             return [np.zeros((0, 0))] * len(used)
-        subsample, grams = self.first(rows), [Gram(len(index)) for index in used]
-        stream = subsample.stream(coefficients)
+        subsample, wanted = self.first(rows), [m for m, index in enumerate(used) if len(index)]
+        grams = subsample.grams(coefficients, [(used[m], itemgetter(m)) for m in wanted])
+        matrices, seen = [np.zeros((0, 0))] * len(used), np.maximum(subsample.sample.known, 1)
+        for m, gram in zip(wanted, grams, strict=True):
+            matrices[m] = gram.matrix(max(self.sample.known[m] / seen[m], 1.0), seen[m])
+        return matrices
+
+    def grams(
+        self, coefficients: Floats, wanted: Sequence[tuple[Index | slice, Callable[[Floats], Floats]]]
+    ) -> list["Gram"]:
+        """For each choice of features, and of a weight from the models' weights."""
+        grams = [Gram(len(np.arange(len(self.fmap))[index])) for index, _ in wanted]
+        stream = self.stream(coefficients)
         while held := list(islice(stream, _HELD_BLOCKS)):
+            for gram, (index, weight_of) in zip(grams, wanted, strict=True):
+                parts = [(features[index], weight_of(errors.weight)) for _, features, errors in held]
+                gram.add_all(parts, self.matrix_workspace)
+        return grams
 
-            def add(m: int, held: Sequence[tuple[Block, Features, Errors]] = held) -> None:
-                for _, features, errors in held:
-                    grams[m].add(
-                        features if len(used[m]) == len(features) else features[used[m]], errors.weight[m]
-                    )
-
-            self.each_model(add, [m for m, index in enumerate(used) if len(index)])
-        seen = np.maximum(subsample.sample.known, 1)
-        return [
-            gram.matrix(max(known / rows, 1.0), rows) if len(index) else np.zeros((0, 0))
-            for gram, index, known, rows in zip(grams, used, self.sample.known, seen, strict=True)
-        ]
+    @property
+    def matrix_workspace(self) -> Workspace:
+        """Two threads, where the matrices are large enough to repay that and small enough to hold twice."""
+        workspace = self.sample.cohort.workspace
+        return replace(workspace, threads=min(workspace.threads, 2 if len(self.fmap) in _SHARED_TERMS else 1))
 
     def each_model(self, work: Callable[[int], object], models: Sequence[int]) -> None:
-        """On two threads, where the matrices are large enough to repay that and small enough for memory."""
-        workspace = self.sample.cohort.workspace
-        most = 2 if len(models) > 1 and len(self.fmap) in _SHARED_TERMS else 1
-        list(blocks.each(work, models, replace(workspace, threads=min(workspace.threads, most))))
+        list(blocks.each(work, models, self.matrix_workspace))
 
     def calibrate(self, starts: Sequence[Floats], rows: int) -> Floats:
         """For each model, the start that best fits a subsample once its intercept is refitted there.
@@ -192,20 +200,35 @@ class Gram:
     """The sum of weight x feature x feature, with the weights' roots folded into the eight-bit features."""
 
     def __init__(self, size: int) -> None:
-        self._sums, self._top = np.zeros((size, size), np.int64), 0.0
+        self._sums, self._top = [np.zeros((size, size), np.int64)], 0.0  # the sums of each thread
 
-    def add(self, features: Features, weight: Floats) -> None:
-        if not self._top:  # the first rows set the scale; the few larger weights of later ones are capped
-            self._top = min(
-                1.5 * float(weight.max()), 30 * float(total(weight)) / max((weight > 0).sum(), 1), 1.0
-            )
-        if self._top:
+    def add(self, features: Features, weight: Floats, thread: int = 0) -> None:
+        if self._is_scaled(weight):
             weighed = weigh(features, np.sqrt(weight / self._top))
-            exact.curvature(weighed, weighed, self._sums)
+            exact.curvature(weighed, weighed, self._sums[thread])
+
+    def add_all(self, parts: Sequence[tuple[Features, Floats]], workspace: Workspace) -> None:
+        """The same sums, on the workspace's threads."""
+        parts = list(dropwhile(lambda part: not self._is_scaled(part[1]), parts))
+        threads = min(workspace.threads, len(parts))
+        self._sums += [np.zeros_like(self._sums[0]) for _ in range(len(self._sums), threads)]
+
+        def add_share(thread: int) -> None:
+            for part in parts[thread::threads]:
+                self.add(*part, thread)
+
+        list(blocks.each(add_share, range(threads), replace(workspace, threads=max(threads, 1))))
+
+    def _is_scaled(self, weight: Floats) -> bool:
+        """The first rows with any weight set the scale, and the few larger weights of later ones are capped."""
+        if not self._top:
+            mean = float(total(weight)) / max(np.count_nonzero(weight), 1)
+            self._top = min(1.5 * float(weight.max()), 30 * mean, 1.0)
+        return self._top > 0
 
     def matrix(self, enlargement: float, rows: int) -> Floats:
         """As for `enlargement` times as many rows as the `rows` added. The constant must come first."""
-        matrix: Floats = self._sums * np.float64(enlargement * self._top / FULL_SCALE**2)
+        matrix: Floats = reduce(np.add, self._sums) * np.float64(enlargement * self._top / FULL_SCALE**2)
         matrix[np.diag_indices_from(matrix)] += 0.5 * (1 - 1 / enlargement) * matrix[0, 0] / rows
         return matrix
 

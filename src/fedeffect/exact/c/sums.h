@@ -125,16 +125,28 @@ KERNEL void weigh(const int8_t *restrict block, Size features, Size rows, const 
             weighed[row] = (int8_t)((uint16_t)(block[row] * weights[row] + dither[row]) >> 8);
 }
 
-/* One feature's sums, by the codes of its own covariate. */
+/* One feature's sums, by the codes of its own covariate. Most features are rules, so zeros are first left out. */
 KERNEL Status histogram(const int16_t *codes, const int8_t *feature, Size rows, const int16_t *residuals,
                         const int16_t *weights, Size models, int64_t *total) {
-    for (Size row = 0; row < rows; row++) {
-        const int32_t value = feature[row], bin = (codes[row] == BLANK ? 0 : codes[row]) + BINS / 2;
-        if (bin < 0 || bin >= BINS) return OUT_OF_RANGE;
-        int64_t *sums = total + bin * 2 * models;
-        for (Size m = 0; m < models; m++) {
-            sums[m] += value * residuals[m * rows + row];
-            sums[models + m] += value * value * weights[m * rows + row];
+    int sound = 1;
+    for (Size row = 0; row < rows; row++) sound &= (codes[row] == BLANK) | ((uint16_t)(codes[row] + BINS / 2) < BINS);
+    if (!sound) return OUT_OF_RANGE;
+    for (Size start = 0; start < rows; start += 64) {
+        uint64_t present = 0;
+        for (Size at = 0; at < 64 && start + at < rows; at += 8) {
+            uint64_t bytes = 0;
+            if (start + at + 8 <= rows) memcpy(&bytes, feature + start + at, 8);
+            else memcpy(&bytes, feature + start + at, rows - start - at);
+            const uint64_t low = UINT64_C(0x7f7f7f7f7f7f7f7f), tops = (((bytes & low) + low) | bytes) & ~low;
+            present |= (tops >> 7) * UINT64_C(0x0102040810204080) >> 56 << at; /* gathers the eight top bits */
+        }
+        for (; present; present &= present - 1) {
+            const Size row = start + __builtin_ctzll(present);
+            const int32_t value = feature[row], square = value * value;
+            int64_t *sums = total + ((codes[row] == BLANK ? 0 : codes[row]) + BINS / 2) * 2 * models;
+            if (models == 2) EACH(m, 2) sums[m] += value * residuals[m * rows + row], sums[2 + m] += square * weights[m * rows + row];
+            else for (Size m = 0; m < models; m++)
+                sums[m] += value * residuals[m * rows + row], sums[models + m] += square * weights[m * rows + row];
         }
     }
     return DONE;

@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 
 from fedeffect.estimation.nuisance.basis import prior_of
-from fedeffect.estimation.nuisance.likelihood import Gram
 from fedeffect.estimation.nuisance.search.state import State
 from fedeffect.estimation.nuisance.selection import eliminate, project, select
 from fedeffect.estimation.nuisance.terms import Source, Term, directions_of
@@ -69,7 +68,7 @@ def _rank(state: State, offered: Sequence[Term], count: int, toll: float) -> dic
 def prune(state: State, count: int) -> tuple[State, list[float]]:
     """Refit, and keep up to `count` learned terms that earn their place, best first, with their worth."""
     result, given = state.fit(steps=_STEPS, refreshes=1), len(state.given)
-    penalty = 1 / prior_of(state.columns, state.terms).variance
+    penalty = 1 / state.prior.variance
     curvatures = [part / unit for part, unit in zip(result.curvature, result.dispersion, strict=True)]
     order, costs = eliminate(
         [part + np.diag(penalty[used]) for part, used in zip(curvatures, state.used, strict=True)],
@@ -101,21 +100,16 @@ def _earning(state: State, terms: Sequence[Term], costs: Floats) -> Floats:
 
 def _quadratic(state: State, offered: Sequence[Term]) -> tuple[Floats, Floats, Floats]:
     """One curvature for all the models, their scores standardised to match it, and their mean weights."""
-    first = state.residuals(next(iter(state.sample)))[1]
-    weight = total(first) / first.shape[1] + 1e-6
     likelihood, padded = state.likelihood(offered), np.pad(state.coefficients, ((0, 0), (0, len(offered))))
-    gram, score = Gram(padded.shape[1]), np.zeros(padded.shape, np.int64)
-    seen = rows = 0
-    for sums, block, errors in likelihood.each(
-        padded, lambda _, f, e: (likelihood.sums(f, e.residual), f, e)
-    ):
-        score += sums
-        rows += block.shape[1]
-        if seen < _ROWS_PER_TERM * len(block):
-            relative = errors.weight / (weight * state.dispersion)[:, None]
-            gram.add(block, total(relative, axis=0) / (8 * len(weight)))
-            seen = rows
+    score, subsample = likelihood.evaluate(padded).score, likelihood.first(_ROWS_PER_TERM * padded.shape[1])
+    _, _, first = next(likelihood.first(1).stream(padded))
+    weight = total(first.weight) / first.weight.shape[1] / state.dispersion + 1e-6
+    scale = 8 * len(weight) * weight * state.dispersion
+    (gram,) = subsample.grams(
+        padded, [(slice(None), lambda weights: total(weights / scale[:, None], axis=0))]
+    )
+    seen = int(subsample.sample.known.max())
     for row, used in zip(score, state.used, strict=True):  # the arm predicts the treatment all too well
         row[np.setdiff1d(np.arange(len(state.terms)), used)] = 0
-    scale = state.dispersion * np.sqrt(weight)
-    return 8 * gram.matrix(rows / seen, seen), likelihood.unscaled(score) / scale[:, None], weight
+    curvature = 8 * gram.matrix(int(state.sample.known.max()) / seen, seen)
+    return curvature, score / (state.dispersion * np.sqrt(weight))[:, None], weight

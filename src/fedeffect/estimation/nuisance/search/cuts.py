@@ -4,14 +4,16 @@ A profile is those sums for one source, times the rest of a term. They move a ru
 code, and find the jumps that smooth terms have been papering over.
 """
 
+import threading
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
-from itertools import islice
+from functools import reduce
+from operator import iadd
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.nuisance.likelihood import Features
 from fedeffect.estimation.nuisance.search.state import State
 from fedeffect.estimation.nuisance.terms import Atom, Source, Term, opposite, product
 from fedeffect.exact import features as exact
@@ -25,7 +27,6 @@ _LEAST_GAIN = 2.5  # in log likelihood; noise alone offers about 1
 _WINDOWS = (16, 48, 144)
 _LEAST_STATISTIC = 14.0
 _MOST_PROFILES, _MOST_JUMPS = 120, 6
-_BATCH = 12  # blocks at a time, so that a profile is worth bringing into the cache
 _UNIT = 1024
 _GRAIN = 16  # codes to a step of a direction's profile
 _EDGES = (32, 96)  # a direction is never exact, so its jumps are sigmoids, of these widths
@@ -67,24 +68,25 @@ def _running_sums(
     numbers = list(dict.fromkeys(source for _, source in profiles if len(source) == 1))
     covariates = state.columns.covariate[[source[0][0] for source in numbers]]
     places = np.array([[*directions, *numbers].index(source) for _, source in profiles], np.int32)
-    sums = np.zeros((len(profiles), BINS, 2, len(state.models)), np.int64)
     scale = _UNIT * state.dispersion[:, None]
 
-    def work(
-        codes: NDArray[np.int16], errors: Floats
-    ) -> tuple[NDArray[np.int16], Features, NDArray[np.int16]]:
+    tallies: dict[int, NDArray[np.int64]] = defaultdict(
+        lambda: np.zeros((len(profiles), BINS, 2, len(state.models)), np.int64)
+    )
+
+    def work(codes: NDArray[np.int16], errors: NDArray[np.float32]) -> None:
         along, rests = np.split(fmap.features(codes), [len(lines)])
         codes = np.vstack([along * np.int16(_GRAIN) + np.int16(_GRAIN // 2), codes[covariates]])
-        return codes, rests, np.rint(errors * scale).astype(np.int16)
+        residuals, weights = np.rint(errors * scale.astype(np.float32)).astype(np.int16)
+        exact.histogram(codes, places, rests, residuals, weights, tallies[threading.get_ident()])
 
-    blocks = state.each(work)
-    while batch := list(islice(blocks, _BATCH)):
-        codes, block, (residuals, weights) = (
-            np.concatenate(part, axis=-1) for part in zip(*batch, strict=True)
-        )
-        exact.histogram(codes, places, block, residuals, weights, sums)
-    unit = scale * np.array([FULL_SCALE, FULL_SCALE**2])[:, None, None]
-    return dict(zip(profiles, sums.cumsum(axis=1).transpose(0, 2, 3, 1) / unit, strict=True))
+    list(state.each(work))
+    sums, unit = reduce(iadd, tallies.values()), scale * np.array([FULL_SCALE, FULL_SCALE**2])[:, None, None]
+    by_code = (np.divide(each.transpose(1, 2, 0), unit, order="C") for each in sums)
+    return {
+        profile: np.add.accumulate(each, axis=2, out=each)
+        for profile, each in zip(profiles, by_code, strict=True)
+    }
 
 
 def _moved(term: Term, coefficients: Floats, profiles: dict[Profile, Floats]) -> Term:
@@ -109,10 +111,10 @@ def _jumps(residual: Floats, weight: Floats) -> list[int]:
     """At each scale, the codes after which the mean residual changes most, if that is more than chance."""
     cuts = set()
     for window in _WINDOWS:
-        totals, weights = (sums[:, window:] - sums[:, :-window] for sums in (residual, weight))
-        means, variances = totals / (weights + 1), 1 / (weights + 1)
+        variances = 1 / (weight[:, window:] - weight[:, :-window] + 1)
+        means = (residual[:, window:] - residual[:, :-window]) * variances
         change = means[:, window:] - means[:, :-window]
-        statistic = total(change * change / (variances[:, window:] + variances[:, :-window]), axis=0)
+        statistic = reduce(iadd, change * change / (variances[:, window:] + variances[:, :-window]))
         for _ in range(_MOST_JUMPS):
             if statistic[at := int(statistic.argmax())] <= _LEAST_STATISTIC:
                 break

@@ -4,24 +4,25 @@ Products of three atoms cannot follow a function of ten covariates' sum. A small
 directions roughly, and `refine` then aims them.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import chain, islice
+from itertools import cycle, islice, pairwise
 
 import numpy as np
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import Features, Linear
+from fedeffect.estimation.nuisance.likelihood import Features, Linear, weigh
 from fedeffect.estimation.nuisance.search.state import State, moments
-from fedeffect.estimation.nuisance.terms import Source, Term, directions_of
+from fedeffect.estimation.nuisance.terms import Map, Source, Term, directions_of
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, WEIGHT_BUDGET, WEIGHT_UNIT
+from fedeffect.exact.layers import Singles
 from fedeffect.exact.linalg import dot, matmul
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
-_UNITS = 32
+_UNITS, _BATCH_ROWS = 32, 2048
 _MOST_STEPS = 900
 _LEAST_STEPS = 200
 _RATE, _DECAY = 0.035, 0.03
@@ -102,13 +103,20 @@ def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
     """Fit one layer of hinges to the residuals. Gives each unit's weights and its share of the fit."""
     network, fmap = _Network(space, len(state.models), stream), state.columns.compile([*space.terms, ()])
     steps = min(_MOST_STEPS, _LEAST_STEPS + int(state.sample.known.max()) // 512)
-    scale = np.sqrt(state.dispersion)[:, None]
-    blocks = chain.from_iterable(state.sample for _ in range(steps))
-    for step, block in enumerate(islice(blocks, steps)):
-        residual, weight = state.residuals(block) * scale
-        network.learn(fmap.features(block.codes), residual, weight, _RATE * min(1.0, 2 - 2 * step / steps))
+    for step, batch in enumerate(islice(cycle(_batches(state, fmap)), steps)):
+        network.learn(*batch, _RATE * min(1.0, 2 - 2 * step / steps))
     weights = network.inner[:_UNITS, :-1]
     return weights, total(network.outer * network.outer) * dot(matmul(weights, space.covariance), weights)
+
+
+def _batches(state: State, fmap: Map) -> Iterator[tuple[Features, Singles, Singles]]:
+    """Features, residuals and weights, in nearly equal parts of each chunk."""
+    scale = np.sqrt(state.dispersion).astype(np.float32)[:, None]
+    for chunk in state.sample.chunks():
+        errors, count = state.residuals(chunk) * scale, len(chunk.first)
+        ends = np.arange((parts := -(-count // _BATCH_ROWS)) + 1) * count // parts
+        for start, end in pairwise(ends.tolist()):
+            yield fmap.features(chunk.codes[:, start:end]), errors[0, :, start:end], errors[1, :, start:end]
 
 
 class _Network:
@@ -129,19 +137,28 @@ class _Network:
         self._mean, self._unit = np.append(space.mean, 0.0), np.append(space.unit, 1 / FULL_SCALE)
         self._inner_steps, self._outer_steps = _Adam(), _Adam()
 
-    def learn(self, block: Features, residual: Floats, weight: Floats, rate: float) -> None:
-        signals = Linear(self.inner * self._unit * FULL_SCALE)(block)
-        signals -= linalg.matvec(self.inner, self._mean)[:, None]
-        hidden = np.maximum(signals[:_UNITS], 0)
-        error = residual - weight * (matmul(self.outer.T, hidden) + signals[_UNITS:])
+    def learn(self, block: Features, residual: Singles, weight: Singles, rate: float) -> None:
+        slopes = self.inner * self._unit * FULL_SCALE
+        slopes[:, -1] -= linalg.matvec(self.inner, self._mean)
+        linear = Linear(slopes)
+        signals = exact.predict(block, linear.whole)
+        on = signals[:_UNITS] > 0
+        hidden = np.maximum(signals[:_UNITS], 0, out=signals[:_UNITS]).astype(np.float64)
+        fitted = (
+            matmul((self.outer * linear.unit[:_UNITS]).T, hidden) + signals[_UNITS:] * linear.unit[_UNITS:]
+        )
+        error = residual - weight * fitted
         # A unit's gradient is its outer weights times sums of error x column over the rows where it is on.
-        top = float(np.abs(error).max()) / 32767 + 1e-30
-        whole = np.rint(error / top).astype(np.int16)
-        gated = ((hidden > 0)[:, None] * whole).reshape(-1, block.shape[1])
-        sums = exact.accumulate(block, np.vstack([gated, whole])) * (top * self._unit)
+        top = float(np.abs(error).max()) + 1e-30
+        gates = np.ones((_UNITS + 1, block.shape[1]), np.int8)
+        gates[:_UNITS] = on
+        whole = np.zeros((len(error), _UNITS + 1, len(block)), np.int64)
+        for own, row in zip(whole, error / top, strict=True):
+            exact.curvature(gates, weigh(block, row), own)
+        sums = whole.transpose(1, 0, 2).reshape(-1, len(block)) * (top * self._unit)
         sums -= sums[:, -1:] * self._mean
-        by_model = sums[: len(gated)].reshape(_UNITS, len(error), -1)
-        pushes = np.vstack([total(by_model * self.outer[:, :, None], axis=1), sums[len(gated) :]])
+        by_model = sums[: _UNITS * len(error)].reshape(_UNITS, len(error), -1)
+        pushes = np.vstack([total(by_model * self.outer[:, :, None], axis=1), sums[_UNITS * len(error) :]])
         pulls, natural = dot(by_model, self.inner[:_UNITS, None]), matmul(pushes, self._whiten)
         sizes = dot(natural, pushes)[:, None] / len(self._whiten)
         self.inner += rate * (self._inner_steps(natural, sizes) / 3 - _DECAY * self.inner)

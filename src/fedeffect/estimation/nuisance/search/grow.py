@@ -18,7 +18,7 @@ from fedeffect.estimation.nuisance.search.directions import discover
 from fedeffect.estimation.nuisance.search.offers import Scope
 from fedeffect.estimation.nuisance.search.refine import refine
 from fedeffect.estimation.nuisance.search.scores import with_score
-from fedeffect.estimation.nuisance.search.state import State
+from fedeffect.estimation.nuisance.search.state import State, mean_squares, means
 from fedeffect.estimation.nuisance.terms import Columns, Room, Term, directions_of
 from fedeffect.exact.maths import total
 from fedeffect.exact.random import Stream
@@ -89,9 +89,8 @@ def additive(sample: Sample, models: Sequence[Model], columns: Columns, ladders:
 
 def by_relevance(state: State) -> list[int]:
     """The columns worth searching, by how much their own terms move the additive model."""
-    block = state.features(state.given, 16384)
-    mean = block.sum(axis=1) / block.shape[1]
-    variance = np.square(block, dtype=np.int16).sum(axis=1) / block.shape[1] - mean * mean
+    block = state.features(state.given, 8192)
+    variance = mean_squares(block) - np.square(means(block))
     sizes = total(state.coefficients * state.coefficients, axis=0) * variance
     worth = np.zeros(state.columns.treatment + 1)
     for term, size in zip(state.given, sizes, strict=True):

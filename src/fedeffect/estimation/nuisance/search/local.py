@@ -80,8 +80,8 @@ def own_terms(predictor: Predictor, cohort: Cohort) -> tuple[Term, ...]:
 def _removed(before: State, after: State) -> float:
     """The bias that a stage removed, as a chi-square: the product of its changes to the two models."""
     product = 0.0
-    for block in before.sample:
-        (old, weight), (new, _) = before.residuals(block), after.residuals(block)
+    for chunk in before.sample.chunks():
+        (old, weight), (new, _) = before.residuals(chunk), after.residuals(chunk)
         change = (old - new * (after.dispersion / before.dispersion)[:, None]) / np.sqrt(weight + 1e-3)
         product += float(dot(change[0], change[-1]))
     return product

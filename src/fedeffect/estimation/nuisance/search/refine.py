@@ -10,9 +10,8 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.nuisance.basis import prior_of
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import Errors, Features, Gram, Linear, weigh
+from fedeffect.estimation.nuisance.likelihood import Features, Gram, Likelihood, Linear, weigh
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.sample import Block
 from fedeffect.estimation.nuisance.search.directions import FAINT, Space
@@ -21,7 +20,7 @@ from fedeffect.estimation.nuisance.terms import REACH, Atom, Source, Term, direc
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, Shape
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.regression import LOSS_UNIT
+from fedeffect.exact.regression import whole_residuals
 
 _NUDGE = CODE_UNIT // 4
 _STEEPEST = 2.0  # logits to a standard deviation
@@ -62,7 +61,7 @@ def refine(state: State, space: Space) -> State:
     sources, knobs = list(filter(space.holds, directions_of(state.learned))), _knobs(state)
     if not sources and not knobs:
         return state
-    weights, prior = space.weights(sources), prior_of(state.columns, state.terms)
+    weights, prior = space.weights(sources), state.prior
     ends = np.cumsum([0, *map(len, state.used)])
     shared = np.arange(len(knobs) + weights.size)
     curvature, score = np.zeros((ends[-1] + len(shared),) * 2), np.zeros(ends[-1] + len(shared))
@@ -130,42 +129,53 @@ def _linearised(
     turned = [knob.turn(state.learned[knob.term], amount) for amount in (1, -1) for knob in knobs]
     size, models, more = len(state.terms), len(state.models), [*turned, *space.terms, *nudged]
     likelihood, width = state.likelihood(more), size + len(knobs) + len(sources) * len(space.terms)
-    grams, score = [Gram(width) for _ in range(models)], np.zeros((models, width), np.int64)
+    padded, splits = (
+        np.pad(state.coefficients, ((0, 0), (0, len(more)))),
+        np.cumsum([size, len(knobs), len(knobs)]),
+    )
+    found = state.likelihood(turned).evaluate(padded[:, : splits[-1]])
+    own, up, down, _ = np.split(found.score, splits, axis=1)
+    score = np.hstack([own, up - down, *_aiming_scores(state, space, nudged, slopes, found.predictors)])
 
-    def work(_: Block, block: Features, errors: Errors) -> tuple[NDArray[np.int64], Features, Floats, Errors]:
-        own, up, down, lines, rest = np.split(
-            block, np.cumsum([size, len(knobs), len(knobs), len(space.terms)])
-        )
-        up[:] = (up.astype(np.int16) - down).clip(-FULL_SCALE, FULL_SCALE)
-        steepness = slopes(rest).reshape(len(sources), models, len(own[0])).clip(-1, 1)
-        along = (likelihood.sums(lines, errors.residual * slope) for slope in steepness)
-        return (
-            np.hstack([likelihood.sums(block[: size + len(knobs)], errors.residual), *along]),
-            block,
-            steepness,
-            errors,
-        )
-
-    loss, seen, rows = np.zeros(models, np.int64), 0, 0
-    for sums, block, steepness, errors in likelihood.each(
-        np.pad(state.coefficients, ((0, 0), (0, len(more)))), work
-    ):
-        score, loss, rows = score + sums, loss + errors.whole_loss(), rows + block.shape[1]
-        if seen < max(_ROWS_PER_PARAMETER * width, _LEAST_ROWS if width < 300 else 0):
-            seen, own, lines = (
-                rows,
-                block[: size + len(knobs)],
-                block[size + len(turned) :][: len(space.terms)],
-            )
-            for m, gram in enumerate(grams):
-                gram.add(np.vstack([own, *(weigh(lines, slope[m]) for slope in steepness)]), errors.weight[m])
+    subsample = likelihood.first(max(_ROWS_PER_PARAMETER * width, _LEAST_ROWS if width < 300 else 0))
+    parts: list[list[tuple[Features, Floats]]] = [[] for _ in range(models)]
+    grams = [Gram(width) for _ in range(models)]
+    for _, block, errors in subsample.stream(padded):
+        plain, raised, lowered, lines, rest = np.split(block, [*splits, splits[-1] + len(space.terms)])
+        turns = (raised.astype(np.int16) - lowered).clip(-FULL_SCALE, FULL_SCALE).astype(np.int8)
+        steepness = slopes(rest).reshape(len(sources), models, block.shape[1])
+        for m, own_parts in enumerate(parts):
+            aims = (weigh(lines, slope[m]) for slope in steepness)
+            own_parts.append((np.vstack([plain, turns, *aims]), errors.weight[m]))
+    for gram, own_parts in zip(grams, parts, strict=True):
+        gram.add_all(own_parts, likelihood.matrix_workspace)
+    rows, seen = int(state.sample.known.max()), int(subsample.sample.known.max())
     levers = state.coefficients[:, [len(state.given) + knob.term for knob in knobs]] / 2
     steps = np.tile(np.outer(steepest, space.unit * FULL_SCALE).ravel(), (models, 1))
     units = np.hstack([np.ones((models, size)), levers, steps])
     curvatures = [
         g.matrix(rows / seen, seen) * np.outer(unit, unit) for g, unit in zip(grams, units, strict=True)
     ]
-    return float(total(loss / LOSS_UNIT / state.dispersion)), likelihood.unscaled(score) * units, curvatures
+    return float(total(found.loss / state.dispersion)), score * units, curvatures
+
+
+def _aiming_scores(
+    state: State, space: Space, nudged: Sequence[Term], slopes: Linear, predictors: Sequence[Floats]
+) -> list[Floats]:
+    """For each direction, (models, columns): sums of residual x the predictor's slope along it x column."""
+    models, (along, lines) = len(state.models), map(state.columns.compile, (nudged, space.terms))
+    if not (count := len(slopes.whole) // models):
+        return []
+    likelihood = Likelihood(state.sample, state.models, lines)
+    own = dict(zip((chunk.number for chunk in state.sample.chunks()), predictors, strict=True))
+
+    def work(chunk: Block) -> NDArray[np.int64]:
+        residual = likelihood.errors(own[chunk.number], chunk.labels, chunk.known).residual
+        pulls = slopes.of_codes(along, chunk.codes).clip(-1, 1) * np.tile(residual, (count, 1))
+        return lines.accumulate(chunk.codes, whole_residuals(np.tile(likelihood.logistic, count), pulls))
+
+    sums = np.sum(list(state.sample.each_chunk(work)), axis=0)
+    return [likelihood.unscaled(part) for part in np.split(sums, count)]
 
 
 def _slopes(state: State, sources: Sequence[Source]) -> tuple[list[Term], Linear, Floats]:

@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.likelihood import weigh
-from fedeffect.estimation.nuisance.search.state import State, moments
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS
+from fedeffect.estimation.nuisance.search.state import State, mean_squares, moments
 from fedeffect.estimation.nuisance.terms import (
     MOST_ATOMS,
     REACH,
@@ -179,7 +180,7 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
     sums, spread, rows = _residual_sums(state, parents, probes)
     sums /= spread[:, None, None]
     values = state.features([(atom,) for atoms in families for atom in atoms], _MOMENT_ROWS)
-    size = np.square(state.features(parents, _MOMENT_ROWS), dtype=np.int16).sum(axis=1) / values.shape[1]
+    size = mean_squares(state.features(parents, _MOMENT_ROWS))
 
     def statistic(score: Floats, variance: Floats) -> Floats:
         return total(score * score, axis=0) / (rows * size[:, None] * variance + 5.0 * FULL_SCALE**4)
@@ -208,15 +209,18 @@ def _residual_sums(
     logistic = np.array([model.link == "logistic" for model in state.models])
     scale = np.where(logistic, 1.0, np.sqrt(state.dispersion) / 4)[:, None]
     tallies: dict[int, NDArray[np.int64]] = defaultdict(
-        lambda: np.zeros((len(scale), len(parents), len(atoms)), np.int64)
+        lambda: np.zeros((len(scale) * len(parents), len(atoms)), np.int64)
     )
 
-    def work(codes: NDArray[np.int16], errors: Floats) -> NDArray[np.int64]:
-        block, scaled = fmap.features(codes), (errors[0] * scale).clip(-1, 1)
-        for tally, residual in zip(tallies[threading.get_ident()], scaled, strict=True):
-            exact.curvature(weigh(block[: len(parents)], residual), block[len(parents) :], tally)
+    def work(codes: NDArray[np.int16], errors: NDArray[np.float32]) -> NDArray[np.int64]:
+        scaled = (errors[0] * scale).clip(-1, 1)
+        for start in range(0, codes.shape[1], BLOCK_ROWS):
+            rows = slice(start, start + BLOCK_ROWS)
+            block = fmap.features(codes[:, rows])
+            weighed = np.vstack([weigh(block[: len(parents)], residual) for residual in scaled[:, rows]])
+            exact.curvature(weighed, block[len(parents) :], tallies[threading.get_ident()])
         return np.append(np.rint(scaled * scaled * 2**24).astype(np.int64).sum(axis=1), codes.shape[1])
 
     *squares, rows = np.sum(list(state.each(work)), axis=0).tolist()
-    sums = np.sum(list(tallies.values()), axis=0)
+    sums = np.sum(list(tallies.values()), axis=0).reshape(len(scale), len(parents), -1)
     return sums.astype(np.float64), np.sqrt((np.array(squares) + 1) / 2**24 / rows), rows

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.nuisance.basis import prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Features, Index, Likelihood, Linear
-from fedeffect.estimation.nuisance.newton import Fit, fit
+from fedeffect.estimation.nuisance.newton import Fit, Prior, fit
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term
 from fedeffect.exact import features as exact
@@ -36,34 +36,37 @@ class State:
     def used(self) -> list[Index]:
         return [used_by(model, self.columns, self.terms) for model in self.models]
 
+    @cached_property
+    def prior(self) -> Prior:
+        return prior_of(self.columns, self.terms)
+
     def likelihood(self, more: Sequence[Term] = ()) -> Likelihood:
         return Likelihood(self.sample, self.models, self.columns.compile([*self.terms, *more]))
 
     def fit(self, steps: int, refreshes: int) -> Fit:
-        priors = [prior_of(self.columns, self.terms)] * len(self.models)
         return fit(
             self.likelihood(),
             self.used,
-            priors,
+            [self.prior] * len(self.models),
             self.coefficients,
             borrowed=False,
             steps=steps,
             refreshes=refreshes,
         )
 
-    def residuals(self, block: Block) -> Floats:
+    def residuals(self, chunk: Block) -> NDArray[np.float32]:
         """(2, models, rows): its residuals and weights, at unit dispersion."""
-        return self._errors[block.number] / self.dispersion[:, None]
+        return self._errors[chunk.number] / self.dispersion[:, None].astype(np.float32)
 
-    def each(self, work: Callable[[NDArray[np.int16], Floats], Result]) -> Iterator[Result]:
-        """The work on each block's codes and `residuals`."""
-        errors, dispersion = self._errors, self.dispersion[:, None]
-        return self.sample.each(lambda block: work(block.codes, errors[block.number] / dispersion))
+    def each(self, work: Callable[[NDArray[np.int16], NDArray[np.float32]], Result]) -> Iterator[Result]:
+        """The work on each chunk's codes and `residuals`."""
+        errors, dispersion = self._errors, self.dispersion[:, None].astype(np.float32)
+        return self.sample.each_chunk(lambda chunk: work(chunk.codes, errors[chunk.number] / dispersion))
 
     def features(self, terms: Sequence[Term], rows: int) -> NDArray[np.int8]:
         """Of the first so many rows."""
         fmap = self.columns.compile(terms)
-        return np.hstack([fmap.features(block.codes) for block in self.sample.first(rows)])
+        return np.hstack([fmap.features(chunk.codes) for chunk in self.sample.first(rows).chunks()])
 
     @property
     def losses(self) -> Floats:
@@ -73,27 +76,37 @@ class State:
         return float(total(self.losses / dispersion))
 
     @property
-    def _errors(self) -> Sequence[NDArray[np.float32]]:
+    def _errors(self) -> dict[int, NDArray[np.float32]]:
         return self._pass[1]
 
     @cached_property
-    def _pass(self) -> tuple[NDArray[np.int64], Sequence[NDArray[np.float32]]]:
-        """One pass gives both each model's loss and each block's errors."""
+    def _pass(self) -> tuple[NDArray[np.int64], dict[int, NDArray[np.float32]]]:
+        """One pass gives both each model's loss and each chunk's errors."""
         likelihood, linear = self.likelihood(), Linear(self.coefficients)
 
-        def work(block: Block) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
+        def work(chunk: Block) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
             errors = likelihood.errors(
-                linear.of_codes(likelihood.fmap, block.codes), block.labels, block.known
+                linear.of_codes(likelihood.fmap, chunk.codes), chunk.labels, chunk.known
             )
             return errors.whole_loss(), np.array([errors.residual, errors.weight], np.float32)
 
-        losses, errors = zip(*self.sample.each(work), strict=True)
-        return np.sum(losses, axis=0), errors
+        losses, errors = zip(*self.sample.each_chunk(work), strict=True)
+        numbers = (chunk.number for chunk in self.sample.chunks())
+        return np.sum(losses, axis=0), dict(zip(numbers, errors, strict=True))
 
 
 def moments(block: Features) -> tuple[Floats, Floats]:
     """The features' means and covariance."""
     sums = np.zeros((len(block), len(block)), np.int64)
     exact.curvature(block, block, sums)
-    mean = block.sum(axis=1) / block.shape[1]
+    mean = means(block)
     return mean, sums / block.shape[1] - np.outer(mean, mean)
+
+
+def means(block: Features) -> Floats:
+    mean: Floats = exact.accumulate(block, np.ones((1, block.shape[1]), np.int16))[0] / block.shape[1]
+    return mean
+
+
+def mean_squares(block: Features) -> Floats:
+    return np.square(block, dtype=np.int16).sum(axis=1, dtype=np.int32) / block.shape[1]
