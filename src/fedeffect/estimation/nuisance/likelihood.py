@@ -220,9 +220,9 @@ class Gram:
         list(blocks.each(add_share, range(threads), replace(workspace, threads=max(threads, 1))))
 
     def _is_scaled(self, weight: Floats) -> bool:
-        """The first rows with any weight set the scale, and the few larger weights of later ones are capped."""
+        """The first rows with any weight set the scale. The few larger weights of later ones are capped."""
         if not self._top:
-            mean = float(total(weight)) / max(np.count_nonzero(weight), 1)
+            mean = float(total(weight)) / max(int(np.count_nonzero(weight)), 1)
             self._top = min(1.5 * float(weight.max()), 30 * mean, 1.0)
         return self._top > 0
 

@@ -11,7 +11,7 @@ from fedeffect.estimation import blocks
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Cohort, Rows
 from fedeffect.estimation.nuisance.likelihood import Features, weigh
 from fedeffect.estimation.nuisance.predictor import Predictor
-from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, with_arm
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS
 from fedeffect.estimation.nuisance.terms import Atom, Term, column
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE, Shape
@@ -27,13 +27,13 @@ def glance(predictor: Predictor, cohort: Cohort, stop: int) -> float:
     """The mean, over the few strongest pairs, of the product of the two models' score statistics."""
     leading = cohort.read(0, _ROWS)
     fmap = predictor.design.columns.compile([(), *_steps(predictor, leading)])
-    first = fmap.features(_codes(leading))
+    first = fmap.features(leading.codes)
     centres = np.append(0, first[1:].sum(axis=1) // first.shape[1]).astype(np.int8)[:, None]
     squares = (np.square(first - centres, dtype=np.int16) // FULL_SCALE).astype(np.int8)
 
     def sums(start: int) -> tuple[NDArray[np.int64], Floats]:
         rows = cohort.read(start, min(start + _ROWS, stop))
-        steps, residuals = fmap.features(_codes(rows)) - centres, _residuals(predictor, rows)
+        steps, residuals = fmap.features(rows.codes) - centres, _residuals(predictor, rows)
         return np.array([_products(weigh(steps, row), steps) for row in residuals]), total(
             residuals * residuals
         )
@@ -42,10 +42,6 @@ def glance(predictor: Predictor, cohort: Cohort, stop: int) -> float:
     spread = _products(squares, squares) / first.shape[1] + _LEAST_PATIENTS * FULL_SCALE**2 / stop
     treatment, outcome = np.divide(scores, FULL_SCALE * np.sqrt(spread * np.reshape(noise, (2, 1, 1)) + 1))
     return float(total(np.sort(np.tril(np.abs(treatment * outcome), -1), axis=None)[-_PAIRS:])) / _PAIRS
-
-
-def _codes(rows: Rows) -> NDArray[np.int16]:
-    return with_arm(rows, np.arange(len(rows.lots)), True)
 
 
 def _products(left: Features, right: Features) -> NDArray[np.int64]:
@@ -78,6 +74,6 @@ def _steps(predictor: Predictor, rows: Rows) -> list[Term]:
     fitted = predictor.guiding(rows)
     fitted -= total(fitted)[:, None] / len(rows.lots)
     whole = np.rint(np.vstack([fitted.clip(-15, 15) * 2048, np.ones(len(rows.lots))])).astype(np.int16)
-    *pulls, counts = columns.compile(steps).accumulate(_codes(rows), whole) / FULL_SCALE
+    *pulls, counts = columns.compile(steps).accumulate(rows.codes, whole) / FULL_SCALE
     worth = total(np.square(pulls), axis=0) / (counts * (len(rows.lots) - counts) + 1)
     return [steps[at] for at in np.argsort(-worth, kind="stable")[:_MOST_STEPS]]

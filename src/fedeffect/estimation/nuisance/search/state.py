@@ -56,7 +56,7 @@ class State:
 
     def residuals(self, chunk: Block) -> NDArray[np.float32]:
         """(2, models, rows): its residuals and weights, at unit dispersion."""
-        return self._errors[chunk.number] / self.dispersion[:, None].astype(np.float32)
+        return np.divide(self._errors[chunk.number], self.dispersion[:, None], dtype=np.float32)
 
     def each(self, work: Callable[[NDArray[np.int16], NDArray[np.float32]], Result]) -> Iterator[Result]:
         """The work on each chunk's codes and `residuals`."""
