@@ -44,6 +44,7 @@ RULES = {
     "today": nullcontext,
     "every-round-waits": partial(patch.object, rounds, "decide", _every_round_waits),
     "whole-table": partial(patch.object, week_model, "bound", lambda rows, table_rows: table_rows),
+    "loose-bound": partial(patch.object, week_model, "bound", partial(week_model.bound, looseness=1.5)),
     "empty-sites-count": partial(patch.object, rounds, "_shortfall", _empty_sites_count),
     "blind-sites": _blind_sites,
     "wait-behind-backlogs": partial(patch.object, driver, "BACKLOG", math.inf),
