@@ -64,7 +64,10 @@ def main() -> None:
         def ratios(cohort: str) -> list[float]:
             question = replace(parse_study(world.study.document()).question(), cohort=cohort)
             truth = max(sum(Membership(question, table).census().rows), 1)
-            return [most_rows(question, profile, table.rows, given) / truth for given in (None, pairs)]
+            return [
+                most_rows(question, profile, table.rows, given) / truth
+                for given in (lambda: None, lambda: pairs)
+            ]
 
         for cohort in NAMED:
             print("{:6.2f} {:6.2f}  {}".format(*ratios(cohort), cohort))

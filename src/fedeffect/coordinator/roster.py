@@ -1,14 +1,15 @@
 """The network's members as the ledger has them: each site's latest registration, and revocations."""
 
+import asyncio
 from collections.abc import Callable
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 
 import msgspec
 from cachetools import LRUCache
 
 from fedeffect.coordinator import records
 from fedeffect.coordinator.records import Membership, Seat, Seats
-from fedeffect.estimation.cohort.bound import bounding_columns, most_rows, needs_pairs
+from fedeffect.estimation.cohort.bound import bounding_columns, most_rows
 from fedeffect.estimation.cohort.description import Description
 from fedeffect.estimation.cohort.pairs import Pairs
 from fedeffect.estimation.cohort.registered import Registered, Standing
@@ -19,6 +20,7 @@ from fedeffect.study.table import fold
 from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
 
 _BOUNDS_KEPT = 128  # for each site
+_BOUNDS_AT_ONCE = 4
 
 
 class Columns:
@@ -116,26 +118,23 @@ class Roster:
     def members(self) -> dict[str, Membership]:
         return {site: member for site, member in self.sites.items() if not member.withdrawn}
 
-    def seats(self, question: Question | None = None) -> Seats:
-        """Each has the most rows that the question's cohort can have there, or else its whole table's."""
-        seats = {}
-        for site, member in self.members().items():
-            rows = self._bound(site, question) if question else member.rows
+    async def seats(self, question: Question) -> Seats:
+        """Each has the most rows that the question's cohort can have there.
+
+        Cohorts recur, so the bounds are kept. A new one takes a millisecond a site, so other calls go on.
+        """
+        seats, key, columns = {}, (question.cohort, question.treatment), bounding_columns(question)
+        members = [
+            (site, each, self._standing[site], self._bounds[site]) for site, each in self.members().items()
+        ]
+        for place, (site, member, standing, known) in enumerate(members, 1):
+            if (rows := known.get(key)) is None:
+                pairs = partial(msgspec.json.decode, member.pairs, type=Pairs | None)
+                rows = known[key] = most_rows(question, standing.profiles(columns), member.rows, pairs)
+                if place % _BOUNDS_AT_ONCE == 0:
+                    await asyncio.sleep(0)
             seats[site] = Seat(rows, member.extract_date, table_rows=member.rows)
         return seats
-
-    def _bound(self, site: str, question: Question) -> int:
-        """Cohorts recur, and at a thousand sites one's bounds take a second."""
-        known, key = self._bounds[site], (question.cohort, question.treatment)
-        if key not in known:
-            member, profile = self.sites[site], self._standing[site].profiles(bounding_columns(question))
-            pairs = (
-                msgspec.json.decode(member.pairs, type=Pairs | None)
-                if needs_pairs(question, profile)
-                else None
-            )
-            known[key] = most_rows(question, profile, member.rows, pairs)
-        return known[key]
 
     @property
     def registered(self) -> Registered:

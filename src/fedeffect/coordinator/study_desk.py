@@ -176,7 +176,7 @@ class StudyDesk:
         if not roster.members():
             raise Denied(409, "No site has joined the network yet.")
         check_columns(study.question(), roster.columns.catalog)
-        seats = roster.seats(study.question())
+        seats = await roster.seats(study.question())
         check_sites(study.coverage, seats)
         await self._compute.first(study.question())
         definition = canonical_json(study)

@@ -15,6 +15,7 @@ from fedeffect.estimation.cohort.encoded import problem
 from fedeffect.estimation.cohort.profile import read_profile
 from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.methods import METHOD
+from fedeffect.estimation.nuisance.certainty import sure_models
 from fedeffect.estimation.protocol import Step
 from fedeffect.estimation.proximal import bridge_round
 from fedeffect.estimation.proximal.terms import plan_kinds
@@ -47,6 +48,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     if header.step == "bridge":
         return _score(header, bridge_round.pooled(step.request, summaries))
     if header.encoding is not None:
+        header = replace(header, sure=header.sure or sure_models(step.request, step.memo))
         return _step(header, nuisance.advance(step.request, step.memo, summaries))
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
     profiles = [read_profile(summaries[site]) for site in sorted(summaries)]

@@ -28,6 +28,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """In Profile: the encoding comes from the standing profiles, so no column need be described."""
     encoding: Encoding | None = None
     basis: BasisPlan | None = None
+    sure: tuple[int, ...] = ()
+    """The shared models that predict beyond doubt."""
     features: int = 0
     bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()

@@ -53,7 +53,7 @@ def registered(table):
 def bound_and_truth(table, profile, cohort):
     question = study(covariates=[], cohort=cohort).question()
     truth = np.count_nonzero(select(question, table, 0, table.rows).kept)
-    return most_rows(question, profile[0], table.rows, profile[1]), truth
+    return most_rows(question, profile[0], table.rows, lambda: profile[1]), truth
 
 
 def any_condition(table, random, depth):

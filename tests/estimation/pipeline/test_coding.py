@@ -163,6 +163,13 @@ def test_among_five_sites_one_may_treat_the_least_sick():
     assert not refused(run(sites).estimate)
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_a_model_from_a_few_small_sites_refuses_no_large_one(seed):
+    sites = wards(6000, 130, 130, 130, seed=seed)
+    sites["site_0"]["died"] = draw(expit(-sites["site_0"]["risk"]))  # as if their noise had the wrong sign
+    assert "site_0" not in refused(run(sites, {"late": ["site_0"]}, **BINARY).estimate)
+
+
 def test_a_ward_that_only_one_site_has_is_an_empty_cohort_elsewhere():
     sites = network()
     for at, columns in enumerate(sites.values()):

@@ -42,22 +42,25 @@ class _Most(NamedTuple):
 
 
 def most_rows(
-    question: Question, profile: StandingProfile, table_rows: int, pairs: Pairs | None = None
+    question: Question,
+    profile: StandingProfile,
+    table_rows: int,
+    pairs: Callable[[], Pairs | None] = lambda: None,
 ) -> int:
-    """Never fewer than the rows that the study would keep. `table_rows` may have been rounded down."""
-    whole = min((_up(each.tally, each.tally.rows) for each in profile.values()), default=table_rows)
-    counts = pairs.counts() if pairs else None
-    eligible = _most(parse_condition(question.cohort), profile, counts).holds if question.cohort else whole
+    """Never fewer than the rows that the study would keep. `table_rows` may have been rounded down.
+
+    The pairs are not read where the tallies give the cohort's size as closely as a pair's count would.
+    """
+    whole = eligible = min(
+        (_up(each.tally, each.tally.rows) for each in profile.values()), default=table_rows
+    )
+    if question.cohort:
+        most = _most(cohort := parse_condition(question.cohort), profile)
+        is_loose = len(cohort.columns()) > 1 and most.holds > 1.06 * (whole - most.not_holds)
+        eligible = (
+            _most(cohort, profile, found.counts()).holds if is_loose and (found := pairs()) else most.holds
+        )
     return max(0, min(whole, eligible, sum(_most(parse_condition(question.treatment), profile)[:2])))
-
-
-def needs_pairs(question: Question, profile: StandingProfile) -> bool:
-    """Not where the tallies alone give the cohort's size as closely as a pair's count would."""
-    if not question.cohort or not profile:
-        return False
-    most = _most(parse_condition(question.cohort), profile)
-    rows = max(each.tally.rows * each.tally.step for each in profile.values())
-    return len(parse_condition(question.cohort).columns()) > 1 and most.holds > 1.06 * (rows - most.not_holds)
 
 
 def least_share(question: Question, profile: StandingProfile) -> float:
@@ -199,17 +202,18 @@ def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
         tally.cuts, values[:-1], "right"
     )
     truth = condition.evaluate({column: values})
-    least_before = np.array([0, *tally.running]) * tally.step
-    filled = _up(tally, tally.rows) - tally.blank * tally.step
-    most_through = np.array([*(_up(tally, steps) for steps in tally.running), filled])
+    least_before = [0, *(steps * tally.step for steps in tally.running)]
+    most_through = [
+        *(_up(tally, steps) for steps in tally.running),
+        _up(tally, tally.rows) - tally.blank * tally.step,
+    ]
 
     def most(marked: Mask) -> int:
         """A run of cells is counted as a whole, so that rounding costs once."""
-        possible = np.zeros(len(most_through) + 2, int)
-        possible[1 + cells[marked[:-1]]] = 1
-        starts, stops = (np.flatnonzero(np.diff(possible) == edge) for edge in (1, -1))
-        rows = np.maximum(most_through[stops - 1] - least_before[starts], 0).sum()
-        return int(rows) + _up(tally, tally.blank) * bool(marked[-1])
+        possible = set(cells[marked[:-1]].tolist())
+        rows = sum(most_through[cell] for cell in possible if cell + 1 not in possible)
+        rows -= sum(least_before[cell] for cell in possible if cell - 1 not in possible)
+        return rows + _up(tally, tally.blank) * bool(marked[-1])
 
     return _Most.of(truth, most)
 

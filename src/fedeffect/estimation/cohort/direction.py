@@ -1,7 +1,8 @@
 """Finds a flag that is recorded the other way round, where its rate alone would not show it.
 
 The site's labels then run against the network's model: those whom it takes for the sickest seem to fare best,
-in both arms. The treatment's effect plays no part, so a hospital where it truly does harm passes.
+in both arms. The treatment's effect plays no part, so a hospital where it truly does harm passes. A model
+that may be mere noise judges nobody, since a sound site could run against it.
 """
 
 import numpy as np
@@ -26,7 +27,7 @@ _TREATMENT, _OUTCOME = 0, 1  # their places among the models
 
 def check(request: Message, cohort: Cohort) -> None:
     header, design = header_of(request), Design.of(request)
-    if not design.candidates.size:
+    if not header.sure:
         return
     rows = cohort.read(0, min(_ROWS, cohort.rows))
     used = [at for at, term in enumerate(design.terms[: design.width]) if design.columns.arm not in term]
@@ -34,15 +35,17 @@ def check(request: Message, cohort: Cohort) -> None:
     models = Linear(design.spread(design.candidates[0, 0])[: _OUTCOME + 1, used])
     expected = models.of_codes(fmap, with_arm(rows, np.arange(len(rows.first)), True))
     counted = rows.first & rows.known[_OUTCOME]
-    if _runs_against(
+    if _OUTCOME in header.sure and _runs_against(
         expected[_OUTCOME], rows.labels[_OUTCOME], counted & rows.treated, counted & ~rows.treated
     ):
         raise NotEstimable(
             reversed_flag(next(name for role, name in uses(header.question) if role == "outcome"))
         )
     for each in header.conventions:
-        if isinstance(each, Prescribing) and _runs_against(
-            expected[_TREATMENT], rows.labels[_TREATMENT], rows.first
+        if (
+            isinstance(each, Prescribing)
+            and _TREATMENT in header.sure
+            and _runs_against(expected[_TREATMENT], rows.labels[_TREATMENT], rows.first)
         ):
             raise NotEstimable(reversed_flag(each.column))
 
