@@ -72,7 +72,7 @@ def check(fleet: Path, folder: Path) -> None:
 @click.option(
     "--repeats", is_flag=True, help="Pose near-repeats; strike sites' helpers and refresh their tables."
 )
-@click.option("--cold", "rerun", is_flag=True, help="Run each strict study again, alone in a new network.")
+@click.option("--cold", "rerun", is_flag=True, help="Run studies again, each alone in a new network.")
 @click.option("--seed", default=0)
 def local(
     folder: Path,
@@ -93,6 +93,7 @@ def local(
     kinds = nemesis.schedule(
         only or [*(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK)], count, seed
     )
+    trial["encore"] = [] if too_much else kinds[: 1 + count // 4]
     kinds += ["kill-all", "pause", faults.TOO_MUCH] if too_much else []
     settings = run.Settings(
         submitters, seed, probe_every_s=trial.pop("probe_every"), repeats=trial.pop("repeats")

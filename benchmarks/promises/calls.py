@@ -1,7 +1,6 @@
 """Makes calls and writes each one down, whatever becomes of it."""
 
 import asyncio
-import hashlib
 import io
 import time
 from collections import deque
@@ -10,14 +9,13 @@ from concurrent.futures import Executor
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from tempfile import NamedTemporaryFile
 from typing import Any
 
 import aiohttp
 import msgspec
 
-from benchmarks.promises.record import NO_ANSWER, Answer, Audited, Call, Content, Line, Seen, Verb
-from fedeffect.estimation.bundle import AuditError, audit
+from benchmarks.promises.clean import audit_bytes
+from benchmarks.promises.record import NO_ANSWER, Answer, Call, Content, Line, Seen, Verb, sha256
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Rejected, Unreachable
 from fedeffect.wire.home import Home
@@ -41,27 +39,12 @@ PINNED_TIMEOUT_S = 8.0
 HUNG_AFTER_S = 90.0
 
 
-def sha256(content: bytes) -> str:
-    return hashlib.sha256(content).hexdigest()
-
-
-def audit_bytes(bundle: bytes) -> Audited:
-    with NamedTemporaryFile() as file:
-        file.write(bundle)
-        file.flush()
-        try:
-            found = audit(Path(file.name))
-        except AuditError as error:
-            return Audited(file=sha256(bundle), error=str(error))
-    return Audited(file=sha256(bundle), study=found.study, version=found.version, digest=found.digest)
-
-
 class Recorder:
     """The file, the clock, and what the clients have learnt so far."""
 
-    def __init__(self, file: io.BufferedIOBase, auditors: Executor) -> None:
+    def __init__(self, file: io.BufferedIOBase, auditors: Executor, tables: Path) -> None:
         self._file = file
-        self._auditors = auditors
+        self._auditors, self._tables = auditors, tables
         self._zero = time.monotonic()
         self._contents: set[str] = set()
         self._shown: dict[str, Answer] = {}
@@ -118,7 +101,7 @@ class Recorder:
         return name
 
     async def _audit(self, bundle: bytes) -> None:
-        self.write(await asyncio.get_running_loop().run_in_executor(self._auditors, audit_bytes, bundle))
+        self.write(await asyncio.wrap_future(self._auditors.submit(audit_bytes, bundle, self._tables)))
 
 
 def progress(seen: Seen) -> tuple[bool, int, bool]:

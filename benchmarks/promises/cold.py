@@ -1,4 +1,4 @@
-"""Runs a record's strict studies again, each alone in a new network, and compares their estimates."""
+"""Runs again, each alone in a new network, the studies that had every site in every round."""
 
 import gzip
 import subprocess
@@ -10,7 +10,7 @@ from tempfile import TemporaryDirectory
 
 import msgspec
 
-from benchmarks.promises.estimates import versions
+from benchmarks.promises.estimates import Version, versions
 from benchmarks.promises.record import FILE, Cold, Content, Record, read_lines
 from benchmarks.promises.workload import questions
 from fedeffect import synth
@@ -19,35 +19,23 @@ AT_ONCE = 3
 
 
 def cold_runs_agree(record: Record) -> Iterator[str]:
-    """Twins in one network share its sites' caches, so they could be wrong together.
-
-    A site may withhold a subgroup because of an earlier study. Then only that site's summary may differ.
-    """
-    for version in versions(record).values():
-        posed, warm = version.posed, version.content
-        cold = record.cold.get((posed.question, posed.seed))
-        if cold is None or posed.coverage or posed.probe or cold.digest == version.seen.digest:
-            continue
-        wary = {site for _, site in _withheld(warm) - _withheld(cold.content)}
-        unlike = {site.site for site in {*warm.sites} ^ {*cold.content.sites}}
-        if (
-            not wary
-            or unlike - wary
-            or (warm.round, warm.effect) != (cold.content.round, cold.content.effect)
-        ):
+    """Twins in one network share its sites' caches, so they could be wrong together."""
+    for version in _whole(record):
+        cold = record.cold.get((version.posed.question, version.posed.seed))
+        if cold and cold.digest != version.seen.digest:
+            unlike = {site.site for site in {*version.content.sites} ^ {*cold.content.sites}}
             yield f"{version} differs from the same study in a new network, at the sites {sorted(unlike)}"
 
 
-def _withheld(content: Content) -> set[tuple[str, str]]:
-    return {(group, site) for group, entry in content.subgroups.items() for site in entry.omitted}
+def _whole(record: Record) -> list[Version]:
+    return [version for version in versions(record).values() if version.is_whole and not version.posed.probe]
 
 
 def add_estimates(world: synth.World, folder: Path) -> None:
-    posed = [version.posed for version in versions(Record.of(read_lines(folder))).values()]
-    strict = {(each.question, each.seed) for each in posed if each.coverage is None and not each.probe}
+    posed = {(each.posed.question, each.posed.seed) for each in _whole(Record.of(read_lines(folder)))}
     with TemporaryDirectory(dir=folder) as scratch, ThreadPoolExecutor(AT_ONCE) as pool:
         synth.write(world, sites := Path(scratch, "sites"))
-        lines = [*pool.map(lambda each: _run(world, sites, *each), sorted(strict))]
+        lines = [*pool.map(lambda each: _run(world, sites, *each), sorted(posed))]
     with gzip.open(folder / FILE, "ab") as file:
         file.write(msgspec.json.Encoder().encode_lines(lines))
 

@@ -12,8 +12,11 @@ from fedeffect import synth
 
 CONTRIBUTED = ("included", "discordant")
 MISSING = ("absent", "declined", "not_estimable")
-ROUNDING = 10
-"""A size that a site declares is rounded down to a multiple of 11."""
+SET_ASIDE = "It has next to no values of"
+COUNT_NOISE = 5 * math.sqrt(2)
+"""The deviation of a site's count of rows, from the five patients an arm of docs/results.md."""
+SIGMAS = 6
+"""A run has some 10,000 counts, so a sound one fails about once in 50,000 runs."""
 
 
 @dataclass(frozen=True)
@@ -57,6 +60,21 @@ class Version:
     def sites(self, *statuses: str) -> dict[str, SiteEntry]:
         return {site.site: site for site in self.content.sites if site.status in statuses}
 
+    @property
+    def is_whole(self) -> bool:
+        return not self.seen.missed_planning and not self.sites("absent")
+
+    def steps_sent(self, record: Record, site: str) -> set[str]:
+        return {line.note for line in record.sent[site, self.seen.study]}
+
+    def set_aside(self, record: Record) -> set[str]:
+        """The sites that sent a Score summary, which the combiner left out for a covariate that they lack."""
+        return {
+            name
+            for name, site in self.sites("not_estimable").items()
+            if "score" in self.steps_sent(record, name) and SET_ASIDE in (site.reason or "")
+        }
+
 
 def versions(record: Record) -> dict[tuple[str, int], Version]:
     found: dict[tuple[str, int], Version] = {}
@@ -91,6 +109,9 @@ def versions_never_change(record: Record) -> Iterator[str]:
         for seen in call.answer.seen:
             if seen.content:
                 forms[seen.study, seen.version][seen.digest, seen.content] = call
+    for study, sightings in record.sightings().items():
+        if len(shaped := {seen.missed_planning for _, seen in sightings if seen.versions}) > 1:
+            yield f"{study} was published with each of {sorted(shaped)} as the sites that missed planning"
     for (study, version), calls in forms.items():
         if len(calls) > 1:
             yield f"{study} version {version} differs in {' and '.join(map(record.when, calls.values()))}"
@@ -104,7 +125,8 @@ def late_sites_only_add(record: Record) -> Iterator[str]:
         kept = {(site.site, site.summary) for site in version.sites(*CONTRIBUTED).values()}
         if version.content.round != before.content.round:
             yield f"{version} answers another round than the one before"
-        if not {(site.site, site.summary) for site in before.sites(*CONTRIBUTED).values()} <= kept:
+        lost = {(site.site, site.summary) for site in before.sites(*CONTRIBUTED).values()} - kept
+        if {name for name, _ in lost} - version.set_aside(record):
             yield f"{version} drops or replaces a summary of the one before"
         if not version.sites("absent").keys() < before.sites("absent").keys():
             yield f"{version} adds no late site to the one before"
@@ -182,20 +204,29 @@ def _spans(outer: dict[str, float | None], inner: dict[str, float | None]) -> bo
 
 
 def coverage_is_honoured(record: Record, truth: list[Counts]) -> Iterator[str]:
+    """By the true counts. A site that told its count may err by its noise, and a silent one only upwards."""
     for version in versions(record).values():
         rule = version.posed.coverage or {}
         present, missing = version.sites(*CONTRIBUTED), version.sites(*MISSING)
         cohort = truth[version.posed.question].cohort
-        if not rule and version.sites("absent"):
-            yield f"{version} must wait for every site, but lacks {sorted(version.sites('absent'))}"
+        absent = version.sites("absent")
+        if not rule and absent:
+            yield f"{version} must wait for every site, but lacks {sorted(absent)}"
         if lacking := set(rule.get("required", ())) - present.keys():
             yield f"{version} lacks the required {sorted(lacking)}"
-        if len(present) < rule.get("min_site_share", 0) * len(cohort):
+        too_few = [name for name, site in version.sites("not_estimable").items() if not site.expected_rows]
+        if len(present) < rule.get("min_site_share", 0) * (len(cohort) - len(too_few)):
             yield f"{version} has {len(present)} sites, under {rule}"
         covered = sum(cohort.get(name, 0) for name in present)
-        others = sum(max(s.expected_rows or 0, cohort.get(name, 0) - ROUNDING) for name, s in missing.items())
-        if covered < rule.get("min_patient_share", 0.8) * (covered + others):
+        others = sum(cohort.get(name, 0) for name in missing.keys() - too_few)
+        share = rule.get("min_patient_share", 0.8)
+        noisy = [name for name in missing if version.steps_sent(record, name) or name not in absent]
+        noise = COUNT_NOISE * math.sqrt(len(present) * (1 - share) ** 2 + len(noisy) * share**2)
+        if covered + SIGMAS * noise < share * (covered + others):
             yield f"{version} covers {covered} of {covered + others} patients, under {rule}"
+        for name, site in missing.items():
+            if (site.expected_rows or 0) < cohort.get(name, 0) - SIGMAS * COUNT_NOISE * (name in noisy):
+                yield f"{version} counts {name} at {site.expected_rows} rows, and it holds {cohort[name]}"
 
 
 def stragglers_get_their_time(record: Record) -> Iterator[str]:
@@ -209,31 +240,19 @@ def stragglers_get_their_time(record: Record) -> Iterator[str]:
             yield f"{version} waited {waited:.2f} of {wait_s} s: {record.when(version.call)}"
 
 
-def rows_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:
+def twins(record: Record) -> list[list[Version]]:
+    """Groups of versions that are owed one digest: of one study, with every site in every round."""
+    groups = defaultdict(list)
     for version in versions(record).values():
-        counts, present = truth[version.posed.question], version.sites(*CONTRIBUTED)
-        for name, site in present.items():
-            if site.rows != counts.cohort.get(name):
-                yield f"{version} has {site.rows} rows at {name}, which holds {counts.cohort.get(name)}"
-        if version.content.rows != (rows := sum(counts.cohort.get(name, 0) for name in present)):
-            yield f"{version} has {version.content.rows} rows, and its sites hold {rows}"
-        if not version.posed.probe and version.content.subgroups.keys() != counts.subgroups.keys():
-            yield f"{version} has the subgroups {[*version.content.subgroups]}, not {[*counts.subgroups]}"
-            continue
-        for group, entry in version.content.subgroups.items():
-            rows = sum(counts.subgroups[group].get(name, 0) for name in present if name not in entry.omitted)
-            if entry.rows != rows:
-                yield f"{version} has {entry.rows} rows in {group}, and its sites hold {rows}"
+        if version.is_whole:
+            groups[version.posed.question, version.posed.seed, version.posed.probe].append(version)
+    return [group for group in groups.values() if len(group) > 1]
 
 
 def faults_change_no_digest(record: Record) -> Iterator[str]:
-    """Studies that wait for every site are a function of the question and the rows."""
-    twins: dict[object, dict[str | None, Version]] = defaultdict(dict)
-    for version in versions(record).values():
-        if (posed := version.posed).coverage is None:
-            twins[posed.question, posed.seed, posed.probe][version.seen.digest] = version
-    for digests in twins.values():
-        if len(digests) > 1:
+    """With no site missing from any round, an estimate is a function of the question and the rows."""
+    for group in twins(record):
+        if len(digests := {version.seen.digest: version for version in group}) > 1:
             yield f"One study has different digests in {' and '.join(map(str, digests.values()))}"
 
 

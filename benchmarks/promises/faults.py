@@ -3,9 +3,10 @@
 import asyncio
 import random
 import signal
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import product
 from typing import Generic, TypeVar
 
@@ -47,6 +48,21 @@ async def empty_disk(strike: Strike[Node]) -> None:
     await kill(strike, lambda node: node.swap_disk(None))
 
 
+async def stale_restore(strike: Strike[Node]) -> None:
+    """A coordinator is restored from a backup that lacks the last seconds' writes."""
+    await asyncio.gather(*(asyncio.to_thread(node.back_up) for node in strike.victims))
+    await asyncio.sleep(strike.seconds)
+    await kill(replace(strike, seconds=0), Node.restore)
+
+
+async def folder_away(strike: Strike[Node]) -> None:
+    """A running coordinator's data folder is moved, and it is then restarted without it."""
+    for node in strike.victims:
+        (node.home / "data").rename(node.home / f"discarded-{time.monotonic_ns()}")
+    await asyncio.sleep(strike.seconds)
+    await empty_disk(replace(strike, seconds=0))
+
+
 async def pause(strike: Strike[Node], *, helpers: bool = False) -> None:
     for node in strike.victims:
         node.signal(signal.SIGSTOP, helpers=helpers)
@@ -63,7 +79,7 @@ async def freeze(strike: Strike[Node]) -> None:
 
 
 async def kill_helper(strike: Strike[Node]) -> None:
-    """A site's child process dies, and so does any that replaces it."""
+    """A site's helper, or a coordinator's etcd and workers, die, and so does any that replaces them."""
     for _ in range(1 + int(strike.seconds)):
         for node in strike.victims:
             node.signal_children(signal.SIGKILL)
@@ -190,6 +206,10 @@ ON_LOOPBACK: dict[str, Fault] = {
     "old-disk": old_disk,
     "empty-disk": empty_disk,
     "kill-all": kill,
+    "stale-restore": stale_restore,
+    "folder-away": folder_away,
+    "kill-helper": kill_helper,
+    "pause-helper": pause_helper,
 }
 ON_HOSTS: dict[str, Fault] = ON_LOOPBACK | {
     "power-loss": power_loss,
@@ -207,8 +227,6 @@ ON_HOSTS: dict[str, Fault] = ON_LOOPBACK | {
 TOO_MUCH = "old-disk-all"
 """Not tolerated, so it shows that the checker notices a real loss."""
 ONLY_AT_SITES: dict[str, Fault] = {
-    "kill-helper": kill_helper,
-    "pause-helper": pause_helper,
     "refresh": refresh,
     "damage": damage,
     "old-record": old_record,

@@ -6,6 +6,7 @@ import signal
 import sys
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,10 +18,13 @@ from benchmarks.fleet import Fleet
 from benchmarks.promises import faults, nodes, run
 from benchmarks.promises.faults import Strike
 from benchmarks.promises.nodes import Host, Node
-from benchmarks.promises.record import EPISODES, Episode
+from benchmarks.promises.record import EPISODES, LOGS, Episode
 from fedeffect.local.ports import LOOPBACK, Ports
+from fedeffect.site import operator
 from fedeffect.wire import api
 from fedeffect.wire.home import Replica
+
+FOREVER_S = 1e9
 
 
 @dataclass(frozen=True)
@@ -34,6 +38,8 @@ class Trial:
     scale: float = 0.05
     arbiter: str = "etcd"
     hosts: bool = False
+    encore: Sequence[str] = ()
+    """Further faults, while every site is up and only its data is being damaged."""
 
 
 def schedule(kinds: Sequence[str], count: int, seed: int) -> list[str]:
@@ -50,7 +56,14 @@ async def torment(out: Path, trial: Trial, settings: run.Settings) -> Fleet:
         for node in members:
             node.start()
         try:
-            await run.record(fleet, out, Nemesis(fleet, members, trial, settings, out).strike, settings)
+            nemesis = Nemesis(fleet, members, trial, settings, out)
+            async with asyncio.TaskGroup() as group:
+                approving = group.create_task(nemesis.approve())
+                await run.record(fleet, out, nemesis.strike, settings)
+                approving.cancel()
+            (out / LOGS).mkdir()
+            for site in members[trial.coordinators :]:
+                (out / LOGS / f"{site.name}.json").write_bytes(site.release_log())
         finally:
             for node in members:
                 node.signal(signal.SIGKILL, helpers=True)
@@ -92,7 +105,7 @@ class Nemesis:
         self._operator = fleet.home("operator")
         self._coordinators, self._sites = members[: trial.coordinators], members[trial.coordinators :]
         self._trial, self._settings, self._out = trial, settings, out
-        self._healed = asyncio.Event()
+        self._healed, self._calm = asyncio.Event(), asyncio.Event()
 
     async def strike(self) -> None:
         """Returns with everything running. An eighth of the sites, or two, are impaired all the while."""
@@ -109,6 +122,24 @@ class Nemesis:
             self._healed.set()
         for site in self._sites:
             site.signal(signal.SIGCONT)
+        # One digest is owed only where no site missed a round, so the last faults keep no site away.
+        async with asyncio.TaskGroup() as group:
+            damage = group.create_task(faults.damage(Strike(self._sites, [], FOREVER_S, random.Random(0))))
+            for kind in self._trial.encore:
+                await self._episode(kind, draw)
+            damage.cancel()
+        self._calm.set()
+
+    async def approve(self) -> None:
+        """Once the faults are over, each hospital approves the studies that its privacy budget holds."""
+        await self._calm.wait()
+        while True:
+            await asyncio.sleep(3)
+            for site in self._sites:
+                for held in await asyncio.to_thread(operator.held_studies, site.home):
+                    _say(f"approve {held.study}: {site.name}")
+                    with suppress(operator.NotFound):
+                        await asyncio.to_thread(operator.approve, site.home, held.study)
 
     async def _episode(self, kind: str, draw: random.Random) -> None:
         await asyncio.sleep(draw.uniform(1, 4))

@@ -15,7 +15,6 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import psutil
-import pyarrow as pa
 import pyarrow.parquet as pq
 
 SUBNET = "10.213.0"
@@ -60,11 +59,9 @@ class Node:
                 child.send_signal(number)
 
     def refresh_table(self) -> None:
-        """A new version of a site's table, which differs only in a column that no study reads."""
+        """A new extract of a site's table, with the same rows in the opposite order."""
         path, fresh = self.home / "table" / f"{self.name}.parquet", self.home / "table" / "fresh"
-        table = pq.read_table(path)
-        table = table.select([name for name in table.column_names if name != "extract"])
-        pq.write_table(table.append_column("extract", pa.repeat(time.time_ns() % 10**9, len(table))), fresh)
+        pq.write_table(pq.read_table(path)[::-1], fresh)
         _run("sync", fresh)
         fresh.replace(path)
         _run("sync", path.parent)
@@ -109,6 +106,18 @@ class Node:
             shutil.copytree(other, self.home / "data")
         shutil.rmtree(discarded, ignore_errors=True)
         self.sync()
+
+    def back_up(self) -> None:
+        shutil.rmtree(self.home.with_suffix(".backup"), ignore_errors=True)
+        _fedeffect("coordinator", "backup", "--home", self.home, "--out", self.home.with_suffix(".backup"))
+
+    def restore(self) -> None:
+        self.swap_disk(None)
+        _fedeffect("coordinator", "restore", self.home.with_suffix(".backup"), "--home", self.home)
+        self.sync()
+
+    def release_log(self) -> bytes:
+        return _fedeffect("site", "log", "--json", "--home", self.home)
 
     def sync(self) -> None:
         _run("sync", "--file-system", self.home)
@@ -197,6 +206,10 @@ def make_hub() -> None:
 
 def _ip(*commands: str, via: Iterable[str] = ()) -> None:
     subprocess.run([*via, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def _fedeffect(*arguments: str | Path) -> bytes:
+    return subprocess.check_output([sys.executable, "-m", "fedeffect", *arguments])
 
 
 def _run(*command: str | Path) -> None:

@@ -1,6 +1,7 @@
 """The record: gzipped JSON lines. Times are seconds since `Began`, on one monotonic clock."""
 
 import gzip
+import hashlib
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -10,9 +11,15 @@ from typing import Any, Literal, Self
 import msgspec
 
 FILE, EPISODES = "record.jsonl.gz", "faults.jsonl"
+LOGS = "logs"
+"""A folder with SITE.json for each site, as `fedeffect site log --json` printed it after the run."""
 NO_ANSWER = 0
 
 Verb = Literal["submit", "show", "estimate", "export", "exports", "cancel", "close", "list"]
+
+
+def sha256(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()
 
 
 class Part(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -80,6 +87,7 @@ class Seen(Part, frozen=True):
     closed: bool = False
     reason: str | None = None
     waiting_for: tuple[str, ...] = ()
+    missed_planning: tuple[str, ...] = ()
     version: int | None = None
     digest: str | None = None
     content: str | None = None
@@ -112,13 +120,14 @@ class Call(Part, frozen=True, tag=True):
 
 
 class Audited(Part, frozen=True, tag=True):
-    """What an offline audit made of the bundle with this hash."""
+    """What an offline audit made of the bundle with this hash. `due` is the summary that each table gives."""
 
     file: str
     study: str = ""
     version: int = 0
     digest: str = ""
     error: str | None = None
+    due: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class Cold(Part, frozen=True, tag=True):
@@ -140,6 +149,18 @@ class Stalled(Part, frozen=True, tag=True):
 class Phase(Part, frozen=True, tag=True):
     name: Literal["settling", "sweeping", "done"]
     at: float
+
+
+class Sent(Part, frozen=True, kw_only=True):
+    """A line of a site's release log. `note` is a summary's step."""
+
+    site: str = ""
+    kind: str = "summary"
+    study: str | None
+    round: int | None
+    sha256: str
+    note: str
+    recovered: bool = False
 
 
 @dataclass(frozen=True)
@@ -167,9 +188,11 @@ class Record:
     stalls: list[Stalled] = field(default_factory=list)
     episodes: list[Episode] = field(default_factory=list)
     phases: dict[str, float] = field(default_factory=dict)
+    sent: dict[tuple[str, str | None], list[Sent]] = field(default_factory=lambda: defaultdict(list))
+    """The summaries in the release logs, by site and study."""
 
     @classmethod
-    def of(cls, lines: Iterable[Line | Episode]) -> Self:
+    def of(cls, lines: Iterable[Line | Episode | Sent]) -> Self:
         began, *rest = lines
         assert isinstance(began, Began)
         record = cls(began)
@@ -191,6 +214,8 @@ class Record:
                     record.phases[line.name] = line.at
                 case Episode():
                     record.episodes.append(line)
+                case Sent(kind="summary"):
+                    record.sent[line.site, line.study].append(line)
         return record
 
     def sightings(self) -> dict[str, list[tuple[Call, Seen]]]:
@@ -211,9 +236,14 @@ class Record:
         return f"{call.actor}'s {call.verb} via {call.via or 'any'} at {start:.3f}-{end:.3f}"
 
 
-def read_lines(folder: Path) -> list[Line | Episode]:
-    """The record, and then the faults if they were logged."""
+def read_lines(folder: Path) -> list[Line | Episode | Sent]:
+    """The record, the faults if they were logged, and the sites' release logs."""
     decoder, faults = msgspec.json.Decoder(Line), folder / EPISODES
     episodes = msgspec.json.Decoder(Episode).decode_lines(faults.read_bytes()) if faults.exists() else []
+    sent = [
+        msgspec.structs.replace(line, site=log.stem)
+        for log in (folder / LOGS).glob("*.json")
+        for line in msgspec.json.decode(log.read_bytes(), type=list[Sent])
+    ]
     with gzip.open(folder / FILE) as file:
-        return [*map(decoder.decode, file), *episodes]
+        return [*map(decoder.decode, file), *episodes, *sent]

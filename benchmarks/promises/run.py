@@ -16,6 +16,7 @@ from typing import Any
 import msgspec
 
 from benchmarks.fleet import Fleet
+from benchmarks.promises import clean
 from benchmarks.promises.calls import Caller, Recorder, connect, is_settled
 from benchmarks.promises.record import FILE, Began, Phase
 from benchmarks.promises.workload import Workload
@@ -40,6 +41,7 @@ class Settings:
 async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]], settings: Settings) -> None:
     """Keep the network under load until `faults` returns."""
     out.mkdir(parents=True, exist_ok=True)
+    await asyncio.to_thread(clean.copy_tables, fleet.world, tables := out / "tables")
     await _until_registered(fleet, settings.patience_s)
     auditor = fleet.home("auditor")
     spawn = multiprocessing.get_context("spawn")
@@ -47,7 +49,7 @@ async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]],
         gzip.open(out / FILE, "xb") as file,
         ProcessPoolExecutor(settings.auditors, spawn, os.nice, (5,)) as auditors,
     ):
-        recorder = Recorder(file, auditors)
+        recorder = Recorder(file, auditors, tables)
         coordinators = tuple(replica.name for replica in auditor.network().coordinators)
         recorder.write(Began(unix=time.time(), coordinators=coordinators))
         _say(recorder, "loading")
@@ -61,6 +63,9 @@ async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]],
         async with connect(recorder, "sweep", auditor) as caller:
             _enter(recorder, "settling")
             with suppress(TimeoutError):
+                await _settle(caller, settings.patience_s)
+                async with asyncio.timeout(settings.patience_s):
+                    await workload.repeat_in_calm()
                 await _settle(caller, settings.patience_s)
             _enter(recorder, "sweeping")
             with suppress(TimeoutError):

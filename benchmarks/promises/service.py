@@ -52,7 +52,8 @@ def faults_drop_no_site(record: Record) -> Iterator[str]:
     """A struck site is absent, and so can come back. If it declined, a strict study would go on without it.
 
     Tables and policies are fixed, and the same rows may be asked for any number of times. So a site
-    that has contributed to a question may not refuse it in a study that is sent later.
+    that has contributed to a question may not refuse it in a study that is sent later. The
+    combiner may still set it aside, which depends on who else answered.
     """
     sent: dict[str | None, float] = {}
     for call in sorted(record.calls, key=lambda call: call.start):
@@ -66,6 +67,8 @@ def faults_drop_no_site(record: Record) -> Iterator[str]:
             before = given.get((*question, name))
             if any(words in (site.reason or "") for words in BLAMES_A_FAULT):
                 yield f"{version} lacks {name} for good: {site.reason}"
+            elif name in version.set_aside(record):
+                continue
             elif before and before.call.end < sent.get(version.posed.title, 0):
                 yield f"{version} lacks {name}, which answered the same question in {before}: {site.reason}"
 
@@ -76,3 +79,13 @@ def waits_only_for_its_sites(record: Record, truth: list[Counts]) -> Iterator[st
             sites = truth[0].cohort.keys() if seen.state == "pending" else set()
             if strangers := set(seen.waiting_for) - sites:
                 yield f"{study}: {record.when(call)} saw it {seen.state}, waiting for {sorted(strangers)}"
+            if strangers := set(seen.missed_planning) - truth[0].cohort.keys():
+                yield f"{study}: {record.when(call)} says that {sorted(strangers)} missed planning"
+
+
+def missed_planning_is_told(record: Record) -> Iterator[str]:
+    """A site that contributed, and whose log has no answer to the first round, must be named."""
+    for version in versions(record).values():
+        for name in version.sites(*CONTRIBUTED).keys() - version.seen.missed_planning:
+            if "profile" not in version.steps_sent(record, name):
+                yield f"{version} does not say that {name} missed planning, though it sent no profile"

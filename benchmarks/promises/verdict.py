@@ -4,7 +4,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from benchmarks.promises import cold, estimates, history, outages, service
+from benchmarks.promises import cold, estimates, history, outages, service, summaries
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record
 
@@ -21,12 +21,15 @@ OF_THE_RECORD = (
     service.clients_fail_over,
     service.the_cut_off_do_not_answer,
     service.faults_drop_no_site,
+    service.missed_planning_is_told,
     history.only_documented_errors,
     estimates.never_partial,
     estimates.versions_never_change,
     estimates.late_sites_only_add,
     estimates.open_to_late_sites,
     estimates.one_summary_a_site,
+    summaries.summaries_recompute,
+    summaries.sites_log_what_they_sent,
     estimates.rounds_are_not_mixed,
     estimates.summaries_are_one_size,
     estimates.stragglers_get_their_time,
@@ -38,7 +41,7 @@ OF_THE_RECORD = (
 AGAINST_THE_TRUTH = (
     estimates.absences_are_marked,
     estimates.coverage_is_honoured,
-    estimates.rows_count_once,
+    summaries.rows_count_once,
     service.waits_only_for_its_sites,
 )
 
@@ -63,6 +66,12 @@ def extent(record: Record) -> Iterator[str]:
         f"sites, {sum(version.seen.version != 1 for version in versions)} made by late sites, "
         f"{sum(version.posed.coverage is None for version in versions)} that waited for every site; "
         f"{len(record.audits)} bundles audited; {len(record.cold)} studies run again in new networks"
+    )
+    sent = [line for lines in record.sent.values() for line in lines]
+    yield (
+        f"{sum(map(len, estimates.twins(record)))} versions compared with a twin's digest; "
+        f"{sum(len(audit.due) for audit in record.audits.values())} summaries recomputed; "
+        f"{len(sent)} in the sites' logs, {sum(line.recovered for line in sent)} of them lost and recovered"
     )
     refusals = (site for version in versions for site in version.sites("declined", "not_estimable").values())
     for reason, count in Counter(site.reason for site in refusals).most_common(8):

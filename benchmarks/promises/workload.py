@@ -55,6 +55,7 @@ class Workload:
         self._repeats = repeats
         self._keys = map(f"{secrets.token_hex(3)}-{{}}".format, itertools.count())
         self._strict: list[Posed] = []
+        self._posed: dict[str, Posed] = {}
         self._left: list[str] = []
         self._submitted: list[str] = []
 
@@ -68,6 +69,21 @@ class Workload:
         for kind, lane in itertools.product(self._probe_every_s, range(PROBE_LANES)):
             yield self._probe(prober, kind, lane)
         yield self._watch_own_stalls()
+
+    async def repeat_in_calm(self) -> None:
+        """Give a twin to each study that all sites shaped, or its digest would be compared with none.
+
+        One more study waits for every site, so each has caught up before its log is read.
+        """
+        seen = (self._recorder.latest[study] for study in self._submitted)
+        shaped = [self._posed[each.title] for each in seen if each.versions and not each.missed_planning]
+        last = Posed(title="", key="", question=0, seed=self._random.randrange(1 << 30))
+        distinct = {(posed.question, posed.seed): posed for posed in [*shaped, last]}
+        for posed, home in zip(distinct.values(), itertools.cycle(self._fleet.analysts())):
+            key = next(self._keys)
+            self._recorder.write(twin := Posed(title=key, key=key, question=posed.question, seed=posed.seed))
+            async with connect(self._recorder, "submitter", home) as caller:
+                await caller.insist("submit", body=self._body(twin))
 
     async def _submitter(self, home: Home) -> None:
         async with connect(self._recorder, "submitter", home) as caller:
@@ -136,6 +152,7 @@ class Workload:
         posed = Posed(title=key + variant, key=key, question=question, seed=seed, coverage=coverage)
         if coverage is None:
             self._strict.append(posed)
+        self._posed[posed.title] = posed
         self._recorder.write(posed)
         return posed
 

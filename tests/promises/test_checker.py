@@ -1,5 +1,7 @@
 """Each check passes a sound record, and fails one that has been doctored to break its promise."""
 
+from functools import reduce
+
 import pytest
 from msgspec.structs import replace
 
@@ -17,45 +19,51 @@ from benchmarks.promises.record import (
     Posed,
     Record,
     Seen,
+    Sent,
     SiteEntry,
     Stalled,
     SubgroupEntry,
     Transfer,
 )
 
-ROWS = {"big": 700, "mid": 200, "small": 100}
-TRUTH = [Counts(ROWS, {"old": {"big": 70, "mid": 20, "small": 10}})]
+ROWS = {"big": 7000, "mid": 2000, "small": 1000}
+TRUTH = [Counts(ROWS, {"old": {"big": 700, "mid": 200, "small": 100}})]
 RULE = {"min_patient_share": 0.8, "min_site_share": 0.5, "required": ["big"], "wait_s": 5}
 HEADLINE = {"low": -0.1, "high": 0.1}
 BIG, MID, SMALL = (
     SiteEntry(site=name, status="included", rows=rows, summary=f"hash of {name}", summary_bytes=64)
     for name, rows in ROWS.items()
 )
-ABSENT = SiteEntry(site="small", status="absent", reason="It did not answer.", expected_rows=99)
+ABSENT = SiteEntry(site="small", status="absent", reason="It did not answer.", expected_rows=1001)
 WHOLE = Content(
     id="whole",
     round="r",
-    rows=1000,
+    rows=10_000,
     effect=HEADLINE,
     whole_network=HEADLINE,
     sites=(BIG, MID, SMALL),
-    subgroups={"old": SubgroupEntry(rows=90, omitted=("small",))},
+    subgroups={"old": SubgroupEntry(rows=900, omitted=("small",))},
 )
 DECLINED = replace(ABSENT, status="declined", reason="Its policy does not allow it.")
 EARLY = replace(
     WHOLE,
     id="early",
-    rows=900,
+    rows=9000,
     whole_network={"low": -0.2, "high": 0.2},
     warnings=("One site is missing.",),
     sites=(BIG, MID, ABSENT),
-    subgroups={"old": SubgroupEntry(rows=90)},
+    subgroups={"old": SubgroupEntry(rows=900)},
 )
 
 
 STRICT = replace(
     WHOLE, id="strict", round="s", sites=tuple(replace(s, summary=f"{s.summary} in s") for s in WHOLE.sites)
 )
+CONTENTS = {content.id: content for content in (WHOLE, EARLY, STRICT)}
+
+
+def sent(site, study, step, summary):
+    return Sent(site=site, study=study, round=1 + (step == "score"), sha256=summary, note=step)
 
 
 def seen(study, state="pending", versions=0, closed=False, version=None, content=None):
@@ -87,7 +95,12 @@ def sweep():
                 yield f"show {where} {via}", call("show", 100, study, shown, **of)
                 yield f"estimate {where} {via}", call("estimate", 100, study, answer=canonical, **of)
                 yield f"export {where}", call("export", 100, study, answer=Answer(file=where), **of)
-                yield f"audit {where}", Audited(file=where, study=study, version=number, digest=f"sha {name}")
+                due = {site.site: site.summary for site in CONTENTS[name].sites if site.summary}
+                labels = {"study": study, "version": number, "digest": f"sha {name}"}
+                yield f"audit {where}", Audited(file=where, due=due, **labels)
+                for site, summary in due.items():
+                    yield f"profile {study} {site}", sent(site, study, "profile", "any")
+                    yield f"score {study} {site}", sent(site, study, "score", summary)
             yield f"show {study} {via}", call("show", 100, study, shown, via=via)
             yield (
                 f"log {study}",
@@ -154,11 +167,30 @@ def reverse_listing(lines):
     return change("list b", answer=Answer(seen=lines["list b"].answer.seen[::-1]))(lines)
 
 
-def released_when_cold(**fields):
-    """With no history, the small site sends its part of the subgroup, and so another summary."""
-    fields = {"subgroups": {"old": SubgroupEntry(rows=100)}, "sites": (*STRICT.sites[:2], SMALL)} | fields
-    return change("cold", digest="other", content=replace(STRICT, **fields))
+def both(*doctors):
+    return lambda lines: reduce(lambda lines, doctor: doctor(lines), doctors, lines)
 
+
+def everywhere(study, **fields):
+    """Changes what every answer says of one study."""
+
+    def alter(line):
+        if not isinstance(line, Call):
+            return line
+        answers = tuple(replace(each, **fields) if each.study == study else each for each in line.answer.seen)
+        return replace(line, answer=replace(line.answer, seen=answers))
+
+    return lambda lines: {name: alter(line) for name, line in lines.items()}
+
+
+def small_is(**fields):
+    """In the strict studies, which are sent after it has contributed to another."""
+    small = replace(ABSENT, status="not_estimable", **fields)
+    return change("strict content", sites=(*STRICT.sites[:2], small))
+
+
+SMALL_WAS_SILENT = both(drop("profile late small"), drop("score late small"))
+LACKS_A_COVARIATE = "It has next to no values of 'lab'."
 
 DOCTORED = [
     ("the_cut_off_do_not_answer", change("first", via="b")),
@@ -219,9 +251,16 @@ DOCTORED = [
     ("stragglers_get_their_time", rule(wait_s=12)),
     ("faults_change_no_digest", change_seen("show twin 1 a", digest="other")),
     ("cold_runs_agree", change("cold", digest="other")),
-    ("cold_runs_agree", released_when_cold(round="other")),
-    ("cold_runs_agree", released_when_cold(effect={"low": -0.1, "high": 0.2})),
-    ("cold_runs_agree", released_when_cold(sites=(BIG, *STRICT.sites[1:]))),
+    ("summaries_recompute", change("audit late 1", due={"big": BIG.summary, "mid": "another"})),
+    ("summaries_recompute", change("audit late 1", due={})),
+    ("sites_log_what_they_sent", drop("score late mid")),
+    ("sites_log_what_they_sent", change("score late mid", sha256="another")),
+    ("sites_log_what_they_sent", add(sent("mid", "late", "score", "a second one"))),
+    ("missed_planning_is_told", drop("profile twin small")),
+    ("waits_only_for_its_sites", everywhere("late", missed_planning=("stranger",))),
+    ("versions_never_change", change_seen("second", missed_planning=("small",))),
+    ("faults_drop_no_site", small_is(reason="Its outcome is the other way round.")),
+    ("faults_drop_no_site", both(small_is(reason=LACKS_A_COVARIATE), drop("score strict small"))),
     ("every_version_audits", change("audit late 1", error="It differs in: effect.")),
     ("every_version_audits", change("audit late 1", digest="sha whole")),
     ("every_version_audits", drop("audit late 1")),
@@ -238,10 +277,26 @@ DOCTORED = [
     ("coverage_is_honoured", change("posed", coverage=None)),
     ("coverage_is_honoured", rule(required=["small"])),
     ("coverage_is_honoured", rule(min_site_share=0.7)),
-    ("coverage_is_honoured", rule(min_patient_share=0.91)),
-    ("rows_count_once", change("early", sites=(BIG, replace(MID, rows=400), ABSENT))),
-    ("rows_count_once", change("early", rows=1100)),
-    ("rows_count_once", change("early", subgroups={"old": SubgroupEntry(rows=110)})),
+    ("coverage_is_honoured", rule(min_patient_share=0.905)),
+    ("coverage_is_honoured", both(SMALL_WAS_SILENT, rule(min_patient_share=0.901))),
+    ("coverage_is_honoured", change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=950)))),
+    (
+        "coverage_is_honoured",
+        both(SMALL_WAS_SILENT, change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=999)))),
+    ),
+    ("coverage_is_honoured", small_is(reason="It has too few patients.", expected_rows=0)),
+    (
+        "rows_count_once",
+        both(
+            *(
+                change(name, sites=tuple(replace(s, rows=s.rows + 25) for s in content.sites), rows=10_075)
+                for name, content in (("whole", WHOLE), ("strict content", STRICT))
+            )
+        ),
+    ),
+    ("rows_count_once", change("early", sites=(BIG, replace(MID, rows=2050), ABSENT), rows=9050)),
+    ("rows_count_once", change("early", rows=9001)),
+    ("rows_count_once", change("early", subgroups={"old": SubgroupEntry(rows=1100)})),
 ]
 
 
@@ -269,8 +324,22 @@ def test_an_absent_site_cannot_be_counted_as_smaller_than_it_is():
     assert "coverage_is_honoured" in failed(belittled(rule(min_patient_share=0.95)(sound())))
 
 
-def test_a_site_may_withhold_what_it_would_release_with_no_history():
-    assert failed(released_when_cold()(sound())) == set()
+def test_a_twin_may_differ_only_if_it_says_that_a_site_missed_planning():
+    differs = everywhere("twin", digest="other")
+    excused = both(differs, everywhere("twin", missed_planning=("small",)))
+    assert "faults_change_no_digest" in failed(differs(sound()))
+    assert "faults_change_no_digest" not in failed(excused(sound()))
+
+
+def test_the_combiner_may_set_aside_a_site_that_sent_its_summary():
+    assert "faults_drop_no_site" not in failed(small_is(reason=LACKS_A_COVARIATE)(sound()))
+
+
+def test_a_site_with_too_few_patients_counts_neither_way():
+    tiny = replace(ABSENT, status="not_estimable", expected_rows=0)
+    lines = both(change("early", sites=(BIG, MID, tiny)), rule(min_site_share=1))(sound())
+    truth = [Counts(ROWS | {"small": 9}, TRUTH[0].subgroups)]
+    assert not verdict.violations(Record.of(lines.values()), truth)["coverage_is_honoured"]
 
 
 def test_overlapping_slow_probes_are_one_gap():

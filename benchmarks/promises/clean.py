@@ -1,0 +1,55 @@
+"""Audits a bundle, and works out what each site should have sent, from a clean copy of its table.
+
+An audit shows that the estimate follows from the summaries. It cannot show that a summary follows from the
+rows, and with noise on every count, nor can the counts. But the noise is keyed by the rows, so a summary's
+hash is known: a row counted twice, a damaged block or a wrongly reused answer each give another.
+"""
+
+from functools import cache
+from pathlib import Path
+from tempfile import NamedTemporaryFile, TemporaryDirectory
+
+from benchmarks.promises.record import Audited, sha256
+from fedeffect import estimation, synth
+from fedeffect.estimation.bundle import AuditError, audit
+from fedeffect.estimation.protocol import NotEstimable, Workspace
+from fedeffect.exact.message import Message
+from fedeffect.site.policy import open_policy
+from fedeffect.site.tables.snapshots import Snapshot, Snapshots
+from fedeffect.site.tables.source import Source
+
+
+def copy_tables(world: synth.World, folder: Path) -> None:
+    synth.write(world, folder)
+    for site in world.sites:
+        _table(folder, site.name)
+
+
+def audit_bytes(bundle: bytes, tables: Path) -> Audited:
+    with NamedTemporaryFile() as file:
+        file.write(bundle)
+        file.flush()
+        try:
+            found = audit(Path(file.name))
+        except AuditError as error:
+            return Audited(file=sha256(bundle), error=str(error))
+    due = {site: _summary(found.request, site, _table(tables, site)) for site in found.summaries}
+    return Audited(
+        file=sha256(bundle), study=found.study, version=found.version, digest=found.digest, due=due
+    )
+
+
+@cache
+def _table(folder: Path, site: str) -> Snapshot:
+    (snapshots := folder / site).mkdir(exist_ok=True)
+    return Snapshots(snapshots, Source(path=str(folder.absolute() / f"{site}.parquet"))).current()
+
+
+def _summary(request: Message, site: str, table: Snapshot) -> str:
+    limits = open_policy().release.limits(table.version, b"")
+    with TemporaryDirectory() as scratch:
+        try:
+            draft = estimation.answer(request, site, table, limits, Workspace(Path(scratch)))
+        except NotEstimable as refusal:
+            return f"a refusal: {refusal}"
+        return sha256(estimation.protect(request, site, draft.summary, limits).summary.encode())

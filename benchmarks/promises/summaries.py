@@ -1,0 +1,57 @@
+"""Checks that each site's rows count once. Each yields a sentence for each violation."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from benchmarks.promises.estimates import CONTRIBUTED, COUNT_NOISE, SIGMAS, Counts, versions
+from benchmarks.promises.record import Record
+
+
+def summaries_recompute(record: Record) -> Iterator[str]:
+    """Each summary has the very bytes that a clean copy of its site's table gives."""
+    due = {(audit.study, audit.version): audit.due for audit in record.audits.values()}
+    for key, version in versions(record).items():
+        for name, site in version.sites(*CONTRIBUTED).items():
+            if key in due and site.summary != due[key].get(name):
+                yield f"{version} has {site.summary} from {name}, whose table gives {due[key].get(name)}"
+
+
+def sites_log_what_they_sent(record: Record) -> Iterator[str]:
+    """A site's log has each summary that was used, whatever became of its disk, and no rival to it."""
+    for version in versions(record).values():
+        for name, site in version.sites(*CONTRIBUTED).items():
+            if site.summary not in {line.sha256 for line in record.sent[name, version.seen.study]}:
+                yield f"{version} has {site.summary} from {name}, whose release log lacks it"
+    for (name, study), lines in record.sent.items():
+        hashes = defaultdict(set)
+        for line in lines:
+            hashes[line.round].add(line.sha256)
+        for number in (number for number, found in hashes.items() if len(found) > 1):
+            yield f"{study}: {name} sent different summaries in round {number}"
+
+
+def rows_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:
+    """Each count is within its noise of the truth, and so is their sum over the whole record."""
+    errors = {}
+    for version in versions(record).values():
+        counts, present = truth[version.posed.question], version.sites(*CONTRIBUTED)
+        for name, site in present.items():
+            errors[name, version.posed.seed] = error = (site.rows or 0) - counts.cohort.get(name, 0)
+            if not _within_noise(error, 1):
+                yield f"{version} has {site.rows} rows at {name}, which holds {counts.cohort.get(name)}"
+        if version.content.rows != (rows := sum(site.rows or 0 for site in present.values())):
+            yield f"{version} has {version.content.rows} rows, and its sites' add up to {rows}"
+        if not version.posed.probe and version.content.subgroups.keys() != counts.subgroups.keys():
+            yield f"{version} has the subgroups {[*version.content.subgroups]}, not {[*counts.subgroups]}"
+            continue
+        for group, entry in version.content.subgroups.items():
+            parts = [counts.subgroups[group].get(name, 0) for name in present if name not in entry.omitted]
+            if not _within_noise(entry.rows - sum(parts), len(parts) * len(counts.subgroups)):
+                yield f"{version} has {entry.rows} rows in {group}, and its sites hold {sum(parts)}"
+    if not _within_noise(error := sum(errors.values()), len(errors)):
+        yield f"Over {len(errors)} summaries, the rows are out by {error / len(errors):+.2f} on average"
+
+
+def _within_noise(error: int, counts: int) -> bool:
+    return abs(error) <= SIGMAS * COUNT_NOISE * math.sqrt(counts)
