@@ -85,7 +85,7 @@ def checked_answer(request, name, site, limits=None):
 def rounds(study, sites, silent=lambda number, name: False, limits=None):
     """Each round in turn, and then the shared models."""
     step = nuisance.begin(study, {name: site.rows for name, site in sites.items()})
-    for number in range(8):
+    for number in range(10):
         yield step
         if isinstance(step, nuisance.Shared):
             return

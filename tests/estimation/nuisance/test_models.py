@@ -134,7 +134,7 @@ def test_the_number_of_features_asked_for_is_used(features):
     shared = share(problem(features=features), {"only": site})
     design = Design.of(shared.message)
     assert shared.features == features
-    assert len(design.ladders) + len(design.learned) + design.plan.seeded(len(design.learned)) == features
+    assert len(design.waves.terms if design.waves else design.ladders + design.learned) == features
     assert outcome_error(shared, site) < 0.13
 
 

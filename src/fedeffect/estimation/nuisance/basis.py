@@ -11,7 +11,6 @@ from fedeffect.estimation.nuisance.newton import FREE, Prior
 from fedeffect.estimation.nuisance.sparsity import MANY_FLAGS
 from fedeffect.estimation.nuisance.terms import (
     MOST_ATOMS,
-    Atom,
     Columns,
     Term,
     column,
@@ -21,7 +20,6 @@ from fedeffect.estimation.nuisance.terms import (
     wide_atoms,
 )
 from fedeffect.exact.features import Shape
-from fedeffect.exact.random import Stream
 
 _MOST_ARM_SLOPES = 96
 _AHEAD = 16  # learned terms that come before any slope by arm
@@ -72,25 +70,6 @@ def arrange(columns: Columns, ladders: Sequence[Term], learned: Sequence[Term], 
         *slopes[numbers:],
         *others,
     ]
-
-
-def seeded_terms(columns: Columns, count: int, seed: int) -> list[Term]:
-    """Random Fourier features in one to three covariates, as products of waves of random frequency and phase.
-
-    The waves come from a small stock, so that the features cost little more than one product each.
-    """
-    stream = Stream(seed, "frequencies")
-    numbers = np.repeat(np.arange(columns.numbers), max(1, 240 // max(columns.numbers, 1)))
-    frequency = np.maximum(1.5 * np.abs(stream.normal(len(numbers))), 0.3)
-    widths = np.rint(2 * np.pi * CODE_UNIT / frequency).astype(np.int64)
-    waves = zip(numbers.tolist(), stream.integers(widths, len(widths)).tolist(), widths.tolist(), strict=True)
-    stock = [Atom(column(index), Shape.WAVE, start, width) for index, start, width in waves]
-    flags = [Atom(column(j), Shape.WAVE, -256, 1024) for j in range(columns.numbers, columns.treatment)]
-    stock += flags * max(1, len(stock) // max(2 * len(flags), 1))
-    if not stock:
-        return [()] * count
-    draws, orders = stream.integers(len(stock), (count, 3)).tolist(), stream.choice([1, 6, 3], count) + 1
-    return [product(*(stock[at] for at in draw[:order])) for draw, order in zip(draws, orders, strict=True)]
 
 
 def used_by(model: Model, columns: Columns, terms: Sequence[Term]) -> Index:

@@ -4,8 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedeffect.estimation.nuisance import tail
-from fedeffect.estimation.nuisance.basis import prior_of_correction, seeded_terms
+from fedeffect.estimation.nuisance.basis import prior_of_correction
 from fedeffect.estimation.nuisance.bends import fit_bends
 from fedeffect.estimation.nuisance.constant import or_constant
 from fedeffect.estimation.nuisance.design import Design
@@ -16,6 +15,7 @@ from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.predictor import Predictor
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search import local
+from fedeffect.estimation.nuisance.waves.offset import Offset
 from fedeffect.exact.message import Message
 
 _CALIBRATION_ROWS = 16384
@@ -33,27 +33,20 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
 
 def _corrected(design: Design, cohort: Cohort) -> Predictor:
     plan, columns, models = design.plan, design.columns, design.models
-    terms = design.terms + seeded_terms(columns, plan.seeded(len(design.learned)), plan.problem.seed)
+    terms = design.terms + (design.waves.terms if design.waves else [])
     head = columns.compile(design.terms)
     whole = columns.compile(terms) if len(terms) > len(head) else head
-    guides = list(design.plan.problem.guides)
     folds = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
     every, first, fitted = Sample(cohort, tuple(range(len(models))), fit_rows(plan.problem), folds), None, []
     for fold in range(folds):
         sample = every.fold(fold)
-        likelihood = Likelihood(sample, models, head)
+        offset = Offset.of(design, design.waves, sample, whole) if design.waves else None
+        likelihood = Likelihood(replace(sample, cohort=offset) if offset else sample, models, head)
         result = _fit(design, likelihood, fold % plan.folds, first)
         first = first or result
         coefficients = np.pad(result.coefficients, ((0, 0), (0, len(whole) - len(head))))
-        if len(whole) > len(head):
-            guiding = Likelihood(
-                sample if len(guides) == len(models) else replace(sample, models=tuple(guides)),
-                [models[m] for m in guides],
-                whole,
-            )
-            coefficients[guides] = tail.extend(
-                guiding, result.coefficients[guides], result.dispersion[guides]
-            )
+        if offset:
+            coefficients += offset.change
         bends = fit_bends(likelihood, result.predictors)
         fitted.append(or_constant(Likelihood(sample, models, whole), coefficients, bends))
     return Predictor.of(design, terms, fitted)

@@ -15,10 +15,11 @@ from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.newton import Prior
 from fedeffect.estimation.nuisance.plan import Plan
 from fedeffect.estimation.nuisance.terms import Columns, Term, pack, unpack
+from fedeffect.estimation.nuisance.waves.features import Law, Waves
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
-Task = Literal["search", "train", "curvature", "gradient", "score"]
+Task = Literal["search", "train", "curvature", "gradient", "waves", "score"]
 
 _FEW_FOLLOWERS = 3
 _FOLLOWER_WIDTH = 192
@@ -34,6 +35,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     reach: int
     sizes: tuple[int, ...]
     course: Course | None = None
+    law: Law | None = None
 
     @classmethod
     def of(cls, request: Message) -> "Header":
@@ -47,7 +49,8 @@ class Design:
     Fold k's coefficients never saw fold k's rows. Only the first `width` terms have pooled coefficients.
     A learned term's `worth` is the bit length of its Wald statistic where it was found, or 0 if it only fills
     out the map. `departures` says for each model how far sites stray from the pooled fit, and `reach` is the
-    power of the search, in rows. `deep` is the network, in the few studies that have one.
+    power of the search, in rows. `deep` is the network, and `waves` the Fourier features, in the few studies
+    that have them.
     """
 
     task: Task
@@ -59,6 +62,7 @@ class Design:
     departures: tuple[float, ...] = ()
     reach: int = 0
     deep: Deep | None = None
+    waves: Waves | None = None
     own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
 
     @classmethod
@@ -76,6 +80,9 @@ class Design:
             header.departures,
             header.reach,
             Deep(header.course, request.arrays["nuisance.network"]) if header.course else None,
+            Waves(header.law, *(request.arrays[f"nuisance.waves.{name}"] for name in ("whole", "units")))
+            if header.law
+            else None,
         )
 
     def message(self) -> Message:
@@ -83,9 +90,12 @@ class Design:
         arrays |= pack(self.learned, self.columns)
         if self.deep:
             arrays["network"] = self.deep.weights
+        if self.waves:
+            arrays |= {"waves.whole": self.waves.whole, "waves.units": self.waves.units}
+        law = self.waves.law if self.waves else None
         sizes, course = tuple(map(len, self.pooled)), self.deep.course if self.deep else None
         header = msgspec.to_builtins(
-            Header(self.task, self.plan, self.width, self.departures, self.reach, sizes, course)
+            Header(self.task, self.plan, self.width, self.departures, self.reach, sizes, course, law)
         )
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 

@@ -7,6 +7,7 @@ from itertools import accumulate
 import msgspec
 
 from fedeffect.estimation.disclosure import coarse
+from fedeffect.estimation.disclosure.thinning import IN_SUMS
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.terms import LONGEST_RULE, MOST_ATOMS, Columns, Room
 from fedeffect.estimation.protocol import Limits
@@ -25,7 +26,7 @@ _MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000
 _ROWS_PER_DIRECTION = 1000
 _MOST_LADDERS, _MOST_LEARNED = 300, 1000
 _LEAST_POOLED = 5  # sites, so that a bad one is outvoted
-_LEAST_FEATURES = 16
+_MOST_WAVE_SITES = 16
 _CURVATURE_BYTES = 6_000_000  # from all sites together
 
 
@@ -37,9 +38,10 @@ class Plan(msgspec.Struct, frozen=True):
     room: Room  # in a Map summary
     rows: int  # those on which coefficients are fitted, over all sites
 
-    def seeded(self, learned: int) -> int:
-        """The random features that make up the number asked for."""
-        return max((self.problem.features or _LEAST_FEATURES) - self.ladders - learned, 0)
+    def waves(self, learned: int) -> int:
+        """`features` caps the terms. If they leave room under it, that many Fourier features join them."""
+        wanted = self.problem.features or 0
+        return wanted if wanted > self.ladders + learned else 0
 
 
 def make_plan(problem: Problem, sizes: Mapping[str, int]) -> Plan:
@@ -139,6 +141,17 @@ def curvature_sites(plan: Plan, sizes: Mapping[str, int], width: int, entries: i
     return tuple(
         fitting_sites(plan, sizes, width)[: min(max(_CURVATURE_BYTES // (2 * entries), _LEAST_POOLED), 48)]
     )
+
+
+def wave_sites(plan: Plan, sizes: Mapping[str, int], width: int, count: int) -> tuple[int, tuple[str, ...]]:
+    """How many coefficients the Fourier features may have, and who is asked for their sums."""
+    ranked = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit")[:_MOST_WAVE_SITES]
+    rooms = [
+        int(IN_SUMS * _vector_room(plan.folds, min(sizes[site], fit_rows(plan.problem)))) for site in ranked
+    ]
+    most = max(rooms[len(rooms) // 2], rooms[0] // 8) - width
+    free = count if count <= most else most - most % 2
+    return free, tuple(site for site, room in zip(ranked, rooms, strict=True) if room >= width + free)
 
 
 def _vector_room(folds: int, rows: int) -> int:

@@ -4,6 +4,7 @@
     Map   where terms cannot follow the models, large sites take turns at training a network
     Fit   a few sites fit the map and send their loss's curvature; its minimum is the pooled fit
     Fit   every site large enough sends its exact score there, for one Newton step
+    Fit   with Fourier features, large sites send their gradient, and then curvature along a few directions
 
 A round that no site can answer is skipped, and a site always fits what it was not given.
 """
@@ -25,6 +26,7 @@ from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.pooling import Expansion
 from fedeffect.estimation.nuisance.proposals import merge, seconded
 from fedeffect.estimation.nuisance.terms import unpack
+from fedeffect.estimation.nuisance.waves import pooled
 from fedeffect.exact.message import Message, sha256
 
 Arrays = Mapping[str, NDArray[Any]]
@@ -67,7 +69,9 @@ def advance(request: Message, memo: Message, summaries: Mapping[str, Message]) -
     if design.task == "train":
         return _after_turn(design, memo, answers)
     if design.task == "gradient":
-        return _shared(_stepped(design, memo, answers))
+        return _ask_for_waves(_stepped(design, memo, answers), memo)
+    if design.task == "waves":
+        return _after_waves(design, memo, answers)
     sent = [
         any(arrays["weight"][m] > _LEAST_WEIGHT for arrays in answers.values())
         for m in range(len(design.models))
@@ -124,7 +128,7 @@ def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> Round | Shar
     else:
         width = _HOPEFUL_WIDTH if usual < min(2 + design.columns.treatment, _HOPEFUL_WIDTH) else usual
     design = replace(design, task="curvature", width=min(width, len(design.terms)))
-    if len(sizes) < 2 or design.width < 3:
+    if (len(sizes) < 2 and not design.plan.waves(len(design.learned))) or design.width < 3:
         return _shared(replace(design, width=0))
     entries = sum(triangle.entries(len(index)) for index in design.pooled)
     asked = planning.curvature_sites(design.plan, sizes, design.width, entries)
@@ -169,9 +173,9 @@ def _ask_for_scores(
     return Round("fit", design.message(), Message(memo, kept), asked)
 
 
-def _noise_key(answers: Mapping[str, Arrays]) -> str:
+def _noise_key(answers: Mapping[str, Arrays], name: str = "score") -> str:
     """From what only coordinators see, so that each of them draws the same noise, and nobody else can."""
-    return sha256(b"noise" + b"".join(arrays["score"].tobytes() for arrays in answers.values()))
+    return sha256(b"noise" + b"".join(arrays[name].tobytes() for arrays in answers.values()))
 
 
 def _stepped(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> Design:
@@ -203,6 +207,29 @@ def _stepped(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> De
     return replace(design, candidates=np.array([after, before]), departures=tuple(departures))
 
 
+def _ask_for_waves(design: Design, memo: Message) -> Round | Shared:
+    count, guides = design.plan.waves(len(design.learned)), design.plan.problem.guides
+    free, asked = planning.wave_sites(design.plan, memo.meta["sizes"], design.width, count)
+    if free < 2 or not all(f"{m}.scale" in memo.arrays for m in guides):
+        return _shared(design)
+    design = replace(design, task="waves", waves=pooled.first_waves(design, memo.arrays, count, free))
+    return Round("fit", design.message(), memo, asked)
+
+
+def _after_waves(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> Round | Shared:
+    """A site that missed a turn is not waited for again."""
+    assert design.waves
+    sent = {site: arrays for site, arrays in answers.items() if arrays["weight"].any()}
+    key, caution = _noise_key(sent, "sums"), memo.meta["caution"]
+    waves, kept = pooled.advance(design, design.waves, memo.arrays, list(sent.values()), key, caution)
+    design = replace(design, waves=waves)
+    return (
+        _shared(design)
+        if kept is None
+        else Round("fit", design.message(), Message(memo.meta, kept), tuple(sent))
+    )
+
+
 def _shared(design: Design) -> Shared:
-    plan, learned = design.plan, len(design.learned)
-    return Shared(replace(design, task="score").message(), plan.ladders + learned + plan.seeded(learned))
+    features = design.waves.law.count if design.waves else design.plan.ladders + len(design.learned)
+    return Shared(replace(design, task="score").message(), features)

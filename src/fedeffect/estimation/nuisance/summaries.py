@@ -23,6 +23,7 @@ from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import Columns, Room, pack, unpack
 from fedeffect.estimation.nuisance.thinning import Thinned
+from fedeffect.estimation.nuisance.waves import site as waves
 from fedeffect.estimation.protocol import BadSummary, Draft, Limits, Part
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
@@ -48,6 +49,12 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
         }
     if header.task == "train" and header.course:
         return {"weights": ("int16", (header.course.layout.size,))}
+    if header.task == "waves" and header.law:
+        guides = len(plan.problem.guides)
+        return {
+            "weight": ("float64", (guides,)),
+            "sums": ("float64", (plan.folds, guides, header.width + header.law.free)),
+        }
     found = {"weight": ("float64", (models,)), "score": ("float64", (plan.folds, size))}
     if header.task == "curvature":
         found["factor"] = "int16", (sum(map(triangle.entries, header.sizes)),)
@@ -70,6 +77,7 @@ def check(request: Message, site: str, summary: Message) -> None:
     ranges = {
         "weight": (0, FIT_ROWS),
         "score": (-_LARGEST, _LARGEST),
+        "sums": (-_LARGEST, _LARGEST),
         "steps": (0, 1),
         "caution": (0, 1e4),
         "loss": (0, _LARGEST),
@@ -86,6 +94,9 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
         cohort = Thinned(cohort, IN_SHAPES, limits, design.plan.problem.seed)
     if design.task == "train" and design.deep:
         return take_turn(design.plan.problem, design.deep, cohort, limits)
+    if design.task == "waves" and design.waves:
+        thinned = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
+        return waves.answer(design, design.waves, thinned, limits)
     arrays: Arrays = {name: np.zeros(shape, dtype) for name, (dtype, shape) in shapes(request, site).items()}
     if design.task == "search":
         return _search(design, site, cohort, limits, arrays)

@@ -1,0 +1,67 @@
+"""A site's part: its gradient over the terms and the waves, and then its curvature along a direction."""
+
+import numpy as np
+
+from fedeffect.estimation.nuisance.cells import WITHHELD, view, without_rare_levels
+from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.nuisance.inputs import Cohort
+from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
+from fedeffect.estimation.nuisance.plan import fit_rows
+from fedeffect.estimation.nuisance.sample import Block, Sample
+from fedeffect.estimation.nuisance.terms import Map
+from fedeffect.estimation.nuisance.waves.features import Waves
+from fedeffect.estimation.protocol import Draft, Limits, Part
+from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+_CALIBRATION_ROWS = 16_384
+
+
+def answer(design: Design, waves: Waves, cohort: Cohort, limits: Limits) -> Draft:
+    """Zeros, if the site has too few rows. Its own intercepts are profiled out."""
+    problem, folds, width = design.plan.problem, design.plan.folds, design.width
+    arrays = {"sums": np.zeros(waves.whole.shape), "weight": np.zeros(len(problem.guides))}
+    samples = list(map(Sample(cohort, problem.guides, fit_rows(problem), folds).fold, range(folds)))
+    part = Part("Fourier features", waves.whole.shape[-1], min(int(sample.known.min()) for sample in samples))
+    if part.entries * limits.rows_per_entry > part.behind:
+        return Draft(Message(arrays=arrays))
+    samples = without_rare_levels(samples, problem.covariates, limits.min_cell)
+    allowed = view(samples, design.columns, design.terms[:width], limits.min_cell)
+    if not allowed.own[:2].all():
+        return Draft(Message(arrays=arrays))
+    models, guides = [design.models[m] for m in problem.guides], list(problem.guides)
+    head, whole = (design.columns.compile(design.terms[:width] + more) for more in ([], waves.terms))
+
+    def fill(fold: int) -> Floats:
+        likelihood = Likelihood(samples[fold], models, head)
+        start = likelihood.calibrate(
+            [design.spread(design.candidates[0, fold])[guides, :width]], _CALIBRATION_ROWS
+        )
+        change = waves.change[fold] * np.r_[allowed.stand_in != WITHHELD, np.ones(waves.law.free)]
+        along = np.hstack([change[:, :width], waves.untied(change[:, width:])]) if waves.law.turn else None
+        sums, weights = _sums(likelihood, start, whole, along)
+        sums -= weights * sums[:, :1] / np.maximum(weights[:, :1], 1e-6)
+        terms = sums[:, allowed.stand_in] * (allowed.stand_in > 0)
+        arrays["sums"][fold] = np.hstack([terms, waves.tied(sums[:, width:])])
+        return weights[:, 0]
+
+    arrays["weight"][:] = total(list(map(fill, range(folds))), axis=0) / folds
+    return Draft(Message(arrays=arrays), {"terms": allowed.cells}, (part,))
+
+
+def _sums(likelihood: Likelihood, start: Floats, whole: Map, along: Floats | None) -> list[Floats]:
+    """Of each feature times the residual, or else times the weighted change; and of each times the weight."""
+    fitted, change = Linear(start), None if along is None else Linear(along)
+
+    def work(chunk: Block) -> Floats:
+        errors = likelihood.errors(fitted.of_codes(likelihood.fmap, chunk.codes), chunk.labels, chunk.known)
+        first = errors.weight * change.of_codes(whole, chunk.codes) if change else errors.residual
+        return _accumulated(whole, chunk, np.vstack([first, errors.weight]))
+
+    return np.split(sum(likelihood.sample.each_chunk(work), np.zeros((2 * len(start), len(whole)))), 2)
+
+
+def _accumulated(fmap: Map, chunk: Block, values: Floats) -> Floats:
+    units = np.maximum(np.abs(values).max(axis=1, keepdims=True), 1e-30) / 32767
+    return fmap.accumulate(chunk.codes, np.rint(values / units).astype(np.int16)) * (units / FULL_SCALE)
