@@ -9,7 +9,6 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from fedeffect.estimation.score.fixed import product_totals
 from fedeffect.exact import feature_map, linalg, lines, maths, native
 from fedeffect.exact import features as exact
 from fedeffect.exact import whole as products
@@ -17,7 +16,7 @@ from fedeffect.exact.feature_map import FeatureMap, Gate, atom
 from fedeffect.exact.features import BINS, NUMBER, Shape
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.regression import one_pass
-from fedeffect.exact.rows import choose, look_up
+from fedeffect.exact.rows import look_up
 
 pytestmark = pytest.mark.skipif(native.path == "numpy", reason="the kernels are not in use")
 
@@ -145,11 +144,9 @@ def test_take_of_any_rows_in_any_order(rng, covariates, rows, share, dtype):
 
 @thorough
 @given(generators, sizes(64, 700), st.integers(0, 16))
-def test_choices(rng, rows, bits):
+def test_looking_up(rng, rows, bits):
     table, codes = whole(rng, 1 << bits, np.int16), whole(rng, rows, np.int16)
-    pair, second = reals(rng, 2, rows), rng.random(rows) < 0.5
     assert_twins(lambda: look_up(table, codes))
-    assert_twins(lambda: choose(pair, second))
 
 
 @thorough
@@ -159,22 +156,6 @@ def test_products_of_whole_numbers(rng, lefts, rights, rows):
     right = rng.integers(-(2**28), 2**28, (rights, rows)).astype(float)
     assert_twins(lambda: products.multiply(left, right))
     assert_twins(lambda: products.gram(left))
-
-
-@thorough
-@given(generators, st.integers(0, 9), sizes(256, 700, 8192), st.integers(-28, 30), st.booleans())
-def test_sums_of_rounded_products(rng, groups, rows, power, alike):
-    """Ties, and products on either side of what 64 bits can sum."""
-    terms = np.vstack([reals(rng, 2, rows), rng.integers(-99, 99, (2, rows)) * 2.0**power])
-    terms[-1] = 2.0**power * rng.choice([-1, 0.999, 1]) if alike else terms[-1]
-    pairs, members = rng.integers(-1, 4, (9, 2)).tolist(), rng.random((groups, rows)) < 0.7
-    assert_twins(lambda: np.array(str(product_totals(terms, pairs, members).tolist())))
-
-
-@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
-def test_a_score_that_is_not_finite_is_refused(value):
-    with pytest.raises(OverflowError):
-        product_totals(np.array([[0.0, value, 1.0]]), [(0, -1)])
 
 
 @thorough
@@ -203,15 +184,13 @@ def test_the_exponential_at_its_ends():
     assert np.isnan(maths.exp([np.nan])).all()
 
 
-def test_a_table_a_pair_or_a_value_out_of_range_is_refused():
-    shorts, none = np.ones(3, np.int16), np.zeros((0, 3), bool)
+def test_a_table_or_a_value_out_of_range_is_refused():
+    shorts = np.ones(3, np.int16)
     for call in (
         lambda: look_up(shorts, shorts),
         lambda: look_up(shorts[:0], shorts),
         lambda: products.gram(2049 * shorts[None]),
         lambda: products.gram(-2049 * shorts[None]),
-        lambda: products.rounded_sums(np.ones((2, 3)), np.array([[0, 2]], np.int32), none),
-        lambda: products.rounded_sums(np.ones((2, 3)), np.array([[-2, 0]], np.int32), none),
     ):
         with pytest.raises(IndexError):
             call()

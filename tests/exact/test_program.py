@@ -22,7 +22,7 @@ def inputs(rows, seed=0):
 
 def arithmetic(given):
     pair, flag, codes = given["pair"], given["flag"], given["codes"]
-    own = tracing.choose(pair, flag)
+    own = np.where(flag, pair[1], pair[0])
     return np.stack(
         [
             own * 3 + pair[0] / (1 + np.abs(pair[1])) - 2,

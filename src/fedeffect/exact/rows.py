@@ -20,15 +20,6 @@ def look_up(table: Shorts, codes: Shorts, out: Shorts | None = None) -> Shorts:
     return table.take(codes.astype(np.uint16) & np.uint16(len(table) - 1), out=found, mode="clip")
 
 
-def choose(pair: Floats, second: NDArray[np.bool_]) -> Floats:
-    """pair[1] where `second` holds, and pair[0] elsewhere."""
-    if native.kernels and pair.shape == (2, len(second)) and pair.dtype == np.float64:
-        chosen = np.empty(len(second))
-        native.kernels.choose(*native.dense(pair, second), chosen)
-        return chosen
-    return np.where(second, pair[1], pair[0])
-
-
 def decode(
     places: Bytes, tables: Shorts, plans: NDArray[np.int64], rows: NDArray[np.int32], out: Shorts
 ) -> None:

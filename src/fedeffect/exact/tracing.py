@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact import maths, rows
+from fedeffect.exact import maths
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.program import ARITHMETIC, WHOLE, Op, Program
 
@@ -153,11 +153,6 @@ class Traced(np.ndarray[Any, Any]):
     def astype(self, *_: Any, **__: Any) -> Any:
         """Every value is held as a double, so only one that is whole already may be made an integer."""
         return self.copy()
-
-
-def choose(pair: Floats, second: NDArray[np.bool_]) -> Floats:
-    """pair[1] where `second` holds, and pair[0] elsewhere."""
-    return np.where(second, pair[1], pair[0]) if isinstance(second, Traced) else rows.choose(pair, second)
 
 
 def total(terms: Floats, axis: int) -> Floats:

@@ -32,18 +32,3 @@ def gram(values: NDArray[np.int16]) -> NDArray[np.int64]:
         return sums
     wide = values.astype(np.float64)
     return (wide @ wide.T).astype(np.int64)
-
-
-def rounded_sums(
-    terms: Floats, pairs: NDArray[np.int32], groups: NDArray[np.bool_]
-) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
-    """Sums of rint(terms[i] x terms[j] x 2^26), over all rows and each group's, where -1 picks a row of ones.
-
-    This is only a short cut. It also lists the pairs that it left undone, whose sums mean nothing: those too
-    large for 64 bits, or all of them if there are no kernels.
-    """
-    sums, large = np.zeros((1 + len(groups), len(pairs)), np.int64), np.zeros(len(pairs), np.int64)
-    if not native.kernels:
-        return sums, np.arange(len(pairs))
-    native.kernels.rounded_sums(*native.dense(terms, pairs, groups), sums, large)
-    return sums, np.flatnonzero(large)

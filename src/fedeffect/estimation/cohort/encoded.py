@@ -152,8 +152,8 @@ class EncodedCohort:
         return self.block(start, stop).labelled(self.models)
 
     def spans(self) -> Iterator[blocks.Span]:
-        """Blocks that never split a patient."""
-        start, length = 0, blocks.block_rows(self._described)
+        """Blocks that never split a patient. They are long, so that threads seldom wait for the GIL."""
+        start, length = 0, 2 * blocks.block_rows(self._described)
         while start < self.rows:
             stop = min(start + length, self.rows)
             while self._has_repeats and stop < self.rows and not self.block(stop, stop + 1, ()).first[0]:

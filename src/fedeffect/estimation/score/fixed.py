@@ -1,7 +1,7 @@
 """Exact sums over rows. Nothing is clipped, and nothing can overflow or depend on the order of the rows."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -10,12 +10,9 @@ from numpy.typing import NDArray
 from fedeffect.exact import whole
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.program import ONE
-from fedeffect.study.conditions import Mask
 
 Integers = NDArray[Any]
 """Python integers, which have no largest value."""
-
-ALONE = -1
 
 
 def fixed(values: Floats) -> Floats:
@@ -42,23 +39,6 @@ def product(left: Floats | NDArray[np.int16], right: Floats, largest_left: float
     sums[:, large] = whole.multiply(left, right[large] - high * digit)
     exact = sums.astype(np.int64).astype(object)
     exact[:, large] += int(digit) * product(left, high, largest_left)
-    return exact
-
-
-def product_totals(terms: Floats, pairs: Sequence[tuple[int, int]], groups: Mask | None = None) -> Integers:
-    """(1 + groups, pairs): sums of `fixed(terms[i] * terms[j])` over all rows, then over each group's.
-
-    An index of ALONE stands for a factor of 1.
-    """
-    factors = np.array(pairs, np.int32)
-    members = np.empty((0, terms.shape[1]), bool) if groups is None else groups
-    sums, undone = whole.rounded_sums(terms, factors, members)
-    exact = sums.astype(object)
-    if len(undone):
-        values = np.empty((len(undone), terms.shape[1]))
-        for row, (i, j) in zip(values, factors[undone], strict=True):
-            np.multiply(1.0 if i == ALONE else terms[i], 1.0 if j == ALONE else terms[j], out=row)
-        exact[:, undone] = product(np.vstack([np.ones(terms.shape[1]), members], dtype=float), fixed(values))
     return exact
 
 

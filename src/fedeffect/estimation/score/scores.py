@@ -15,7 +15,6 @@ from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.cohort.selection import Census
 from fedeffect.estimation.score.survey import Survey
 from fedeffect.exact.maths import Floats, log
-from fedeffect.exact.tracing import choose
 from fedeffect.study.conditions import Mask
 
 BIAS_TERMS = 1
@@ -49,7 +48,7 @@ Scorer = Callable[[Block, Means], Scores]
 
 
 def in_own_arm(pair: Floats, treated: Mask) -> Floats:
-    return choose(pair, treated)
+    return np.where(treated, pair[1], pair[0])
 
 
 def least_chance(rows: int) -> float:

@@ -99,9 +99,6 @@ typedef struct {
     Size (*number_values)(const uint64_t *values, Size count, uint64_t *known, Size knowns, Size room, int64_t *counts,
                           uint16_t *places, uint16_t *slots);
     void (*pair_counts)(const uint64_t *bits, Size masks, Size words, int64_t *counts);
-    void (*choose)(const double *pair, const uint8_t *second, Size count, double *chosen);
-    Status (*rounded_sums)(const double *terms, Size rows, const int32_t (*factors)[2], Size pairs,
-                           const uint8_t *members, Size groups, uint64_t *sums, uint64_t *large);
     Status (*short_product)(const int16_t *left, Size lefts, const double *right, Size rights, Size rows, double *sums);
     Status (*short_gram)(const int16_t *values, Size count, Size rows, int64_t *sums);
     void (*layer_forward)(const float *weights, Size units, Size inputs, const float *values, Size rows,

@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 12, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 13, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -220,19 +220,6 @@ FUNCTION(pair_counts, "qmw qmm!") {
     return DONE;
 }
 
-FUNCTION(choose, "d2n ?n dn!") {
-    kernels->choose(ARRAY(0), ARRAY(1), SIZE('n'), ARRAY(2));
-    return DONE;
-}
-
-FUNCTION(rounded_sums, "dtr ip2 ?gr qsp! qp!") {
-    const int32_t *factors = ARRAY(1);
-    for (Size i = 0; i < 2 * SIZE('p'); i++)
-        if (factors[i] < -1 || factors[i] >= SIZE('t')) return OUT_OF_RANGE;
-    if (SIZE('s') != 1 + SIZE('g')) return OUT_OF_RANGE;
-    return kernels->rounded_sums(ARRAY(0), SIZE('r'), ARRAY(1), SIZE('p'), ARRAY(2), SIZE('g'), ARRAY(3), ARRAY(4));
-}
-
 FUNCTION(short_product, "hfr dmr dfm!") {
     return kernels->short_product(ARRAY(0), SIZE('f'), ARRAY(1), SIZE('m'), SIZE('r'), ARRAY(2));
 }
@@ -372,7 +359,7 @@ static PyMethodDef methods[] = {
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
-    METHOD(take),      METHOD(take_bytes), METHOD(look_up),     METHOD(choose),     METHOD(rounded_sums),
+    METHOD(take),      METHOD(take_bytes), METHOD(look_up),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
     METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values), METHOD(pair_counts),
     METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program), {NULL},

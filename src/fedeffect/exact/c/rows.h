@@ -58,13 +58,6 @@ KERNEL void look_up(const int16_t *restrict table, Size size, const int16_t *res
     _Pragma("GCC unroll 4") for (Size i = 0; i < count; i++) found[i] = table[(uint16_t)codes[i] & mask];
 }
 
-KERNEL void choose(const double *restrict pair, const uint8_t *restrict second, Size count, double *restrict chosen) {
-    for (Size i = 0; i < count; i++) {
-        const double a = pair[i], b = pair[count + i];
-        chosen[i] = second[i] ? b : a;
-    }
-}
-
 enum { DECODED_AT_ONCE = 4096 }; /* rows, so that their numbers stay in the nearest cache */
 
 #if WIDTH == 64

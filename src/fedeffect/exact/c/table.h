@@ -15,6 +15,6 @@ const Kernels KERNELS = {
     features, predict_codes, accumulate_codes, regression_pass, predict, accumulate, curvature, weigh, histogram,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logarithm, logistic_errors, encode,
     take, look_up, decode, spread_bits, take_bits, number_values, pair_counts,
-    choose, rounded_sums, short_product, short_gram,
+    short_product, short_gram,
     layer_forward, layer_backward, layer_products, run_program,
 };

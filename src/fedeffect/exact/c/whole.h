@@ -2,54 +2,6 @@
 
 enum { STRETCH = 256 }; /* rows at a time */
 
-INLINE int64_t bits_of(double x) {
-    int64_t bits;
-    memcpy(&bits, &x, sizeof bits);
-    return bits;
-}
-
-/* Round a stretch of products into `steps`, and return their sum. `beyond` gathers the bits of steps + limit. */
-INLINE uint64_t round_stretch(const double *a, const double *b, Size count, uint64_t limit, uint64_t *restrict steps,
-                              uint64_t *beyond) {
-    uint64_t sum = 0, seen = 0;
-    for (Size i = 0; i < count; i++) {
-        steps[i] = (uint64_t)bits_of(a[i] * b[i] + ROUNDER) - (uint64_t)bits_of(ROUNDER);
-        sum += steps[i], seen |= steps[i] + limit;
-    }
-    *beyond |= seen;
-    return sum;
-}
-
-/* `sums` is (1 + groups, pairs), and starts at zero. A pair is marked `large`, and its sums mean nothing, if they
- * might not fit. */
-KERNEL Status rounded_sums(const double *terms, Size rows, const int32_t (*factors)[2], Size pairs,
-                           const uint8_t *members, Size groups, uint64_t *sums, uint64_t *large) {
-    uint64_t(*masks)[STRETCH] = zeros(round_up(groups, 4) * sizeof *masks), limit = UINT64_C(1) << 50;
-    if (!masks) return NO_MEMORY;
-    while (limit > (UINT64_C(1) << 62) / (rows + 1)) limit /= 2;
-    _Alignas(64) double ones[STRETCH];
-    _Alignas(64) uint64_t steps[STRETCH];
-    for (int i = 0; i < STRETCH; i++) ones[i] = 1;
-    for (Size row = 0; row < rows; row += STRETCH) {
-        const Size count = least(STRETCH, rows - row);
-        for (Size g = 0; g < groups; g++)
-            for (Size i = 0; i < count; i++) masks[g][i] = -(uint64_t)(members[g * rows + row + i] != 0);
-        for (Size p = 0; p < pairs; p++) {
-            const double *side[2];
-            EACH(k, 2) side[k] = factors[p][k] < 0 ? ones : terms + factors[p][k] * rows + row;
-            sums[p] += round_stretch(side[0], side[1], count, limit, steps, large + p);
-            for (Size g = 0; g < groups; g += 4) {
-                uint64_t within[4] = {0};
-                for (Size i = 0; i < count; i++) EACH(k, 4) within[k] += steps[i] & masks[g + k][i];
-                EACH(k, 4) if (g + k < groups) sums[(1 + g + k) * pairs + p] += within[k];
-            }
-        }
-    }
-    for (Size p = 0; p < pairs; p++) large[p] = large[p] >= 2 * limit;
-    free(masks);
-    return DONE;
-}
-
 /* Add a stretch of four staged rows times `count` (at most three) rows of `right` to vectors of partial sums. */
 INLINE void multiply_stretch(const double (*left)[STRETCH], const double *right, Size rows, Size length,
                              const int count, Doubles (*partial)[4]) {
