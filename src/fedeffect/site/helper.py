@@ -130,6 +130,7 @@ def _begin(shared: Any, release: str) -> None:
         Path("/proc/self/oom_score_adj").write_text("1000")
     threadpoolctl.threadpool_limits(1)
     memory.keep_between_blocks()
+    memory.settle()
     threading.Thread(target=_exit_with_node, daemon=True).start()
 
 

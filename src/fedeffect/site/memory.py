@@ -1,6 +1,7 @@
 """How much memory a site holds, and when its allocator hands memory back to the system."""
 
 import ctypes
+import gc
 import io
 import mmap
 import os
@@ -38,6 +39,11 @@ def keep_between_blocks() -> None:
         _LIBC.mallopt(_MMAP_THRESHOLD, 32 * MB)
         _LIBC.mallopt(_TRIM_THRESHOLD, 128 * MB)
         _LIBC.mallopt(_ARENA_MAX, 1)
+
+
+def settle() -> None:
+    """After the imports. A full garbage collection would otherwise walk them all, for 90 ms, in some task."""
+    gc.freeze()
 
 
 def give_back() -> None:

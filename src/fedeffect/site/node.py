@@ -41,6 +41,7 @@ def serve(path: Path) -> None:
     home = SiteHome(path)
     log_as_json("site", home.credential().identity.name, "info")
     memory.keep_between_blocks()
+    memory.settle()
     events = Events()
     if port := home.settings().metrics_port:
         events.serve_metrics(port)

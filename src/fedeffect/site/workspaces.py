@@ -9,6 +9,7 @@ import shutil
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
 
@@ -124,4 +125,10 @@ def _name(study: str) -> str:
 
 
 def _bytes_under(folder: Path) -> int:
-    return sum(path.stat().st_size for path in folder.rglob("*"))
+    """Another task may be deleting files meanwhile."""
+    size = 0
+    with suppress(FileNotFoundError), os.scandir(folder) as entries:
+        for entry in entries:
+            with suppress(FileNotFoundError):
+                size += _bytes_under(Path(entry)) if entry.is_dir() else entry.stat().st_size
+    return size
