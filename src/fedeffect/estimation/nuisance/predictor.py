@@ -3,8 +3,10 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.bends import CHANCE_STEPS, STRAIGHT, Bend
 from fedeffect.estimation.nuisance.design import Design
@@ -28,6 +30,7 @@ class _Fold:
 @dataclass(frozen=True)
 class Predictions:
     means: dict[str, Floats]  # by model: for each row, or (2, rows) for control and treated if it is by arm
+    packed: Sequence[NDArray[Any]] = ()  # the same, with each chance as a 16-bit place in its table
 
 
 @dataclass(frozen=True)
@@ -67,12 +70,29 @@ class Predictor:
 
     def predict(self, rows: Rows) -> Predictions:
         inputs: Arrays = {"sums": self._sums(rows), "fold": rows.lots % len(self.folds)}
-        outputs = self._links(inputs).kept["means"]
+        found = self._links(inputs)
+        outputs = found.kept["means"]
+        packed = [found.kept_short.get(str(at), output) for at, output in enumerate(outputs)]
+        return Predictions(self._by_model(outputs), packed)
+
+    def unpacked(self, packed: NDArray[np.uint8], lots: NDArray[np.uint8]) -> Predictions:
+        """From the bytes of `Predictions.packed`."""
+        outputs, folds = np.empty((len(self._tables), len(lots))), (lots % len(self.folds)).astype(np.intp)
+        for output, table in zip(outputs, self._tables, strict=True):
+            if table is None:
+                output[:], packed = packed[: 8 * len(lots)].view(np.float64), packed[8 * len(lots) :]
+            else:
+                places, packed = packed[: 2 * len(lots)].view(np.int16), packed[2 * len(lots) :]
+                length = len(table) // len(self.folds)
+                table.take(folds * length + (places + length // 2), out=output, mode="clip")
+        return Predictions(self._by_model(outputs))
+
+    def _by_model(self, outputs: Floats) -> dict[str, Floats]:
         means, at = {}, 0
         for model in self.models:
             means[model.name] = outputs[at : at + 2] if model.by_arm else outputs[at]
             at += 1 + model.by_arm
-        return Predictions(means)
+        return means
 
     def _sums(self, rows: Rows) -> Floats:
         """(1, outputs, rows), each row's from its own fold; or (2, outputs, rows), from both folds, where the
@@ -101,19 +121,26 @@ class Predictor:
         )
 
     @cached_property
+    def _tables(self) -> list[Floats | None]:
+        """For each output that is a chance, its folds' tables end to end."""
+        by_output = zip(*(fold.chances for fold in self.folds), strict=True)
+        return [None if tables[0] is None else np.concatenate(tables) for tables in by_output]
+
+    @cached_property
     def _links(self) -> Function:
         def linked(rows: Arrays) -> Outputs:
             fold, sums, means = rows["fold"], rows["sums"], []
+            places = {}
             sums = np.where(fold, sums[1], sums[0]) if self._predicts_both else sums[0]
             units = sum((fold == number) * each.outputs.unit for number, each in enumerate(self.folds))
             for at, predictor in enumerate(sums * units):
-                tables = [table for each in self.folds if (table := each.chances[at]) is not None]
-                if tables:
-                    reach = len(tables[0]) // 2
-                    place = np.rint(np.clip(predictor * CHANCE_STEPS, -reach, reach))
-                    predictor = look_up(np.concatenate(tables), place + (fold * len(tables[0]) + reach))
+                if (table := self._tables[at]) is not None:
+                    length = len(table) // len(self.folds)
+                    reach = length // 2
+                    places[str(at)] = place = np.rint(np.clip(predictor * CHANCE_STEPS, -reach, reach))
+                    predictor = look_up(table, place + (fold * length + reach))
                 means.append(predictor)
-            return Outputs({}, {"means": np.stack(means)}, {})
+            return Outputs({}, {"means": np.stack(means)}, places)
 
         shape = (1 + self._predicts_both, len(self.folds[0].chances), 0)
         return Function(linked, {"sums": np.empty(shape), "fold": np.empty(0, np.uint8)})

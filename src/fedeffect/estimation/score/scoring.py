@@ -13,6 +13,7 @@ from fedeffect.estimation.request import ScoreRequest, core_of
 from fedeffect.estimation.score import barred, checks, knockout, leading, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.fourier_sums import FourierSums
+from fedeffect.estimation.score.kept_predictions import KeptPredictions
 from fedeffect.estimation.score.row_sums import RowSums
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
@@ -26,7 +27,7 @@ T = TypeVar("T")
 
 def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
     survey = take_survey(request, cohort, limits, workspace)
-    core = core_of(request.message), limits, cohort.miscoded
+    core = core_of(request.message), limits, tuple(sorted(cohort.miscoded))
 
     def recall(name: str, make: Callable[[], T]) -> T:
         """For what depends on no subgroup or modifier."""
@@ -39,11 +40,14 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         scorer = survival_scorer(cohort, recall("hazards", lambda: fit_hazards(predictor, cohort)), survey)
     closed, causes = recall("barred", lambda: _barred(request, cohort, predictor))
     row_sums, first_rows = RowSums(request, cohort.census, survey, scorer, closed), {}
+    kept = KeptPredictions(predictor, cohort, repr(core))
+    in_bases = sorted({*request.basis.covariates, *(axis.source for axis in request.basis.fourier.axes)})
     fourier = FourierSums.if_allowed(request.basis.fourier, cohort.rows, limits)
 
     def sum_block(start: int, stop: int) -> dict[str, Integers]:
-        block = cohort.block(start, stop)
-        sums, scored = row_sums(block, predictor.predict(block.labelled(cohort.models)).means)
+        reads_all = proximal or closed or start < leading.ROWS
+        block, predictions = kept.block(start, stop, None if reads_all else in_bases)
+        sums, scored = row_sums(block, predictions.means)
         sums["gram"] = gram(scored.psi)
         if fourier:
             fourier.add(block.codes, scored.effect)

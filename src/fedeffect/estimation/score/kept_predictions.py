@@ -1,0 +1,68 @@
+"""Each row's predictions, kept on disk for a later study that differs only in subgroups or modifiers.
+
+Predicting is about a third of the pass, and keeping the results takes two bytes a row for each chance.
+There is a file for each block of rows, and any that cannot be written or read is simply computed.
+"""
+
+import shutil
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from fedeffect import checked
+from fedeffect.estimation.cohort import common
+from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
+from fedeffect.estimation.nuisance import Predictions, Predictor
+from fedeffect.exact.message import sha256
+
+MOST_STUDIES = 16
+"""About 50 MB each at 8M rows. journal/site-scheduling.md has what they save, and what they cost."""
+
+_PREFIX = "predictions-"
+
+
+class KeptPredictions:
+    def __init__(self, predictor: Predictor, cohort: EncodedCohort, key: str) -> None:
+        """`key` names all that the cohort's rows and the predictor depend on, apart from the table."""
+        self._predictor, self._cohort = predictor, cohort
+        self._folder: Path | None = None
+        if cohort.workspace.common and cohort.rows >= common.LEAST_ROWS:
+            with suppress(OSError):
+                self._folder = _claim(cohort.workspace.common / f"{_PREFIX}{sha256(key.encode())[:32]}")
+
+    def block(self, start: int, stop: int, needed: Sequence[int] | None) -> tuple[Block, Predictions]:
+        """Only the covariates `needed` are sure to be read. None is all of them, and the proxies."""
+        path = self._folder / f"{self._folder.name}-{start}-{stop}" if self._folder else None
+        if path and (packed := _read(path)) is not None:
+            block = self._cohort.block(start, stop, needed)
+            if needed is not None:
+                codes = np.zeros((max(needed, default=-1) + 1, stop - start), np.int16)
+                codes[list(needed)] = block.codes
+                block = replace(block, codes=codes)
+            return block, self._predictor.unpacked(packed, block.lots)
+        block = self._cohort.block(start, stop)
+        predictions = self._predictor.predict(block.labelled(self._cohort.models))
+        if path:
+            with suppress(OSError):
+                checked.write(path, predictions.packed)
+        return block, predictions
+
+
+def _read(path: Path) -> checked.Bytes | None:
+    try:
+        return checked.read(path)
+    except OSError:
+        return None
+
+
+def _claim(folder: Path) -> Path:
+    """Make or renew the folder, and delete the least recently used."""
+    folder.mkdir(parents=True, exist_ok=True)
+    folder.touch()
+    by_age = sorted(folder.parent.glob(f"{_PREFIX}*"), key=lambda each: each.stat().st_mtime_ns)
+    for old in by_age[:-MOST_STUDIES]:
+        shutil.rmtree(old, ignore_errors=True)
+    return folder

@@ -1,0 +1,66 @@
+"""A variant of a study gets the same bytes whether its models and predictions were kept, lost or damaged."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from fedeffect import estimation
+from fedeffect.estimation import blocks, nuisance
+from fedeffect.estimation.cohort import common
+from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.reuse import Memo
+from fedeffect.estimation.score import kept_predictions, leading
+from fedeffect.study.memory import MemoryTable
+from tests.site.harness import patients, question
+
+
+@pytest.fixture(autouse=True)
+def small_tables_keep_files(monkeypatch):
+    monkeypatch.setattr(common, "LEAST_ROWS", 0)
+    monkeypatch.setattr(blocks, "BLOCK_ROWS", 333)
+    monkeypatch.setattr(leading, "ROWS", 333)
+
+
+def score_request(asked, table, folder):
+    step = estimation.first_step(asked)
+    while not step.final:
+        summary = estimation.answer(step.request, "a", table, Limits(), Workspace(folder)).summary
+        summary = estimation.protect(step.request, "a", summary, Limits()).summary
+        step = estimation.next_step(step, dict.fromkeys(step.asked or "ab", summary))
+    return step.request
+
+
+def answer(request, table, workspace):
+    return estimation.answer(request, "a", table, Limits(), workspace).summary.encode()
+
+
+@pytest.mark.parametrize(("rows", "modifiers"), [(401, ()), (2503, ()), (2503, ("lab",))])
+@pytest.mark.parametrize("outcome", [("died", "binary"), ("days", "continuous")])
+def test_a_changed_subgroup_predicts_nothing_and_changes_no_byte(
+    tmp_path, monkeypatch, rows, outcome, modifiers
+):
+    columns = patients(rows)
+    table = MemoryTable.of(columns | {"days": np.random.default_rng(1).normal(columns["age"], 9)})
+    first = structs.replace(question(), outcome=outcome[0], outcome_type=outcome[1])
+    variant = structs.replace(first, subgroups={"old": "age > 60"}, modifiers=modifiers)
+    first, variant = (score_request(asked, table, tmp_path / "planning") for asked in (first, variant))
+    afresh = answer(variant, table, Workspace(tmp_path / "afresh"))
+    workspace = Workspace(tmp_path / "study", common=tmp_path / "common")
+    answer(first, table, workspace)
+    with monkeypatch.context() as patch:
+        patch.setattr(nuisance.Predictor, "predict", None)
+        assert answer(variant, table, workspace) == afresh
+    damaged = min(workspace.common.glob("predictions-*/*"))
+    damaged.write_bytes(bytes(8) + damaged.read_bytes()[8:])
+    assert answer(variant, table, replace(workspace, memo=Memo())) == afresh
+
+
+def test_other_studies_share_no_predictions_and_only_the_latest_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr(kept_predictions, "MOST_STUDIES", 2)
+    table, workspace = MemoryTable.of(patients(900)), Workspace(tmp_path / "s", common=tmp_path / "common")
+    for changes in ({}, {"seed": 1}, {"cohort": "n > 99"}, {"covariates": ("age",)}):
+        request = score_request(question(**changes), table, tmp_path / "planning")
+        assert answer(request, table, workspace) == answer(request, table, Workspace(tmp_path / "afresh"))
+    assert len(list(workspace.common.glob("predictions-*"))) == 2
