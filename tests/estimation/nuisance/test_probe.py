@@ -117,8 +117,26 @@ def test_it_sees_a_networks_errors_along_the_networks_own_units(trained):
     blind = replace(predictor, design=replace(predictor.design, deep=None))
     (found, true), (without, _) = measured(site, predictor), measured(site, blind)
     assert true > 1 / np.sqrt(site.rows)
-    assert 0.3 * true < found < 1.2 * true
+    assert 0.4 * true < found < 1.2 * true
     assert found > 1.2 * without
+
+
+def test_it_measures_a_bias_that_comes_of_mismodelling_who_is_lost(design):
+    site = make_site(2 * ROWS, 4, severity)
+    rows, planted = site.all_rows, Planted(design, site, 0.0, 0.8)
+    x = np.vstack([rows.codes[:6] / CODE_UNIT, rows.codes[6:]])
+    known = np.random.default_rng(0).random(site.rows) < 0.6 + 0.38 * edge(x) * (2 * rows.treated - 1)
+
+    def predict(rows):
+        return nuisance.Predictions(
+            planted.predict(rows).means | {"observed": np.full((2, len(rows.lots)), 0.6)}
+        )
+
+    predictor = SimpleNamespace(design=design, models=design.models, predict=predict)
+    found, _ = measured(site.changed(known=np.array([rows.known[0], known])), predictor)
+    true = np.mean((site.means - planted.predict(rows).means["outcome"]).sum(axis=0) * edge(x)) * 0.38 / 0.6
+    assert true > 3 * ERROR
+    assert 0.5 * true < found < 1.2 * true
 
 
 def test_a_small_site_or_one_with_few_events_has_none(design):

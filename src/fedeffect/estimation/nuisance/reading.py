@@ -45,6 +45,8 @@ def read(models: Sequence[Model], means: Mapping[str, Floats], rows: Rows) -> Re
     residual = (rows.labels[1] - np.where(rows.treated, treated, control)) * rows.known[1]
     mean, propensity = (control + treated) / 2, means[models[0].name].clip(_LEAST_CHANCE, 1 - _LEAST_CHANCE)
     weight = 1 / (propensity - ~rows.treated)
+    if "observed" in means:
+        weight *= rows.known[1] / np.maximum(np.where(rows.treated, *means["observed"][::-1]), _LEAST_CHANCE)
     if models[1].link == "identity":
         return Reading(mean, np.ones_like(mean), residual, rows.known[1], weight)
     return Reading(log_odds(mean), mean * (1 - mean), residual, rows.known[1], weight)
