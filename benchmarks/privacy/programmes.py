@@ -14,10 +14,12 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import threadpoolctl
+from msgspec.structs import replace
 
 from benchmarks.accuracy.product import memory_table
 from benchmarks.disclosure import FLAGS, STUDY, SUBGROUPS, hospital
@@ -35,7 +37,7 @@ from fedeffect.local.network import local_network
 from fedeffect.site.budget import Budget
 from fedeffect.site.database import Database
 from fedeffect.site.exposure import columns_read
-from fedeffect.site.policy import Policy
+from fedeffect.site.policy import Approval, Policy, open_policy, write_policy
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.parse import parse_study
@@ -161,7 +163,10 @@ VARIANTS = {
 @main.command()
 @click.argument("folder", type=Path)
 def variants(folder: Path) -> None:
-    """On real nodes: 30 variants of one study by one analyst, and all again after a month's new patients."""
+    """On real nodes: 30 variants of one study, and all again after a month's new patients.
+
+    A local network has one analyst, so it trusts them, and each site's ledger is replayed afterwards.
+    """
     world, sites = synth.make_world("meridian", SCALE), folder / "sites"
     sites.mkdir(parents=True)
     tables: dict[str, pa.Table] = {site.name: synth.sample(world, site.name).table for site in world.sites}
@@ -172,7 +177,8 @@ def variants(folder: Path) -> None:
             (folder / "new").replace(sites / f"{name}.parquet")
 
     extract(0.985)
-    with local_network(sites, folder / "home", Steps()) as network:
+    write_policy(folder / "policy.toml", replace(open_policy(), approval=Approval(trusted=("analyst",))))
+    with local_network(sites, folder / "home", Steps(), policy=folder / "policy.toml") as network:
         client = network.client
         for when in ("before", "after"):
             outcomes: Counter[str] = Counter()
@@ -182,6 +188,22 @@ def variants(folder: Path) -> None:
                 outcomes.update([result.state, *(site.status for site in result.estimate.sites)])
             print(f"{when} the refresh: {dict(outcomes)}", flush=True)
             extract(1.0)
+    for analysts in (3, 1):
+        firsts = [_first_held(folder, name, memory_table(table), analysts) for name, table in tables.items()]
+        print(f"by {analysts}: the first holds come after {sorted(filter(None, firsts))} studies")
+
+
+def _first_held(folder: Path, site: str, table: Table, analysts: int) -> int | None:
+    (path,) = (folder / "home").glob(f"**/{site}/**/site.sqlite")
+    ledgers = [Budget(Database(Path(":memory:"))) for _ in range(analysts)]
+    for count, (text, spent) in enumerate(
+        Database(path).rows("SELECT question, spent FROM spending ORDER BY at")
+    ):
+        question, ledger = msgspec.json.decode(text, type=Question), ledgers[count % analysts]
+        if ledger.would_overspend(str(count), "ann", question, table, Policy(), lambda: None):
+            return count
+        ledger.charge(str(count), "ann", question, Protected(Message(), spent, spent), Policy())
+    return None
 
 
 if __name__ == "__main__":

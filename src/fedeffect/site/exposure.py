@@ -30,6 +30,9 @@ _SUBGROUP_SHARE = 0.25
 """Of what a study spends, the most that one subgroup's sums carry."""
 _MEMBER_SHARE = 0.5
 """The same for who is in a group, which moves its count, and its total only if the patient had the event."""
+_SUBTRACTED_SHARE = 0.7
+"""A sum over a whole group tells only by subtraction, which the counts' noise and the refitted models blur
+further. It is the most that a reader was measured to get; see journal/privacy-budget.md."""
 _BLOCK_ROWS = 16_384
 
 
@@ -97,6 +100,7 @@ def _groups(question: Question) -> dict[str, dict[_Group, float]]:
         found += [(column, _Group(within, text if len(columns) > 1 else None), share) for column in columns]
     groups: dict[str, dict[_Group, float]] = defaultdict(dict)
     for column, group, share in found:
+        share *= 1.0 if group.reader else _SUBTRACTED_SHARE
         groups[column][group] = max(groups[column].get(group, 0.0), share)
     return groups
 
