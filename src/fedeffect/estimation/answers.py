@@ -24,7 +24,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     table = WithBlanks(table, header.question, Common.of(table, workspace))
     try:
         if header.encoding is None:
-            vet(header.question, header.conventions, table, limits)
+            vet(header, table, limits, workspace.memo)
             return profile.answer(header.question, header.counts_only, table, limits, workspace)
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":

@@ -43,7 +43,8 @@ def test_codes_keep_order_and_detail(shape, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("cohort", "stands"), [(None, True), ("age >= 50 AND lab < 150", True), ("age > 75", False)]
+    ("cohort", "stands"),
+    [(None, True), ("age >= 50 AND lab < 150", True), ("diabetes = 0", True), ("age > 60", False)],
 )
 def test_a_broad_cohorts_encoding_does_not_depend_on_who_answered(cohort, stands):
     sites = wards(1500, 1200, 900)

@@ -63,12 +63,10 @@ def most_rows(
     return max(0, min(whole, eligible, sum(_most(parse_condition(question.treatment), profile)[:2])))
 
 
-def least_share(question: Question, profile: StandingProfile) -> float:
-    """Of the table's rows, for which the cohort's condition holds."""
-    if not question.cohort or not profile:
-        return float(not question.cohort)
-    rows = max(each.tally.rows * each.tally.step for each in profile.values())
-    return max(1 - _most(parse_condition(question.cohort), profile).not_holds / max(rows, 1), 0.0)
+def least_share(condition: Condition, profile: StandingProfile) -> float:
+    """Of the table's rows, for which it holds."""
+    rows = max((each.tally.rows * each.tally.step for each in profile.values()), default=0)
+    return max(1 - _most(condition, profile).not_holds / max(rows, 1), 0.0)
 
 
 def bounding_columns(question: Question) -> set[str]:
@@ -88,7 +86,7 @@ def _most(condition: Condition, profile: StandingProfile, counts: Counts | None 
         inner = _most(condition.operand, profile, counts)
         return _Most(inner.fails, inner.holds, inner.not_fails, inner.not_holds)
     alike: dict[tuple[str, ...] | int, list[Condition]] = defaultdict(list)
-    for place, operand in enumerate(_conjuncts(condition)):
+    for place, operand in enumerate(conjuncts(condition)):
         alike[operand.columns() if len(operand.columns()) == 1 else place].append(operand)
     parts = [All(tuple(group)) if len(group) > 1 else group[0] for group in alike.values()]
     holds, fails, not_holds, not_fails = zip(*(_most(part, profile, counts) for part in parts), strict=True)
@@ -142,12 +140,12 @@ def _covers(
     yield from ([inside] if by_name and not uncovered.any() else []) + [outside]
 
 
-def _conjuncts(condition: Condition) -> Iterator[Condition]:
+def conjuncts(condition: Condition) -> Iterator[Condition]:
     if isinstance(condition, All):
         for operand in condition.operands:
-            yield from _conjuncts(operand)
+            yield from conjuncts(operand)
     elif isinstance(condition, Not) and isinstance(condition.operand, Not):
-        yield from _conjuncts(condition.operand.operand)
+        yield from conjuncts(condition.operand.operand)
     else:
         yield condition
 

@@ -126,7 +126,13 @@ def _line(encoding: Encoding, index: int) -> Codes:
 
 class EncodedCohort:
     def __init__(
-        self, question: Question, encoding: Encoding, stored: spill.Spill, table: Table, workspace: Workspace
+        self,
+        question: Question,
+        encoding: Encoding,
+        stored: spill.Spill,
+        table: Table,
+        workspace: Workspace,
+        columns: Columns | None,
     ) -> None:
         self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
         note = msgspec.msgpack.decode(stored.note, type=_Note)
@@ -135,7 +141,7 @@ class EncodedCohort:
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
         self.models = problem(question, encoding).models
         self._question, self._stored = question, stored
-        self._columns = Columns(coders(note.encoder), table, workspace)
+        self._columns = columns or Columns(coders(note.encoder), table, workspace)
         self._lines = {index: _line(encoding, index) for index in encoding.plain}
         self._is_flag = list(map(is_flag, encoding.described)) + [False] * len(encoding.crowded)
         self._places = (
@@ -237,15 +243,17 @@ def encoded_cohort(
         canonical_json([_FORMAT, question, header.conventions, encoding, limits.min_cell, table.rows])
     )
     path = workspace.folder / f"cohort-{name[:32]}"
+    columns = None
     if not path.exists():
-        miscoded = vet(question, header.conventions, table, limits)
+        miscoded = vet(header, table, limits, workspace.memo)
         members = Membership(question, table)
         (census := members.census()).check(limits)
         sample = Sample.of(question, table, CHECKED_PATIENTS)
         fence = cohort_fence(question, sample, limits, workspace)
         encoder = Encoder.of(question, encoding, sample, fence, miscoded, limits, workspace)
-        packer = Packer(question, encoder, members, sum(census.rows), table, workspace)
+        columns = Columns(coders(encoder), table, workspace)
+        packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
         chunks = blocks.each_block(packer.chunk, packer.spans(), workspace)
         spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, encoder)))
-    with closing(EncodedCohort(question, encoding, spill.Spill(path), table, workspace)) as cohort:
+    with closing(EncodedCohort(question, encoding, spill.Spill(path), table, workspace, columns)) as cohort:
         yield cohort

@@ -62,7 +62,8 @@ class Encoder:
             leaks.check(column.name, values)
             strange = column.name in miscoded
             if isinstance(column, Category):
-                if index not in encoding.crowded:
+                is_flag = "1" in column.levels and sample.table.flag(column.name, 0, 0) is not None
+                if index not in encoding.crowded and not is_flag:
                     _check_named(column, values)
                 # Its own levels adjust a site as well as the network's would, but mean nothing to others.
                 strange |= column.name in question.modifiers and _has_odd_levels(column, values, limits)

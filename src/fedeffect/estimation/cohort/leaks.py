@@ -15,6 +15,7 @@ from fedeffect.study.table import Labels, Values, is_blank
 
 _PURE = 0.99
 _LEAST_PATIENTS = 11
+_FEW_OTHERS = 1024
 _SURPRISE = 15
 """A group of n patients counts if chance would put at least this many of them in the other class."""
 
@@ -32,7 +33,10 @@ class Leaks:
         # Many patients may truly be at no risk, so only a group that holds the rarer class is suspect.
         rare = 2 * np.count_nonzero(events) <= len(events)
         self._marked, self._least_share = (events, 0.5) if rare else (~events, 0.9)
-        self._members = np.flatnonzero(self._marked)
+        self._members, self._others = (
+            np.flatnonzero(self._marked),
+            np.flatnonzero(~self._marked)[:_FEW_OTHERS],
+        )
 
     def check(self, column: str, values: Values) -> None:
         values = values if len(self._known) == len(values) else values[self._known]
@@ -59,17 +63,23 @@ class Leaks:
             marked = np.bincount(values.codes[self._members] + 1, minlength=len(everyone))
             pure = (marked >= _PURE * everyone) & (everyone >= _LEAST_PATIENTS)
             return self._telling(int(marked[pure].sum()), int(everyone[pure].sum()), self._least_share)
-        own = values[self._members]
-        ordered = np.sort(own[~np.isnan(own)])
-        if self._holds(np.isnan(values), self._least_share):
+        ordered = np.sort(values.take(self._members))
+        filled = int(ordered.searchsorted(np.nan))
+        if 2 * filled <= len(ordered) and self._holds(np.isnan(values), self._least_share):
             return True
-        if not len(ordered):
+        if not filled:
             return False
-        middle, tenth = ordered[len(ordered) // 2], len(ordered) // 10
-        return (
-            self._holds(values == middle, self._least_share)
-            or self._holds(values >= ordered[tenth], 0.85)
-            or self._holds(values <= ordered[-1 - tenth], 0.85)
+        low, middle, high = ordered[[filled // 10, filled // 2, filled - 1 - filled // 10]]
+        tests = (
+            (np.equal, middle, self._least_share),
+            (np.greater_equal, low, 0.85),
+            (np.less_equal, high, 0.85),
+        )
+        # A few patients of the other class are enough to clear most covariates.
+        others, most = values.take(self._others), (1 - _PURE) / _PURE * len(ordered)
+        return any(
+            np.count_nonzero(test(others, bound)) <= most and self._holds(test(values, bound), share)
+            for test, bound, share in tests
         )
 
     def _holds(self, group: Mask, least_share: float) -> bool:

@@ -20,7 +20,11 @@ def check(column: str, values: Floats, sample: Sample) -> None:
     if not (np.isnan(few := values[:64]) | (few == np.rint(few))).all():
         return
     rows = np.flatnonzero(~np.isnan(values + sample.outcome))
-    _, places, counts = np.unique(values[rows], return_inverse=True, return_counts=True)
+    if len(rows) < _LEAST_VALUES * _LEAST_EACH:
+        return
+    whole = values[rows] - values[rows].min()
+    places = whole.astype(np.intp) if whole.max() < len(rows) else np.unique(whole, return_inverse=True)[1]
+    counts = np.bincount(places)
     if np.count_nonzero(counts >= _LEAST_EACH) < _LEAST_VALUES:
         return
     if _is_jagged(floats(sample.treated[rows]), places, counts) and _is_jagged(

@@ -58,12 +58,13 @@ class Packer:
         encoder: Encoder,
         members: Membership,
         rows: int,
+        columns: Columns,
         table: Table,
         workspace: Workspace,
     ) -> None:
         """`rows` is the size of the cohort."""
         self._question, self._encoder, self._members, self._table = question, encoder, members, table
-        self._columns, self._coders = Columns(coders(encoder), table, workspace), len(coders(encoder))
+        self._columns, self._coders = columns, len(coders(encoder))
         self._lots = _lot_places(question.seed, table)
         flags = [each for each in encoder.encoding.described if isinstance(each, Category) and is_flag(each)]
         self._flags = list(blocks.each(lambda flag: flag_masks(flag, table), flags, workspace))

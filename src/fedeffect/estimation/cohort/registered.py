@@ -8,18 +8,20 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from fedeffect.estimation.cohort import consensus
-from fedeffect.estimation.cohort.bound import bounding_columns, least_share
+from fedeffect.estimation.cohort.bound import bounding_columns, conjuncts, least_share
 from fedeffect.estimation.cohort.description import Description, Kind
 from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME
 from fedeffect.estimation.cohort.standing import ColumnProfile, descriptions, standing_profile
 from fedeffect.estimation.protocol import Workspace
+from fedeffect.study.conditions import All, Condition
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
 from fedeffect.study.table import Table
 
-LEAST_SHARE = 0.5
-"""Of the rows, for the standing encoding to serve a cohort well: journal/standing-encoding.md."""
+LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
+"""Of the rows, for the standing encoding to serve a cohort; and for its thresholds on covariates, which leave
+it only a part of their codes. See journal/standing-encoding.md."""
 
 _MOST_BOUNDED = 16  # sites, from which that share is judged
 
@@ -73,13 +75,24 @@ class Registered:
 
     def _is_broad(self, question: Question) -> bool:
         """A cohort that is chosen by the outcome may leave out the very values that set its scale."""
-        if question.cohort and question.outcome in parse_condition(question.cohort).columns():
-            return False
-        sites = [*self.sites.values()][:_MOST_BOUNDED]
-        least = sum(
-            least_share(question, site.profiles(bounding_columns(question))) * site.rows for site in sites
+        if not question.cohort or not self.sites:
+            return bool(self.sites)
+        cohort = parse_condition(question.cohort)
+        ranges = [
+            part
+            for part in conjuncts(cohort)
+            if any(test.column in question.described and test.operator[0] in "<>" for test in part.tests())
+        ]
+        return (
+            question.outcome not in cohort.columns()
+            and self._least_share(cohort) >= LEAST_SHARE
+            and (not ranges or self._least_share(All(tuple(ranges))) >= LEAST_SHARE_OF_A_RANGE)
         )
-        return bool(sites) and least >= LEAST_SHARE * sum(site.rows for site in sites)
+
+    def _least_share(self, condition: Condition) -> float:
+        sites = [*self.sites.values()][:_MOST_BOUNDED]
+        rows = sum(least_share(condition, site.profiles(condition.columns())) * site.rows for site in sites)
+        return rows / max(sum(site.rows for site in sites), 1)
 
     def _agree(self, column: str, measured: bool) -> consensus.Agreed | None:
         sites = []

@@ -13,6 +13,9 @@ from fedeffect.estimation.cohort.description import describe
 from fedeffect.estimation.cohort.sample import CHECKED_PATIENTS, Sample
 from fedeffect.estimation.cohort.selection import numbers, truth
 from fedeffect.estimation.protocol import Limits, NotEstimable
+from fedeffect.estimation.request import Header
+from fedeffect.estimation.reuse import Memo
+from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.model import FollowUp, Question
 from fedeffect.study.roles import Role, conditions, measures, uses
@@ -23,13 +26,18 @@ _EXACT = Limits(min_cell=1, rows_per_entry=1.0)
 _ADAPTABLE = {"covariate", "modifier", "subgroup"}
 
 
-def vet(
-    question: Question, conventions: Sequence[Convention], table: Table, limits: Limits
-) -> frozenset[str]:
+def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> frozenset[str]:
     """Raises NotEstimable, or returns the covariates that are miscoded but spoil only subgroups.
 
     The site can still adjust for those, so it stays in the study, and is left out of those subgroups.
     """
+    key = "vetted", sha256(canonical_json([header.question, header.conventions])), limits.min_cell
+    return memo.recall(key, lambda: _vet(header.question, header.conventions, table, limits))
+
+
+def _vet(
+    question: Question, conventions: Sequence[Convention], table: Table, limits: Limits
+) -> frozenset[str]:
     sample, miscoded = Sample.of_table(table, CHECKED_PATIENTS), set()
     own = {name: describe(sample.read(name), _EXACT)[0] for name in {each.column for each in conventions}}
     for convention in conventions:
