@@ -12,6 +12,7 @@ import threadpoolctl
 import uvloop
 from msgspec.structs import replace
 
+from fedeffect.checked import Damaged
 from fedeffect.site import memory
 from fedeffect.site.catch_up import CatchUp
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
@@ -97,7 +98,9 @@ class Node:
         except PASSING_FAULTS as error:
             trouble = self._troubles["tidying"] = trouble_of(error)
             has_run = self._gate.log.head.size or any(self._home.snapshots_folder.glob("*.state"))
-            if not has_run or (trouble == "table" and self._responder.table_is_there()):
+            if not (has_run or isinstance(error, Damaged)) or (
+                trouble == "table" and self._responder.table_is_there()
+            ):
                 raise
             self._events.log("trouble", doing="starting", cause=cause(error))
             return None

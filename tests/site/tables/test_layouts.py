@@ -1,5 +1,6 @@
 """How a snapshot stores its rows never changes what they are, nor their order."""
 
+import os
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
@@ -128,3 +129,35 @@ def test_stored_flags_are_encoded_as_if_they_had_been_read(tmp_path, levels):
     for column in wanted:
         expected = column.encode(table.read(column.name, 64, 313))
         np.testing.assert_array_equal(unpack(flag_masks(column, table).read(64, 313)[0], 0, 249), expected)
+
+
+@pytest.mark.parametrize("identifiers", [None, 300])
+def test_damage_after_any_write_of_a_build_never_reaches_a_snapshot(tmp_path, monkeypatch, identifiers):
+    monkeypatch.setattr(readers, "_PIECE_ROWS", 250)
+    monkeypatch.setattr(ordering, "RUN_ROWS", 300)
+    monkeypatch.setattr(ordering, "PART_ROWS", 300)
+    random, rows = np.random.default_rng(5), 500
+    columns = {"flag": random.random(rows) < 0.5, "ward": random.choice(["b", "a"], rows)}
+    columns["widens"] = np.where(np.arange(rows) < 400, columns["flag"], 0.5)
+    if identifiers:
+        columns["patient_id"] = random.integers(identifiers, size=rows)
+    source, pwrite = Source(path=str(write_parquet(tmp_path / "t.parquet", columns))), os.pwrite
+
+    def build(struck):
+        def write(file, data, offset):
+            writes.append(None)
+            flipped = bytes([data[0] ^ 1]) + bytes(data[1:])
+            return pwrite(file, flipped if len(writes) == struck else data, offset)
+
+        writes = []
+        monkeypatch.setattr(os, "pwrite", write)
+        return Snapshots(tmp_path / str(struck), source).current().version, len(writes)
+
+    sound, count = build(0)
+    refused = 0
+    for struck in range(1, count + 1):
+        try:
+            assert build(struck)[0] == sound
+        except Damaged:
+            refused += 1
+    assert refused > 0.8 * count > 20

@@ -1,9 +1,5 @@
 """A snapshot's columns on disk: flat files of the narrowest type, in which eight flags share a byte."""
 
-import errno
-import os
-from collections.abc import Iterable
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -23,14 +19,6 @@ class Column(Struct, frozen=True):
     bit: int | UnsetType = UNSET
     """Only for a flag, which is 0 or 1 in every row: its place in each byte of the file."""
 
-    def load(self, folder: Path, start: int, stop: int) -> NDArray[Any]:
-        """Unchecked, for a snapshot that is being built."""
-        stored = np.empty(max(stop - start, 0), self.dtype)
-        with (folder / self.file).open("rb", buffering=0) as file:
-            if os.preadv(file.fileno(), [stored.data], start * stored.itemsize) != stored.nbytes:
-                raise OSError(f"{folder / self.file} is cut short")
-        return stored
-
     def decode(self, stored: NDArray[Any]) -> Values:
         if self.kind == "text":
             return Labels(stored.astype(np.int32), self.levels)
@@ -46,16 +34,3 @@ def widen(numbers: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     if numbers.dtype.kind == "i" and dtype.kind == "f" and numbers.min(initial=0) < 0:
         wide[numbers < 0] = np.nan
     return wide
-
-
-def write_at(path: Path, pieces: Iterable[tuple[int, NDArray[Any]]]) -> None:
-    """Write each array at its row."""
-    with path.open("r+b", buffering=0) as file:
-        for row, values in pieces:
-            if os.pwrite(file.fileno(), values.data, row * values.itemsize) != values.nbytes:
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), path)
-
-
-def put_in_place(new: Path, old: Path) -> None:
-    old.unlink()  # ext4 writes a file out at once if it replaces another
-    new.rename(old)

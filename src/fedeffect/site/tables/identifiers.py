@@ -3,11 +3,12 @@
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from fedeffect.site.tables.columns import Column
+from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.source import TableError
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import IDENTIFIER
@@ -44,24 +45,27 @@ class Candidate:
     """A column that may be the identifier, as a file of its cells' hashes."""
 
     name: str
-    path: Path
+    scratch: Scratch
+    file: str
     first_blank: int | None = None
     """A row, counted from 1. It is reported last, as a reader's complaint of the same row says more."""
     rows: int = 0
+    filled: int = 0
 
     def __post_init__(self) -> None:
-        self.path.touch()
+        self.scratch.create(self.file)
 
     def add(self, cells: Any) -> None:
         if cells.null_count and self.first_blank is None:
             self.first_blank = self.rows + cells.is_null().index(True).as_py() + 1
-        with self.path.open("ab") as file:
-            file.write(identifier_hashes(cells.drop_null()).data)
+        hashes = identifier_hashes(cells.drop_null())
+        self.scratch.append(self.file, hashes)
+        self.filled += len(hashes)
         self.rows += len(cells)
 
     def count(self) -> tuple[int, int]:
         """Its different values, and the rows that repeat one."""
-        hashes = np.fromfile(self.path, np.uint64)
+        hashes = self.scratch.load(Column(self.file, "uint64"), 0, self.filled)
         hashes.sort()
         repeats = int(np.count_nonzero(hashes[1:] == hashes[:-1]))
         return len(hashes) - repeats, repeats

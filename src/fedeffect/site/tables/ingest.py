@@ -6,18 +6,19 @@ from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 from typing import Any, Literal
 
 import pyarrow as pa
 from msgspec import Struct, structs
 
+from fedeffect.checked import Damaged
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables import identifiers
 from fedeffect.site.tables.columns import Column
 from fedeffect.site.tables.mapping import AS_IDENTIFIER, Columns, MappedSource
 from fedeffect.site.tables.ordering import KEYS, Sorter
 from fedeffect.site.tables.readers import files
+from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
 from fedeffect.study.model import IDENTIFIER
@@ -40,24 +41,29 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """The text that was read as a blank."""
 
 
-def ingest(source: Source, folder: Path, pool: Executor) -> Manifest:
+def ingest(source: Source, scratch: Scratch, pool: Executor) -> Manifest:
     mapped = MappedSource(source)
     try:
-        spilled = mapped.read(partial(_spill, folder, pool))
+        spilled = mapped.read(partial(_spill, scratch, pool))
+    except Damaged:
+        raise
     except (pa.ArrowException, csv.Error, OSError) as error:
         raise TableError(f"Cannot read {source.path or 'the query'}: {error}") from None
     finally:
         pa.default_memory_pool().release_unused()
     rows, writers = spilled.rows, spilled.writers
     if identifier := identifiers.choose(spilled.candidates.values()):
-        identifier.path.rename(folder / KEYS.file)
+        scratch.rename(identifier.file, KEYS.file)
         writers.pop(identifier.name, None)
         mapped.problems.pop(identifier.name, None)
     problems = {name: writer.problem for name, writer in writers.items() if writer.problem} | mapped.problems
-    columns = _finish({name: each for name, each in writers.items() if name not in problems}, folder, pool)
-    for unused in {file.name for file in folder.iterdir()} - {KEYS.file, *(c.file for c in columns.values())}:
-        (folder / unused).unlink()
-    sorter = Sorter(folder, columns, rows, pool)
+    columns = _finish({name: each for name, each in writers.items() if name not in problems}, scratch, pool)
+    for unused in {file.name for file in scratch.folder.iterdir()} - {
+        KEYS.file,
+        *(c.file for c in columns.values()),
+    }:
+        (scratch.folder / unused).unlink()
+    sorter = Sorter(scratch, columns, rows, pool)
     if identifier:
         sorter.sort_by_identifier()
     else:
@@ -98,19 +104,19 @@ class _Spilled:
         return rows
 
 
-def _spill(folder: Path, pool: Executor, parts: Iterator[Columns]) -> _Spilled:
+def _spill(scratch: Scratch, pool: Executor, parts: Iterator[Columns]) -> _Spilled:
     """Columns are written side by side, while the next part is read."""
-    for earlier in folder.iterdir():
+    for earlier in scratch.folder.iterdir():
         earlier.unlink()
-    (folder / KEYS.file).touch()
+    scratch.create(KEYS.file)
     part: Columns | None = next(parts)
     assert part
     spilled = _Spilled({}, {})
     for index, name in enumerate(sorted(part)):
         if name.startswith(AS_IDENTIFIER):
-            spilled.candidates[name] = identifiers.Candidate(name[1:], folder / f"ids-{index}")
+            spilled.candidates[name] = identifiers.Candidate(name[1:], scratch, f"ids-{index}")
         else:
-            spilled.writers[name] = ColumnWriter(folder / str(len(spilled.writers)))
+            spilled.writers[name] = ColumnWriter(scratch, str(len(spilled.writers)))
     while part:
         writing = pool.map(spilled.write, part.keys(), part.values())
         part = next(parts, None)
@@ -121,11 +127,11 @@ def _spill(folder: Path, pool: Executor, parts: Iterator[Columns]) -> _Spilled:
     return spilled
 
 
-def _finish(writers: dict[str, ColumnWriter], folder: Path, pool: Executor) -> dict[str, Column]:
+def _finish(writers: dict[str, ColumnWriter], scratch: Scratch, pool: Executor) -> dict[str, Column]:
     flags = [(name, writer) for name, writer in writers.items() if writer.is_flag]
-    bundles = {folder / f"flags-{at // 8}": dict(flags[at : at + 8]) for at in range(0, len(flags), 8)}
+    bundles = {f"flags-{at // 8}": dict(flags[at : at + 8]) for at in range(0, len(flags), 8)}
     columns = dict(zip(writers, pool.map(ColumnWriter.finish, writers.values()), strict=True))
-    for bundled in pool.map(bundle_flags, bundles.keys(), bundles.values()):
+    for bundled in pool.map(partial(bundle_flags, scratch), bundles.keys(), bundles.values()):
         columns |= bundled
     return columns
 

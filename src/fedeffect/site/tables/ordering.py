@@ -7,14 +7,14 @@ import itertools
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Executor
 from functools import cached_property, partial
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import Column, put_in_place, write_at
+from fedeffect.site.tables.columns import Column
 from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking
+from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.keys import content_hashes, separate_twins
 
 KEYS = Column("keys", "uint64")
@@ -26,8 +26,8 @@ _DEALT_BYTES = 32
 
 
 class Sorter:
-    def __init__(self, folder: Path, columns: Mapping[str, Column], rows: int, pool: Executor) -> None:
-        self.folder, self.rows, self.pool = folder, rows, pool
+    def __init__(self, scratch: Scratch, columns: Mapping[str, Column], rows: int, pool: Executor) -> None:
+        self.scratch, self.rows, self.pool = scratch, rows, pool
         self._columns, self._parts = columns, -(-rows // PART_ROWS)
         self._stored = [*{column.file: column for column in columns.values()}.values(), KEYS]
 
@@ -44,7 +44,7 @@ class Sorter:
         """By key. Gives spans of about a run, which hold any rows that share a key, and part none of them."""
         parts, tied = self._deal(), list[Span]()
         for part in (part for part in parts if part[1] > part[0]):
-            permutation = Permutation(self.folder, KEYS, part, len(parts), self.pool)
+            permutation = Permutation(self.scratch, KEYS, part, len(parts), self.pool)
             permutation.apply(self._stored[:-1])
             if permutation.has_ties:
                 runs = itertools.groupby(permutation.groups, lambda group: group[0] // RUN_ROWS)
@@ -53,16 +53,16 @@ class Sorter:
 
     def _order_ties(self, span: Span) -> None:
         """One patient's rows are ordered by their content."""
-        keys = KEYS.load(self.folder, *span)
+        keys = self.scratch.load(KEYS, *span)
         if (repeats := keys[1:] == keys[:-1]).any():
             order, tied = np.arange(len(keys)), np.flatnonzero(np.r_[repeats, False] | np.r_[False, repeats])
             patient, by_content = np.r_[0, np.cumsum(~repeats)][tied], ranking(self._content(span, tied))
             order[tied] = tied[by_content][ranking(patient[by_content].astype(np.uint64) << 32)]
             for column in self._stored[:-1]:
-                write_at(self.folder / column.file, [(span[0], column.load(self.folder, *span).take(order))])
+                self.scratch.write_at(column.file, [(span[0], self.scratch.load(column, *span).take(order))])
 
     def _number_twins(self, span: Span) -> None:
-        write_at(self.folder / KEYS.file, [(span[0], separate_twins(KEYS.load(self.folder, *span)))])
+        self.scratch.write_at(KEYS.file, [(span[0], separate_twins(self.scratch.load(KEYS, *span)))])
 
     def _runs(self) -> list[Span]:
         return pieces(0, self.rows, RUN_ROWS)
@@ -83,18 +83,18 @@ class Sorter:
     def _content(self, span: Span, rows: slice | NDArray[np.intp] = slice(None)) -> Keys:
         hashes = np.zeros(span[1] - span[0], np.uint64)[rows]
         for file, table in self._byte_hashes.items():
-            hashes += table.take(Column(file, "uint8").load(self.folder, *span)[rows])
+            hashes += table.take(self.scratch.load(Column(file, "uint8"), *span)[rows])
         for name, column in self._columns.items():
             if column.file not in self._byte_hashes:
-                values = column.decode(column.load(self.folder, *span)[rows])
+                values = column.decode(self.scratch.load(column, *span)[rows])
                 hashes += content_hashes([(name, values)], len(hashes))
         return hashes
 
     def _store_content(self, span: Span) -> None:
-        write_at(self.folder / KEYS.file, [(span[0], self._content(span))])
+        self.scratch.write_at(KEYS.file, [(span[0], self._content(span))])
 
     def _buckets(self, span: Span) -> NDArray[np.unsignedinteger]:
-        return bucket_of(KEYS.load(self.folder, *span), self._parts)
+        return bucket_of(self.scratch.load(KEYS, *span), self._parts)
 
     def _deal(self) -> list[Span]:
         """Move every row into its part, and return the parts' spans."""
@@ -108,10 +108,10 @@ class Sorter:
         for turn in np.unique(turns):  # the keys go last
             columns = list(itertools.compress(self._stored, turns == turn))
             for column in columns:
-                self._dealt(column).touch()
+                self.scratch.create(self._dealt(column))
             list(self.pool.map(partial(self._deal_run, columns), runs, counts, targets))
             for column in columns:
-                put_in_place(self._dealt(column), self.folder / column.file)
+                self.scratch.rename(self._dealt(column), column.file)
         return list(itertools.pairwise(edges.tolist()))
 
     def _deal_run(
@@ -120,8 +120,10 @@ class Sorter:
         order = np.argsort(self._buckets(run), kind="stable")
         slices = [slice(*ends) for ends in itertools.pairwise([0, *sizes.cumsum().tolist()])]
         for column in columns:
-            dealt = column.load(self.folder, *run).take(order)
-            write_at(self._dealt(column), zip(rows.tolist(), (dealt[each] for each in slices), strict=True))
+            dealt = self.scratch.load(column, *run).take(order)
+            self.scratch.write_at(
+                self._dealt(column), zip(rows.tolist(), (dealt[each] for each in slices), strict=True)
+            )
 
-    def _dealt(self, column: Column) -> Path:
-        return self.folder / f"{column.file}.dealt"
+    def _dealt(self, column: Column) -> str:
+        return f"{column.file}.dealt"

@@ -7,14 +7,14 @@ rows is first grouped by its keys' leading bits, and each group then collects it
 import itertools
 from collections.abc import Sequence
 from concurrent.futures import Executor
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import Column, write_at
+from fedeffect.site.tables.columns import Column
+from fedeffect.site.tables.scratch import Scratch
 
 TILE_ROWS = 1 << 16
 """A tile of doubles fits a core's own cache, and a place in it fits two bytes: journal/cold-path.md."""
@@ -51,14 +51,14 @@ def pieces(start: int, stop: int, rows: int) -> list[Span]:
 class Permutation:
     """Making one sorts the keys. `groups` are then spans that never part two equal keys."""
 
-    def __init__(self, folder: Path, keys: Column, span: Span, within: int, pool: Executor) -> None:
-        self._folder, self._start, self._rows, self._pool = folder, span[0], span[1] - span[0], pool
+    def __init__(self, scratch: Scratch, keys: Column, span: Span, within: int, pool: Executor) -> None:
+        self._scratch, self._start, self._rows, self._pool = scratch, span[0], span[1] - span[0], pool
         self._tiles = pieces(0, self._rows, TILE_ROWS)
         self._in_tile, self._from_tiles = np.empty(self._rows, np.uint16), np.empty(self._rows, np.uint32)
         held = np.empty(self._rows, np.uint64)
 
         def group(tile: Span) -> NDArray[np.intp]:
-            given = keys.load(folder, self._start + tile[0], self._start + tile[1])
+            given = self._scratch.load(keys, self._start + tile[0], self._start + tile[1])
             buckets = bucket_of(given, len(self._tiles), within)
             self._in_tile[slice(*tile)] = order = np.argsort(buckets, kind="stable")
             _take(given, order, held[slice(*tile)])
@@ -68,7 +68,7 @@ class Permutation:
             rows = np.repeat(firsts - (sizes.cumsum() - sizes), sizes) + np.arange(place[1] - place[0])
             found = held.take(rows)
             self._from_tiles[slice(*place)] = rows.take(order := ranking(found))
-            write_at(folder / keys.file, [(self._start + place[0], ranked := found.take(order))])
+            self._scratch.write_at(keys.file, [(self._start + place[0], ranked := found.take(order))])
             return bool((ranked[1:] == ranked[:-1]).any())
 
         counts = np.array(list(pool.map(group, self._tiles)))
@@ -91,12 +91,12 @@ class Permutation:
 
     def _move(self, column: Column, held: NDArray[Any]) -> None:
         for start, stop in self._tiles:
-            given = column.load(self._folder, self._start + start, self._start + stop)
+            given = self._scratch.load(column, self._start + start, self._start + stop)
             _take(given, self._in_tile[start:stop], held[start:stop])
         moved = (
             (self._start + start, _take(held, self._from_tiles[start:stop])) for start, stop in self._places
         )
-        write_at(self._folder / column.file, moved)
+        self._scratch.write_at(column.file, moved)
 
 
 def _take(values: NDArray[Any], rows: NDArray[Any], out: NDArray[Any] | None = None) -> NDArray[Any]:

@@ -24,6 +24,7 @@ from fedeffect.site.tables.columns import Column
 from fedeffect.site.tables.ingest import Manifest, ingest, redated
 from fedeffect.site.tables.ordering import KEYS
 from fedeffect.site.tables.readers import signature
+from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.versions import LAYOUT, Map, measure
 from fedeffect.study.conditions import ColumnMismatch
@@ -170,15 +171,15 @@ class Snapshots:
         self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
         for _ in range(_ATTEMPTS):
             with (
-                tempfile.TemporaryDirectory(dir=self._folder) as scratch,
+                tempfile.TemporaryDirectory(dir=self._folder) as parent,
                 ThreadPoolExecutor(self._threads) as pool,
             ):
-                folder = Path(scratch) / "snapshot"
-                folder.mkdir()
-                manifest = ingest(self._source, folder, pool)
+                scratch = Scratch(Path(parent) / "snapshot")
+                scratch.folder.mkdir()
+                manifest = ingest(self._source, scratch, pool)
                 before, state = state, self._state()
                 if state == before or self._source.postgres:  # one query sees one version
-                    return before, self._keep(folder, manifest, pool)
+                    return before, self._keep(scratch, manifest, pool)
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
     def _manifests(self) -> Iterator[tuple[str, Manifest]]:
@@ -186,8 +187,9 @@ class Snapshots:
             with suppress(OSError, ValueError, msgspec.MsgspecError):
                 yield version, _read_manifest(self._folder / version)
 
-    def _keep(self, folder: Path, manifest: Manifest, pool: Executor) -> Snapshot:
-        version, sums = measure(folder, manifest, pool.map)
+    def _keep(self, scratch: Scratch, manifest: Manifest, pool: Executor) -> Snapshot:
+        folder = scratch.folder
+        version, sums = measure(folder, manifest, pool.map, scratch.checksums)
         manifest = redated(manifest, version, dict(self._manifests()), self._source)
         (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
         list(pool.map(sync_path, [*folder.iterdir(), folder]))
@@ -199,5 +201,8 @@ class Snapshots:
             folder.rename(target)
         for named in (target, self._folder, self._folder.parent):
             sync_path(named)
-        self._checked[version] = Snapshot(target, sums)
+        snapshot = Snapshot(target, sums)
+        if snapshot.manifest != manifest:
+            raise Damaged(target / _MANIFEST)
+        self._checked[version] = snapshot
         return self._checked[version]

@@ -1,14 +1,14 @@
 """Writes columns to disk as their pieces arrive."""
 
 from collections.abc import Iterator, Mapping
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedeffect.site.tables.columns import Column, put_in_place, widen
+from fedeffect.site.tables.columns import Column, widen
+from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.dates import as_numbers, kind_of
 from fedeffect.study.table import Kind, to_precision
 
@@ -21,8 +21,8 @@ _LOOK_FIRST = 64
 class ColumnWriter:
     """Starts at a bit a row, and rewrites what it has whenever a value needs a wider type."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, scratch: Scratch, file: str) -> None:
+        self._scratch, self._file = scratch, file
         self._dtype: np.dtype[Any] = np.dtype(bool)
         self._rows = 0
         self._odd_bits = np.zeros(0, bool)  # those that do not yet fill a byte
@@ -30,7 +30,7 @@ class ColumnWriter:
         self._codes: dict[str, int] = {}
         self.problem: str | None = None
         self.has_infinity = False
-        path.touch()
+        scratch.create(file)
 
     def add(self, cells: Any) -> None:
         if self.problem or not len(cells):
@@ -60,18 +60,18 @@ class ColumnWriter:
             ranks = np.full(len(levels) + 1, -1, dtype)
             ranks[[self._codes[level] for level in levels]] = np.arange(len(levels))
             self._rewrite(dtype, ranks)
-        return Column(self._path.name, dtype.name, self._kind, levels)
+        return Column(self._file, dtype.name, self._kind, levels)
 
     def blocks(self) -> Iterator[NDArray[Any]]:
         """All that has been written."""
         for start in range(0, self._rows, _BLOCK_ROWS):
             stop = min(start + _BLOCK_ROWS, self._rows)
             if self.is_flag:
-                packed = Column(self._path.name, "uint8").load(self._path.parent, start // 8, stop // 8)
+                packed = self._scratch.load(Column(self._file, "uint8"), start // 8, stop // 8)
                 bits = np.unpackbits(packed).view(bool)
                 yield np.r_[bits, self._odd_bits] if stop % 8 else bits
             else:
-                yield Column(self._path.name, self._dtype.name).load(self._path.parent, start, stop)
+                yield self._scratch.load(Column(self._file, self._dtype.name), start, stop)
 
     def _append(self, stored: NDArray[Any]) -> None:
         if not np.can_cast(stored.dtype, self._dtype):
@@ -83,8 +83,7 @@ class ColumnWriter:
             stored, self._odd_bits = np.packbits(bits[:whole]), bits[whole:].copy()
         else:
             stored = widen(stored, self._dtype)
-        with self._path.open("ab") as file:
-            file.write(stored.data)
+        self._scratch.append(self._file, stored)
 
     def _numbers(self, cells: Any) -> NDArray[Any]:
         if pa.types.is_decimal(cells.type):
@@ -121,25 +120,25 @@ class ColumnWriter:
 
     def _rewrite(self, dtype: np.dtype[Any], recoding: NDArray[Any] | None = None) -> None:
         if self._rows:
-            with (new := self._path.with_suffix(".new")).open("wb") as file:
-                for block in self.blocks():
-                    file.write(
-                        (widen(block, dtype) if recoding is None else recoding.take(block, mode="wrap")).data
-                    )
-            put_in_place(new, self._path)
+            self._scratch.create(new := f"{self._file}.new")
+            for block in self.blocks():
+                self._scratch.append(
+                    new, widen(block, dtype) if recoding is None else recoding.take(block, mode="wrap")
+                )
+            self._scratch.rename(new, self._file)
         self._dtype = dtype
 
 
-def bundle_flags(path: Path, flags: Mapping[str, ColumnWriter]) -> dict[str, Column]:
+def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter]) -> dict[str, Column]:
     """Up to eight flags in one byte a row, so that sorting moves them all at the price of one."""
-    with path.open("wb") as file:
-        for blocks in zip(*(writer.blocks() for writer in flags.values()), strict=True):
-            bundle = np.zeros(len(blocks[0]), np.uint8)
-            for block in reversed(blocks):
-                bundle += bundle
-                bundle += block.view(np.uint8)
-            file.write(bundle.data)
-    return {name: Column(path.name, "uint8", bit=bit) for bit, name in enumerate(flags)}
+    scratch.create(file)
+    for blocks in zip(*(writer.blocks() for writer in flags.values()), strict=True):
+        bundle = np.zeros(len(blocks[0]), np.uint8)
+        for block in reversed(blocks):
+            bundle += bundle
+            bundle += block.view(np.uint8)
+        scratch.append(file, bundle)
+    return {name: Column(file, "uint8", bit=bit) for bit, name in enumerate(flags)}
 
 
 def _single_if_exact(numbers: NDArray[np.float64]) -> NDArray[Any]:

@@ -19,16 +19,22 @@ Map = Callable[..., Iterable[Any]]
 _PIECE_BYTES = 1 << 20
 
 
-def measure(folder: Path, manifest: Manifest, each: Map = map) -> tuple[str, Mapping[str, Checksums]]:
-    """The version of the rows as they are on disk, and the checksums of each file."""
+def measure(
+    folder: Path, manifest: Manifest, each: Map = map, read: Callable[[str], Checksums] | None = None
+) -> tuple[str, Mapping[str, Checksums]]:
+    """The version of the rows as they are on disk, and the checksums of each file.
+
+    `read` gives a file's checksums, if there is a surer way than to take the disk's word.
+    """
+    read = read or (lambda file: Checksums.of(folder / file))
     files = list(dict.fromkeys(column.file for column in (KEYS, *manifest.columns.values())))
-    digests, sums = zip(*each(partial(_measure, folder, manifest.layout), files), strict=True)
+    digests, sums = zip(*each(partial(_measure, folder, manifest.layout, read), files), strict=True)
     version = sha256(canonical_json([manifest.rows, manifest.columns, manifest.problems, digests]))
     return version, dict(zip(files, sums, strict=True))
 
 
-def _measure(folder: Path, layout: int, file: str) -> tuple[str, Checksums]:
-    sums = Checksums.of(folder / file)
+def _measure(folder: Path, layout: int, read: Callable[[str], Checksums], file: str) -> tuple[str, Checksums]:
+    sums = read(file)
     if layout == LAYOUT:
         return sha256(sums.blocks), sums
     digest = hashlib.sha256()
