@@ -142,6 +142,23 @@ def test_metrics_and_pages_are_served(network):
         assert text in network.ask(ONLY, f"/console/{page}")[1].decode()
 
 
+def test_only_a_coordinator_gets_through_to_the_port_on_which_coordinators_talk(tmp_path):
+    with running(tmp_path, 3) as network:
+        address = network.address(ONLY)
+
+        def knock(home):
+            context = Home(home).client_context()
+            port = http.client.HTTPSConnection(
+                address.host, address.peer_port, context=context, timeout=PATIENCE_S
+            )
+            return get(port, "/")[0]
+
+        assert knock(network.member("coordinator", "coordinator-2")) == 404
+        for role in ("site", "analyst", "auditor", "operator"):
+            with pytest.raises(OSError):
+                knock(network.member(role, f"some-{role}"))
+
+
 def test_a_revocation_cuts_open_connections_on_every_coordinator(tmp_path):
     with (
         running(tmp_path, 3) as network,

@@ -4,6 +4,8 @@ An estimate is stored as JSON, so a result is its bytes behind a few more fields
 here, however many sites it lists.
 """
 
+import asyncio
+import gzip
 from pathlib import Path
 
 import msgspec
@@ -31,6 +33,12 @@ class Results:
 
     async def file(self, digest: str) -> bytes:
         return await self._files.get(digest, lambda: self._ledger.read_file(digest))
+
+    async def compressed(self, digest: str) -> bytes:
+        async def compress() -> bytes:
+            return await asyncio.to_thread(gzip.compress, await self.file(digest), compresslevel=3)
+
+        return await self._files.get((digest, "gzip"), compress)
 
     async def shown(self, found: Found) -> Pieces:
         """The JSON of a result, in pieces, so that a large estimate is not copied for each reader."""

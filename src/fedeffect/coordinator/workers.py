@@ -20,9 +20,9 @@ from fedeffect.study.model import Question, StudyError
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-REQUEST_CACHE_BYTES = 32 << 20
-PLAN_CACHE_BYTES = 32 << 20
-ESTIMATE_CACHE_BYTES = 16 << 20
+REQUEST_CACHE_BYTES = 16 << 20
+PLAN_CACHE_BYTES = 16 << 20
+ESTIMATE_CACHE_BYTES = 8 << 20
 SIZES_CACHED = 10_000
 DEATHS_IN_A_ROW = 5
 """A coordinator with no other to take its studies over then fails them, rather than try for ever."""

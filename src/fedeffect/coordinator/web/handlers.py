@@ -16,13 +16,16 @@ from fedeffect.coordinator.home_record import HomeRecord
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
 from fedeffect.coordinator.study_desk import Found
+from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import FILE, JSON, SLICE_BYTES, Call, Handler, content
 from fedeffect.coordinator.web.metrics import Metrics
+from fedeffect.coordinator.web.outflow import Outflow
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
 """A poll is also a heartbeat, so its answer stays small, and waits little for a file."""
+UNCOUNTED_BYTES = 4 << 10
 
 
 class Handlers:
@@ -34,7 +37,7 @@ class Handlers:
             coordinator.studies,
             coordinator.network,
         )
-        self._record = record
+        self._record, self._outflow = record, Outflow()
         self._parts, self._results, self._metrics, self._scratch = (
             coordinator.parts,
             results,
@@ -83,7 +86,10 @@ class Handlers:
         return await self._sites.received(call.caller.name, await call.body(api.Enquiry))
 
     async def _poll(self, call: Call) -> api.Work:
-        """New tasks bring their requests along, which saves the site a round trip in every round."""
+        """New tasks bring their requests along, which saves the site a round trip in every round.
+
+        A poll never queues for the link, though. If that is busy, the site asks for the request apart.
+        """
         poll = await call.body(api.Poll)
         work = await self._sites.poll(call.caller.name, poll)
         known, room = {(each.study, each.round) for each in poll.activity}, CARRIED_BYTES
@@ -93,11 +99,20 @@ class Handlers:
                 for task in fresh[:CARRIED_REQUESTS]:
                     if len(request := await self._results.file(task.request)) <= room:
                         work.requests[task.request], room = request, room - len(request)
+        carried = 4 * (CARRIED_BYTES - room) // 3  # in base 64
+        if carried > UNCOUNTED_BYTES and not self._outflow.admit_now(call.request.transport, carried):
+            work.requests.clear()
         return work
 
     async def _request(self, call: Call) -> web.Response:
         digest = await self._sites.request(call.caller.name, call.round)
-        return content([await self._results.file(digest)], FILE)
+        if "gzip" in call.request.headers.get("Accept-Encoding", ""):
+            body, headers = await self._results.compressed(digest), FILE | {"Content-Encoding": "gzip"}
+        else:
+            body, headers = await self._results.file(digest), FILE
+        with self._parts.presence.attending(call.caller.name, now()):
+            await self._outflow.admit(call.request.transport, len(body))
+        return content([body], headers)
 
     async def _summary(self, call: Call) -> api.Receipt:
         if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
