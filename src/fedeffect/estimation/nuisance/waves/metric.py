@@ -15,7 +15,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 _PATIENTS, _MOST_INPUTS, _MOST_TRIED = 2048, 24, 200
-_SPEED = 2.8  # the standard deviation, over patients, of a usual wave's phase
+_SPEED = 2.2  # the standard deviation, over patients, of a usual wave's phase
 _EVEN = 0.02  # the share of the metric that favours no direction
 
 

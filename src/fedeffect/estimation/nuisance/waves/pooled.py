@@ -31,7 +31,7 @@ _STRAY = 100  # times the middle site's squared sums for each unit of weight
 _LEAST_GAIN = 3.0  # in log likelihood
 _LEFT = 0.1  # a first guess at the variance, in logits, of what the terms leave for the waves
 _RIDGES = 2.0 ** np.arange(-5, 9)  # over the first guess
-_LIGHTEN = 2.0
+_LIGHTEN = 8.0
 """The ridge that predicts best shrinks both models alike, and that is a bias."""
 
 
