@@ -43,7 +43,7 @@ def test_idle_candidates_gain_only_what_chance_gives():
     columns = Columns(study.covariates)
     state = additive(Sample(site, (0, 1), site.rows), study.models, columns, ladder_terms(columns, 18))
     scope = Scope.of(state, range(columns.treatment), site.rows)
-    assert 0 < renew(*scope.offers(state, [], [], mixed=False), 100, guesses=40).gain < 25
+    assert 0 < renew(*scope.offers(state, [], mixed=False), 100, guesses=40).gain < 25
 
 
 def test_a_pocket_is_found_as_a_product_of_bumps():

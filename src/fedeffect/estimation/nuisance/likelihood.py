@@ -161,8 +161,8 @@ class Likelihood:
         workspace = self.sample.cohort.workspace
         return replace(workspace, threads=min(workspace.threads, 2 if len(self.fmap) in _SHARED_TERMS else 1))
 
-    def each_model(self, work: Callable[[int], object], models: Sequence[int]) -> None:
-        list(blocks.each(work, models, self.matrix_workspace))
+    def each_model(self, work: Callable[[int], object]) -> None:
+        list(blocks.each(work, range(len(self.models)), self.matrix_workspace))
 
     def calibrate(self, starts: Sequence[Floats], rows: int) -> Floats:
         """For each model, the start that best fits a subsample once its intercept is refitted there.

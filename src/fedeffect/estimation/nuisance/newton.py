@@ -121,7 +121,7 @@ def fit(
     """Fit all the models in the same passes. The first `refreshes` steps renew curvature and penalties.
 
     A step is kept only if it lowers the exact penalised loss, but for a short last one after a step that did.
-    `like` is another fold's fit. Its curvature and penalties serve this one too, if it started nearby.
+    `like` is another fold's fit. Folds take nearly the same path, so its matrices and penalties serve again.
     """
     first, known = likelihood.evaluate(start), likelihood.sample.known * likelihood.sample.shares
     descents = [
@@ -159,8 +159,7 @@ def _refresh(
         index[: len(index) * descent.wants_curvature] for descent, index in zip(descents, used, strict=True)
     ]
     curvatures = likelihood.curvature(at, stale, curvature_rows(used))
-    tuning = [m for m, descent in enumerate(descents) if len(stale[m]) or not descent.following]
-    likelihood.each_model(lambda m: descents[m].refresh(curvatures[m]), tuning)
+    likelihood.each_model(lambda m: descents[m].refresh(curvatures[m]))
 
 
 def curvature_rows(used: Sequence[Index]) -> int:
@@ -188,20 +187,21 @@ class _Descent:
         self._history: list[tuple[Floats, Floats]] = []
         self.curvature, self.dispersion = np.zeros((0, 0)), 1.0
         self._joint, self._curved_at, self._factor = self.curvature, self._at, self.curvature
-        self.sure = self.following = self._borne_out = False
+        self._posteriors: list[Posterior] = []
+        self._given: list[Posterior] = []
+        self.sure = self._copying = self._borne_out = False
 
     def follow(self, other: "_Descent", rows_enough: bool) -> None:
-        """Take its penalties, and with rows enough its curvature, unless their starts differ much."""
+        """Take its penalties at each step, and with rows enough its curvature, if they start alike."""
         apart, spread = self._centre - other._centre, other._variance[:-1] / other.dispersion
-        if dot(apart, matvec(other.curvature, apart)) < dot(other._centre, other._centre / spread) / 4:
-            self._variance, self.dispersion, self.following = other._variance, other.dispersion, True
-            if rows_enough:
-                self.curvature, self._joint, self._factor = other.curvature, other._joint, other._factor
+        if dot(apart, matvec(other.curvature, apart)) <= dot(other._centre, other._centre / spread) / 4:
+            self._given, self._copying = list(other._posteriors), rows_enough
+            self.curvature = other.curvature if rows_enough else self.curvature
 
     @property
     def wants_curvature(self) -> bool:
         """That of least squares never changes, and a logistic model's only as its predictions move."""
-        if not len(self.curvature) or self._rows is not None:
+        if not len(self.curvature) or self._rows is not None or self._copying:
             return not len(self.curvature)
         moved = self._at - self._curved_at
         return bool(
@@ -216,9 +216,14 @@ class _Descent:
             self._joint = np.block([[curvature, along[:, None]], [along, dot(along, self._centre)]])
             self.curvature = self._joint[:-1, :-1]  # so that one copy is held
         quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows)
-        tunings = 0 if self.following else 1 if len(self._joint) > 400 else 3
-        known = None if len(curvature) else self._factor
-        posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings, known)
+        if not self._given:
+            tunings, known = 1 if len(self._joint) > 400 else 3, None if len(curvature) else self._factor
+            posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings, known)
+        else:
+            posterior = self._given[min(len(self._posteriors), len(self._given) - 1)]
+            if not self._copying:
+                posterior = quadratic.posterior(self._prior, posterior.variance, posterior.dispersion, 0)
+        self._posteriors.append(posterior)
         self._factor, self._variance, self.dispersion = (
             posterior.factor,
             posterior.variance,

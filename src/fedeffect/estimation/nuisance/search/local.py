@@ -66,7 +66,7 @@ def own_terms(predictor: Predictor, cohort: Cohort) -> tuple[Term, ...]:
     if not relevant:
         return ()
     scope = Scope.of(start, relevant, int(trial.known.max()), LONGEST_RULE)
-    found = renew(*scope.offers(start, [], [], mixed=False), _ROOM.terms)
+    found = renew(*scope.offers(start, [], mixed=False), _ROOM.terms)
     if not found.worth or abs(_removed(start, found.state)) < _LEAST_REMOVED:
         return ()
     found = stages(found.state, sample, scope, _ROOM, Stream(problem.seed), guesses=0)

@@ -38,13 +38,11 @@ class Scope:
             longest,
         )
 
-    def offers(
-        self, state: State, new: Sequence[Source], earlier: Sequence[Term], *, mixed: bool
-    ) -> tuple[State, list[Term]]:
+    def offers(self, state: State, earlier: Sequence[Term], *, mixed: bool) -> tuple[State, list[Term]]:
         """The state with its cuts moved, and candidates. Only if `mixed` may a product have a direction."""
         directions = {
             source: self.scores[source] if source in self.scores else self.space.centre(source)
-            for source in [*directions_of(state.learned), *new]
+            for source in directions_of(state.learned)
         }
         state, jumps = sharpen(state, {**self.numbers, **directions})
         leads = [term for term in earlier if len(term) == 2 and not directions_of([term])][:_LEADS]

@@ -53,7 +53,7 @@ def with_score(state: State, sample: Sample, scope: Scope, room: Room) -> tuple[
     if (gain := _gain(state, found.state)) <= _LEAST_SHARE * sum(items.worth):
         return items.state, {}
     # With a threshold between every two totals, a sum can mimic any few rules. So products must do worse.
-    rival = renew(*scope.offers(items.state, [], [], mixed=False), room.terms // 2).state
+    rival = renew(*scope.offers(items.state, [], mixed=False), room.terms // 2).state
     if _gain(items.state, rival) - _TOLL * (len(rival.learned) - len(items.worth)) > gain:
         return rival, {}
     state = found.state

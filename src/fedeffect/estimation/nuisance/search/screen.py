@@ -3,6 +3,7 @@
 import threading
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import groupby
 
 import numpy as np
 from numpy.typing import NDArray
@@ -72,10 +73,11 @@ def candidates(
     parents = _parents(state.learned, families, leads, longest)
     gain = _gains(state, parents, families)
     found: dict[Term, None] = {}
-    for flat in np.argsort(-gain, axis=None, kind="stable")[: 4 * count].tolist():
+    above, atoms = np.flatnonzero(gain), [atom for members in families for atom in members]
+    for flat in above[np.argsort(-gain.ravel()[above], kind="stable")][: 4 * count].tolist():
         if len(found) >= count:
             break
-        parent, atom = parents[flat // gain.shape[1]], _atom_at(families, flat % gain.shape[1])
+        parent, atom = parents[flat // gain.shape[1]], atoms[flat % gain.shape[1]]
         if all(other.source != atom.source for other in parent):
             found |= dict.fromkeys([product(*parent, atom), product(*parent, opposite(atom)), parent])
     return list(filter(None, found))
@@ -161,14 +163,6 @@ def _parents(
     return list(dict.fromkeys([(), *((atom,) for atom in singles), *grown[:_MOST_PARENTS]]))
 
 
-def _atom_at(families: Sequence[Sequence[Atom]], at: int) -> Atom:
-    for atoms in families:
-        if at < len(atoms):
-            return atoms[at]
-        at -= len(atoms)
-    raise IndexError(at)
-
-
 def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[Atom]]) -> Floats:
     """(parents, atoms): rough score statistics, with only each family's best two left above zero.
 
@@ -185,19 +179,22 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
     def statistic(score: Floats, variance: Floats) -> Floats:
         return total(score * score, axis=0) / (rows * size[:, None] * variance + 5.0 * FULL_SCALE**4)
 
-    gain, at, probe, every = np.zeros((len(parents), len(values))), 0, 1, np.arange(len(parents))
-    for members in families:
-        count = min(len(members), _PROBES)
-        mean, covariance = moments(values[at : at + len(members)])
-        fits = linalg.solve(covariance[:count, :count] + np.eye(count), covariance[:count])
-        variance = total(fits * covariance[:count], axis=0)
-        centred = sums[:, :, probe : probe + count] - sums[:, :, :1] * mean[:count] / FULL_SCALE
-        score, slope = linalg.matmul(centred, fits), covariance[0] / (covariance[0, 0] + 1)
-        curved = statistic(score - centred[:, :, :1] * slope, np.abs(variance - slope * covariance[0]) + 1)
-        for table in (statistic(score, variance), curved):
-            best = table.argmax(axis=1)
-            gain[every, at + best] = np.maximum(gain[every, at + best], table[every, best])
-        at, probe = at + len(members), probe + count
+    gain, at, probe = np.zeros((len(parents), len(values))), 0, 1
+    for members, alike in groupby(map(len, families)):  # the numbers' families together, and then the flags
+        count, stack = min(members, _PROBES), len(list(alike))
+        own = values[at : at + stack * members].reshape(stack, members, -1)
+        mean, covariance = map(np.array, zip(*map(moments, own), strict=True))
+        fits = linalg.solve(covariance[:, :count, :count] + np.eye(count), covariance[:, :count])
+        variance = total(fits * covariance[:, :count], axis=1)[:, None]
+        summed = sums[:, :, probe : probe + stack * count].reshape(*sums.shape[:2], stack, count)
+        centred = (summed - sums[:, :, :1, None] * mean[:, :count] / FULL_SCALE).swapaxes(1, 2)
+        score, with_line = linalg.matmul(centred, fits), covariance[:, :1]
+        slope = with_line / (with_line[:, :, :1] + 1)
+        curved = statistic(score - centred[..., :1] * slope, np.abs(variance - slope * with_line) + 1)
+        tables = np.array([statistic(score, variance), curved])  # (2, families, parents, members)
+        best = (tables * (tables.argmax(axis=3)[..., None] == np.arange(members))).max(axis=0)
+        gain[:, at : at + stack * members] = best.swapaxes(0, 1).reshape(len(parents), -1)
+        at, probe = at + stack * members, probe + stack * count
     return gain
 
 

@@ -12,7 +12,7 @@ from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Features, Index, Likelihood, Linear
 from fedeffect.estimation.nuisance.newton import Fit, Prior, fit
 from fedeffect.estimation.nuisance.sample import Block, Result, Sample
-from fedeffect.estimation.nuisance.terms import Columns, Term
+from fedeffect.estimation.nuisance.terms import Columns, Map, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.regression import LOSS_UNIT
@@ -41,7 +41,12 @@ class State:
         return prior_of(self.columns, self.terms)
 
     def likelihood(self, more: Sequence[Term] = ()) -> Likelihood:
-        return Likelihood(self.sample, self.models, self.columns.compile([*self.terms, *more]))
+        fmap = self.columns.compile([*self.terms, *more]) if more else self._fmap
+        return Likelihood(self.sample, self.models, fmap)
+
+    @cached_property
+    def _fmap(self) -> Map:
+        return self.columns.compile(self.terms)
 
     def fit(self, steps: int, refreshes: int) -> Fit:
         return fit(
