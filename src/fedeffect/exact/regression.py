@@ -10,11 +10,11 @@ from numpy.typing import NDArray
 
 from fedeffect.exact import native
 from fedeffect.exact.feature_map import FeatureMap, accumulate_codes, kernel_arguments, predict_codes
+from fedeffect.exact.layers import Singles
 from fedeffect.exact.logistic import TABLE, logistic_errors
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Shorts
 
-Singles = NDArray[np.float32]
 Flags = NDArray[np.bool_]
 
 LOSS_UNIT = 2**14

@@ -14,6 +14,7 @@ import numpy as np
 
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.exact import linalg
+from fedeffect.exact.layers import Singles
 from fedeffect.exact.maths import Floats, exp, expit, log, total
 
 CHANCE_STEPS = 128
@@ -46,7 +47,7 @@ class Bend:
 STRAIGHT = Bend(np.zeros(len(_GRID)))
 
 
-def fit_bends(likelihood: Likelihood, predictors: Sequence[Floats]) -> list[Bend | None]:
+def fit_bends(likelihood: Likelihood, predictors: Sequence[Singles]) -> list[Bend | None]:
     """From the predictors in each of the sample's chunks. None for a model that is not logistic."""
     logistic = np.flatnonzero(likelihood.logistic)
     rows, events = np.zeros((2, len(likelihood.models), len(_GRID)))
@@ -64,7 +65,7 @@ def fit_bends(likelihood: Likelihood, predictors: Sequence[Floats]) -> list[Bend
     return bends
 
 
-def _bins(predictor: Floats) -> Index:
+def _bins(predictor: Floats | Singles) -> Index:
     return (np.rint(predictor * _STEPS) + _END * _STEPS).astype(np.intp)
 
 

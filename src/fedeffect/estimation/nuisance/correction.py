@@ -1,5 +1,6 @@
 """A site corrects the shared models on its own rows, and then predicts each fold from the others."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -10,7 +11,7 @@ from fedeffect.estimation.nuisance.constant import or_constant
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Likelihood
-from fedeffect.estimation.nuisance.newton import Fit, fit
+from fedeffect.estimation.nuisance.newton import Descent, Fit, fit
 from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.predictor import Predictor
 from fedeffect.estimation.nuisance.sample import Sample
@@ -37,22 +38,25 @@ def _corrected(design: Design, cohort: Cohort) -> Predictor:
     head = columns.compile(design.terms)
     whole = columns.compile(terms) if len(terms) > len(head) else head
     folds = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
-    every, first, fitted = Sample(cohort, tuple(range(len(models))), fit_rows(plan.problem), folds), None, []
+    every, fitted = Sample(cohort, tuple(range(len(models))), fit_rows(plan.problem), folds), []
+    first: Sequence[Descent] = ()
     for fold in range(folds):
         sample = every.fold(fold)
         offset = Offset.of(design, design.waves, sample, whole) if design.waves else None
         likelihood = Likelihood(replace(sample, cohort=offset) if offset else sample, models, head)
         result = _fit(design, likelihood, fold % plan.folds, first)
-        first = first or result
+        first = first or result.descents
         coefficients = np.pad(result.coefficients, ((0, 0), (0, len(whole) - len(head))))
         if offset:
             coefficients += offset.change
         bends = fit_bends(likelihood, result.predictors)
         fitted.append(or_constant(Likelihood(sample, models, whole), coefficients, bends))
+        del result
+        sample.forget()
     return Predictor.of(design, terms, fitted)
 
 
-def _fit(design: Design, likelihood: Likelihood, fold: int, like: Fit | None) -> Fit:
+def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Descent]) -> Fit:
     """Start from the shared version that fits best here, or from nothing if none beats an intercept alone."""
     versions = [design.spread(candidate[fold]) for candidate in design.candidates]
     nothing = np.zeros((len(design.models), len(design.terms)))

@@ -20,6 +20,7 @@ from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact import features as exact
 from fedeffect.exact import regression
 from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.layers import Singles
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.regression import LOGISTIC_UNIT, LOSS_UNIT, PLAIN_UNIT
@@ -63,7 +64,7 @@ class Errors:
 class Evaluation:
     loss: Floats  # (models,)
     score: Floats  # (models, features): the sum of residual times feature, which is minus the gradient
-    predictors: list[Floats]  # (models, rows) for each of the sample's chunks
+    predictors: list[Singles]  # (models, rows) for each of the sample's chunks
 
 
 class Likelihood:
@@ -111,17 +112,17 @@ class Likelihood:
         predictors = []
         for part in self.sample.each_chunk(work):
             loss, score = loss + part.loss, score + part.score
-            predictors.append(part.predictor)
+            predictors.append(part.predictor.astype(np.float32))
         return Evaluation(loss / LOSS_UNIT, self.unscaled(score), predictors)
 
-    def weight_sums(self, predictors: Sequence[Floats], rows: int) -> Floats:
+    def weight_sums(self, predictors: Sequence[Singles], rows: int) -> Floats:
         """(models, features): sums of weight x feature over the sample, estimated from about so many rows."""
         sums, seen = (
             np.zeros((len(self.models), len(self.fmap)), np.int64),
             np.zeros(len(self.models), np.int64),
         )
         for chunk, predictor in zip(self.sample.chunks(), predictors, strict=True):
-            weights = self.errors(predictor, chunk.labels, chunk.known).weight
+            weights = self.errors(predictor.astype(np.float64), chunk.labels, chunk.known).weight
             sums += self.fmap.accumulate(chunk.codes, regression.whole_residuals(self.logistic, weights))
             seen += np.count_nonzero(chunk.known, axis=1)
             if seen.min() >= rows:

@@ -13,6 +13,7 @@ import numpy as np
 
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.exact import linalg
+from fedeffect.exact.layers import Singles
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
@@ -25,6 +26,7 @@ _PROBES = 16
 _CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
 _ROWS_PER_FEATURE = 12
 _ROWS_TO_SHARE = 8  # for each feature. With fewer, two folds' curvatures differ too much
+_MOST_RECORDED = 1500  # features. With more, only the last factor is kept, which serves only a near start
 _SURE = 0.15  # a step of this chi-square for each coefficient is too short to need checking
 _STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less than subsampling does
 
@@ -94,8 +96,8 @@ class Fit:
     coefficients: Floats  # (models, features)
     checked: Floats
     score: Floats
-    predictors: list[Floats]  # (models, rows) for each of the sample's chunks
-    descents: Sequence["_Descent"]
+    predictors: list[Singles]  # (models, rows) for each of the sample's chunks
+    descents: Sequence["Descent"]
 
     @property
     def curvature(self) -> list[Floats]:
@@ -116,16 +118,16 @@ def fit(
     borrowed: bool,
     steps: int,
     refreshes: int,
-    like: Fit | None = None,
+    like: Sequence["Descent"] = (),
 ) -> Fit:
     """Fit all the models in the same passes. The first `refreshes` steps renew curvature and penalties.
 
     A step is kept only if it lowers the exact penalised loss, but for a short last one after a step that did.
-    `like` is another fold's fit. Folds take nearly the same path, so its matrices and penalties serve again.
+    `like` is from another fold. Folds take nearly the same path, so its matrices and penalties serve again.
     """
     first, known = likelihood.evaluate(start), likelihood.sample.known * likelihood.sample.shares
     descents = [
-        _Descent(
+        Descent(
             start[m, index], borrowed, priors[m].of(index), None if likelihood.logistic[m] else int(known[m])
         )
         for m, index in enumerate(used)
@@ -133,7 +135,7 @@ def fit(
     for m, descent in enumerate(descents):
         descent.judge(first.loss[m], first.score[m, used[m]])
         if like:
-            descent.follow(like.descents[m], known[m] >= _ROWS_TO_SHARE * len(used[m]))
+            descent.follow(like[m], known[m] >= _ROWS_TO_SHARE * len(used[m]))
     best, score, predictors = start.copy(), first.score, first.predictors
     for step in range(steps):
         if step < refreshes:
@@ -153,7 +155,7 @@ def fit(
 
 
 def _refresh(
-    likelihood: Likelihood, used: Sequence[Index], descents: Sequence["_Descent"], at: Floats
+    likelihood: Likelihood, used: Sequence[Index], descents: Sequence["Descent"], at: Floats
 ) -> None:
     stale = [
         index[: len(index) * descent.wants_curvature] for descent, index in zip(descents, used, strict=True)
@@ -173,7 +175,7 @@ def factorise(curvature: Floats, penalty: Floats) -> Floats:
     return linalg.cholesky(matrix)
 
 
-class _Descent:
+class Descent:
     """One model's search, in the coordinates z = (d, a). Past steps correct the curvature, as in L-BFGS."""
 
     def __init__(self, start: Floats, borrowed: bool, prior: Prior, rows: int | None) -> None:
@@ -191,10 +193,11 @@ class _Descent:
         self._given: list[Posterior] = []
         self.sure = self._copying = self._borne_out = False
 
-    def follow(self, other: "_Descent", rows_enough: bool) -> None:
+    def follow(self, other: "Descent", rows_enough: bool) -> None:
         """Take its penalties at each step, and with rows enough its curvature, if they start alike."""
         apart, spread = self._centre - other._centre, other._variance[:-1] / other.dispersion
-        if dot(apart, matvec(other.curvature, apart)) <= dot(other._centre, other._centre / spread) / 4:
+        alike = dot(apart, matvec(other.curvature, apart)) <= dot(other._centre, other._centre / spread) / 4
+        if alike and (len(self._at) < _MOST_RECORDED or self._centre.any()):
             self._given, self._copying = list(other._posteriors), rows_enough
             self.curvature = other.curvature if rows_enough else self.curvature
 
@@ -223,7 +226,7 @@ class _Descent:
             posterior = self._given[min(len(self._posteriors), len(self._given) - 1)]
             if not self._copying:
                 posterior = quadratic.posterior(self._prior, posterior.variance, posterior.dispersion, 0)
-        self._posteriors.append(posterior)
+        self._posteriors = [*self._posteriors * (len(self._at) < _MOST_RECORDED), posterior]
         self._factor, self._variance, self.dispersion = (
             posterior.factor,
             posterior.variance,

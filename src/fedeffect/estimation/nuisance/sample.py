@@ -19,7 +19,7 @@ Result = TypeVar("Result")
 BLOCK_ROWS = 2048
 """So many rows' features fit the second-level cache."""
 
-_CHUNK_CODES, _CHUNK_BLOCKS = 1 << 20, 8
+_CHUNK_CODES, _CHUNK_BLOCKS = 1 << 22, 8
 _KEPT_BYTES = 48 << 20  # for each fold
 _MOST_THREADS = 4  # more would only queue for the interpreter
 
@@ -67,6 +67,11 @@ class Sample:
 
     def fold(self, held_out: int) -> "Sample":
         return self._sharing(replace(self, held_out=held_out))
+
+    def forget(self) -> None:
+        """Frees this fold's rows."""
+        for key in [key for key in self._kept if key[0] == self.held_out]:
+            del self._kept[key]
 
     def __iter__(self) -> Iterator[Block]:
         return (block for start in self._starts for block in self._blocks(start))

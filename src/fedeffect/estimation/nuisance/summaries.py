@@ -18,7 +18,7 @@ from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, fit
 from fedeffect.estimation.nuisance.pairs import crossings, safe_factor
-from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
+from fedeffect.estimation.nuisance.plan import CURVATURE_ROWS, FIT_ROWS, fit_rows, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import Columns, Room, pack, unpack
@@ -107,7 +107,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
     cohort = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
-    every = Sample(cohort, tuple(parts), fit_rows(design.plan.problem), folds)
+    every = Sample(cohort, tuple(parts), _rows_read(design, limits), folds)
     samples = without_rare_levels(
         [every.fold(fold) for fold in range(folds)], design.plan.problem.covariates, limits.min_cell
     )
@@ -144,12 +144,21 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
     )
 
 
+def _rows_read(design: Design, limits: Limits) -> int:
+    """A wide curvature of few covariates needs more rows behind it, even if most labels are missing."""
+    problem = design.plan.problem
+    if design.task != "curvature":
+        return fit_rows(problem)
+    needed = triangle.entries(design.width) * limits.rows_per_entry / max(len(problem.covariates), 1)
+    return min(max(CURVATURE_ROWS, int(4 * needed)), fit_rows(problem))
+
+
 def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, list[Part]]:
     """The models that have rows enough behind their sums, each with the sizes of those sums.
 
     Rows are counted only until every model has enough.
     """
-    folds, stop = design.plan.folds, min(cohort.rows, fit_rows(design.plan.problem))
+    folds, stop = design.plan.folds, min(cohort.rows, _rows_read(design, limits))
     inside, found = np.zeros((folds, len(design.models)), np.int64), {}
     for start in range(0, stop, _COUNTED_ROWS):
         rows = cohort.read(start, min(start + _COUNTED_ROWS, stop))
@@ -183,13 +192,11 @@ def _expand(
     sent, terms = likelihoods[0].sample.models, design.terms[: design.width]
     used = [np.append(0, design.pooled[m][allowed.own[design.pooled[m]]]) for m in sent]
 
-    def fit_fold(fold: int) -> Fit:
-        start = likelihoods[fold].calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
-        return fit(
-            likelihoods[fold], used, [design.prior] * len(sent), start, borrowed=False, steps=4, refreshes=3
-        )
-
-    fits = list(map(fit_fold, range(len(likelihoods))))
+    fits: list[Fit] = []
+    for likelihood in likelihoods:
+        start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
+        priors, like = [design.prior] * len(sent), fits[0].descents if fits else ()
+        fits.append(fit(likelihood, used, priors, start, borrowed=False, steps=4, refreshes=2, like=like))
     whole = replace(likelihoods[0].sample, folds=1)
     needed = max(
         triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(likelihoods[0].sample)
@@ -200,9 +207,11 @@ def _expand(
     average = total([result.coefficients for result in fits], axis=0) / len(fits)
     curvatures = Likelihood(whole, likelihoods[0].models, likelihoods[0].fmap).curvature(average, used, rows)
     ends = np.cumsum([0, *(triangle.entries(len(index)) for index in design.pooled)])
-    overlaps = crossings(whole.first(rows), design.columns, terms, used)
-    for at, (m, index) in enumerate(zip(sent, used, strict=True)):
-        factor = safe_factor(curvatures[at] * (1 - 1 / len(fits)), next(overlaps), limits.min_cell)
+    overlaps = list(crossings(whole.first(rows), design.columns, terms, used))
+
+    def fill(at: int) -> None:
+        m, index = sent[at], used[at]
+        factor = safe_factor(curvatures[at] * (1 - 1 / len(fits)), overlaps[at], limits.min_cell)
         place, part = _places(allowed, index, design.pooled[m]), design.parts[m]
         lower = np.zeros((len(place), len(place)))
         lower[:, : len(index) - 1] = factor[place, 1:]
@@ -215,6 +224,8 @@ def _expand(
         arrays["dispersion"][m] = min(
             float(total([result.dispersion[at] for result in fits])) / len(fits), 1e6
         )
+
+    likelihoods[0].each_model(fill)
 
 
 def _gradient(design: Design, likelihoods: list[Likelihood], allowed: View, arrays: Arrays) -> None:

@@ -19,6 +19,7 @@ from fedeffect.estimation.nuisance.search.state import State
 from fedeffect.estimation.nuisance.terms import REACH, Atom, Source, Term, directions_of, product
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, Shape
+from fedeffect.exact.layers import Singles
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.regression import whole_residuals
 
@@ -160,7 +161,7 @@ def _linearised(
 
 
 def _aiming_scores(
-    state: State, space: Space, nudged: Sequence[Term], slopes: Linear, predictors: Sequence[Floats]
+    state: State, space: Space, nudged: Sequence[Term], slopes: Linear, predictors: Sequence[Singles]
 ) -> list[Floats]:
     """For each direction, (models, columns): sums of residual x the predictor's slope along it x column."""
     models, (along, lines) = len(state.models), map(state.columns.compile, (nudged, space.terms))
@@ -170,7 +171,7 @@ def _aiming_scores(
     own = dict(zip((chunk.number for chunk in state.sample.chunks()), predictors, strict=True))
 
     def work(chunk: Block) -> NDArray[np.int64]:
-        residual = likelihood.errors(own[chunk.number], chunk.labels, chunk.known).residual
+        residual = likelihood.errors(own[chunk.number].astype(np.float64), chunk.labels, chunk.known).residual
         pulls = slopes.of_codes(along, chunk.codes).clip(-1, 1) * np.tile(residual, (count, 1))
         return lines.accumulate(chunk.codes, whole_residuals(np.tile(likelihood.logistic, count), pulls))
 
