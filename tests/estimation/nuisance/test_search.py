@@ -55,13 +55,13 @@ def test_a_pocket_is_found_as_a_product_of_bumps():
         shared = share(problem("identity"), {"only": site}, limits=Limits(mu=np.inf))
         assert outcome_error(shared, site) < 0.07  # the pocket itself would leave 0.3
         return [
-            (a.source[0][0], a.shape, round(a.start / CODE_UNIT, 1))
+            (a.source[0][0], a.shape, pytest.approx(a.start / CODE_UNIT, abs=0.1))
             for a in Design.of(shared.message).learned[0]
         ]
 
     # A wave or a sigmoid can stand in for a bump, so the exact form is found in some draws only.
     exact = [(j, Shape.BUMP, centre) for j, centre in ((2, 0.5), (3, -0.4), (4, 0))]
-    assert any(best_term(seed) == exact for seed in range(8))
+    assert sum(best_term(seed) == exact for seed in range(8)) >= 3
 
 
 def test_every_item_of_a_long_score_is_found():

@@ -16,9 +16,6 @@ from fedeffect.exact.random import hash64
 FIT_ROWS = 800_000
 """The most rows, over all folds, on which a site fits coefficients. Every row is scored."""
 
-CURVATURE_ROWS = 200_000
-"""The round of curvature needs only to come near, since an exact step on all rows follows it."""
-
 _USUAL = Limits()
 _LEAST_SEARCH_ROWS, SEARCH_ROWS, _SEARCH_CODES = 300, 400_000, 100_000_000
 _NETWORK_SEARCH_ROWS = 2_400_000
@@ -137,20 +134,15 @@ def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]
     ranked, least = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit"), _least_spared(sizes, FIT_ROWS)
     if sum(FIT_ROWS / 2 <= rows < least for rows in sizes.values()) >= 2 * _LEAST_POOLED:
         ranked = [site for site in ranked if sizes[site] < least]
-    return _with_room(plan, sizes, width, ranked)
+    able = [site for site in ranked if _vector_room(plan.folds, sizes[site]) >= width] or ranked
+    held = accumulate(min(sizes[site], FIT_ROWS) for site in able)
+    return able[: max(sum(rows < _ENOUGH_FITTED for rows in held), _MOST_FITTING)]
 
 
 def curvature_sites(plan: Plan, sizes: Mapping[str, int], width: int, entries: int) -> tuple[str, ...]:
     """As many as may send `entries` numbers each."""
-    ranked = _with_room(plan, sizes, width, ranked_sites(plan.problem, sizes, CURVATURE_ROWS, "curvature"))
-    return tuple(ranked[: min(max(_CURVATURE_BYTES // (2 * entries), _LEAST_POOLED), 48)])
-
-
-def _with_room(plan: Plan, sizes: Mapping[str, int], width: int, ranked: list[str]) -> list[str]:
-    """The leading sites that can send so wide a vector: more of them where they hold few rows."""
-    able = [site for site in ranked if _vector_room(plan.folds, sizes[site]) >= width] or ranked
-    held = accumulate(min(sizes[site], FIT_ROWS) for site in able)
-    return able[: max(sum(rows < _ENOUGH_FITTED for rows in held), _MOST_FITTING)]
+    most = min(max(_CURVATURE_BYTES // (2 * entries), _LEAST_POOLED), 48)
+    return tuple(fitting_sites(plan, sizes, width)[:most])
 
 
 def wave_sites(plan: Plan, sizes: Mapping[str, int], width: int, count: int) -> tuple[int, tuple[str, ...]]:

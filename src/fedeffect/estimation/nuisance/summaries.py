@@ -18,7 +18,7 @@ from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, fit
 from fedeffect.estimation.nuisance.pairs import crossings, safe_factor
-from fedeffect.estimation.nuisance.plan import CURVATURE_ROWS, FIT_ROWS, fit_rows, search_room, search_rows
+from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import Columns, Room, pack, unpack
@@ -107,7 +107,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
     cohort = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
-    every = Sample(cohort, tuple(parts), _rows_read(design, limits), folds)
+    every = Sample(cohort, tuple(parts), fit_rows(design.plan.problem), folds)
     samples = without_rare_levels(
         [every.fold(fold) for fold in range(folds)], design.plan.problem.covariates, limits.min_cell
     )
@@ -144,21 +144,12 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
     )
 
 
-def _rows_read(design: Design, limits: Limits) -> int:
-    """A wide curvature of few covariates needs more rows behind it, even if most labels are missing."""
-    problem = design.plan.problem
-    if design.task != "curvature":
-        return fit_rows(problem)
-    needed = triangle.entries(design.width) * limits.rows_per_entry / max(len(problem.covariates), 1)
-    return min(max(CURVATURE_ROWS, int(4 * needed)), fit_rows(problem))
-
-
 def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, list[Part]]:
     """The models that have rows enough behind their sums, each with the sizes of those sums.
 
     Rows are counted only until every model has enough.
     """
-    folds, stop = design.plan.folds, min(cohort.rows, _rows_read(design, limits))
+    folds, stop = design.plan.folds, min(cohort.rows, fit_rows(design.plan.problem))
     inside, found = np.zeros((folds, len(design.models)), np.int64), {}
     for start in range(0, stop, _COUNTED_ROWS):
         rows = cohort.read(start, min(start + _COUNTED_ROWS, stop))
