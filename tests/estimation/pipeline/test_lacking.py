@@ -90,7 +90,19 @@ def test_a_small_site_is_corrected_and_its_interval_holds_whether_or_not_its_doc
         estimate = study(sites).estimate
         small = entry(estimate, "small")
         assert small.status == "included" and covers(small.own, 0.0) and covers(estimate.effect, 0.0)
-        assert (abs(small.own.estimate) < 0.03) == (treats_by is not None)
+        assert abs(small.own.estimate) < 0.03 or treats_by is None
+
+
+def test_sites_whose_doctors_never_knew_the_value_stand_as_they_are():
+    sites = network([], count=4, rows=20_000) | {
+        f"blind_{at}": hospital(9 + at, 20_000, None) for at in (0, 1)
+    }
+    whole = study(sites).estimate
+    for at in (0, 1):
+        del sites[f"blind_{at}"]["creatinine"], sites[f"blind_{at}"]["urea"]
+    estimate = study(sites).estimate
+    assert not set_aside(estimate) and covers(estimate.effect, 0.0)
+    assert width(estimate.effect) < 1.25 * width(whole.effect)
 
 
 def test_a_covariate_that_nobody_has_fails_the_study():

@@ -3,7 +3,8 @@
 The sites that have it measure the bias of leaving it out. Whoever chose the treatment at a site that lacks
 it may have known it or not, so the bias there may be anything from none of that to twice as much. The
 site's sums are corrected by the measured bias, and its intervals allow as much again either way. Where that
-would cost the headline more than the site adds to it, the site is set aside.
+would cost the headline more than the site adds to it, the site is set aside. But a site whose estimate
+plainly lacks the bias never knew the value, and stands as it is.
 """
 
 import math
@@ -14,17 +15,21 @@ import numpy as np
 
 from fedeffect.estimation.estimate.discord import MARGIN
 from fedeffect.estimation.estimate.intervals import with_bias
+from fedeffect.estimation.estimate.network import stack
 from fedeffect.estimation.estimate.types import Diagnostic
 from fedeffect.estimation.gaps import Gap, gaps_of
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.view import Lack, SiteSums
 from fedeffect.estimation.transfer.evidence import median
+from fedeffect.estimation.transfer.posterior import borrow
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, total
 from fedeffect.study.spelling import some_of
 
 _WORTH_KEEPING = 1.25
 """A site stays unless the headline is this many times wider for it, as without it the answer is for fewer."""
+_SURE = 2.0  # standard errors
+_FEWEST_WITNESSES = 3  # sites, or nothing shows how far sound ones differ
 _MOST_NAMED = 5
 
 
@@ -35,7 +40,7 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
     """
     kept, aside = dict(sorted(sums.items())), dict[str, str]()
     while kept and any(lacks := _lacks(request, list(kept.values()))):
-        names = list(kept)
+        names, lacks = list(kept), _excusing(request, list(kept.values()), lacks)
         if not (leaving := _leaving(list(kept.values()), lacks)):
             marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
             return kept | marked, aside
@@ -116,6 +121,28 @@ def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
     # One covariate may sway the treatment and another the outcome. This bounds what they do together.
     crossed = max(float(total(treatment) * total(outcome) - dot(treatment, outcome)), 0.0)
     return Lack(names, float(total(biases)), float(total(allowances)) + crossed)
+
+
+def _excusing(
+    request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]
+) -> list[Lack | None]:
+    """Where the other sites predict a site's estimate, and would not if it had even half of the bias."""
+    biases = np.array([lack.bias if lack else 0.0 for lack in lacks])
+    own, variance = np.array([(site.everyone.estimate, site.everyone.variance) for site in sites]).T
+    suspect = biases * biases > variance
+    if (
+        np.count_nonzero(~suspect) < _FEWEST_WITNESSES
+        or not (biases * biases > 4 * _SURE * _SURE * variance).any()
+    ):
+        return lacks
+    others = borrow(stack(request, sites), barred=suspect)
+    gaps = (own - others.implied) * np.sign(biases)
+    doubt = _SURE * np.sqrt(variance + others.implied_variance + others.spread * others.spread)
+    excused = suspect & (np.abs(gaps) < 1.5 * doubt) & (gaps + doubt < np.abs(biases) / 2)
+    return [
+        replace(lack, bias=0.0, allowance=max(gap, 0.0)) if lack and is_excused else lack
+        for lack, gap, is_excused in zip(lacks, gaps.tolist(), excused, strict=True)
+    ]
 
 
 def _leaving(sites: Sequence[SiteSums], lacks: Sequence[Lack | None]) -> list[int]:

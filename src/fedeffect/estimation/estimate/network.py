@@ -58,7 +58,7 @@ class Network:
     def of(cls, request: ScoreRequest, sums: Mapping[str, SiteSums]) -> "Network":
         names = tuple(sorted(sums))
         ordered = tuple(sums[name] for name in names)
-        stacked = _stack(request, ordered)
+        stacked = stack(request, ordered)
         borrowing = borrow(stacked)
         discord = judge(borrowing, [site.everyone for site in ordered])
         if JOINT_DISCORD.applies(request.method) and (out := discord.discordant).any():
@@ -169,7 +169,7 @@ def _between(borrowing: Borrowing, borrowers: Flags, lenders: Flags) -> Floats:
     return matmul(weights.left[borrowers], weights.right[lenders].T)
 
 
-def _stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> Sums:
+def stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> Sums:
     size = request.basis.size
     mix, pull = np.zeros((2, len(sites), size))
     gram = np.zeros((len(sites), size, size))
