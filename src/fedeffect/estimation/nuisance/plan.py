@@ -1,6 +1,7 @@
 """How much to learn, and from which sites, given only the sizes of their cohorts."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from itertools import accumulate
 
@@ -26,6 +27,7 @@ _MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000
 _ROWS_PER_DIRECTION = 1000
 _MOST_LADDERS, _MOST_LEARNED = 300, 1000
 _MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000  # sites, and rows; more would only add requests
+_FITTED_SHARE = 0.97  # of the rows. The smallest sites would add little to the fit, and one may be slow
 _LEAST_POOLED = 5  # sites, so that a bad one is outvoted
 _MOST_WAVE_SITES = 16
 _CURVATURE_BYTES = 6_000_000  # from all sites together
@@ -135,8 +137,9 @@ def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]
     if sum(FIT_ROWS / 2 <= rows < least for rows in sizes.values()) >= 2 * _LEAST_POOLED:
         ranked = [site for site in ranked if sizes[site] < least]
     able = [site for site in ranked if _vector_room(plan.folds, sizes[site]) >= width] or ranked
-    held = accumulate(min(sizes[site], FIT_ROWS) for site in able)
-    return able[: max(sum(rows < _ENOUGH_FITTED for rows in held), _MOST_FITTING)]
+    held = [0, *accumulate(min(sizes[site], FIT_ROWS) for site in able)]
+    nearly_all, enough = (bisect_left(held, rows) for rows in (_FITTED_SHARE * held[-1], _ENOUGH_FITTED))
+    return able[: min(max(nearly_all, 2 * _LEAST_POOLED), max(enough, _MOST_FITTING))]
 
 
 def curvature_sites(plan: Plan, sizes: Mapping[str, int], width: int, entries: int) -> tuple[str, ...]:

@@ -1,0 +1,38 @@
+"""Which sites are asked for the heavier rounds."""
+
+import pytest
+
+from fedeffect.estimation.nuisance import plan
+from fedeffect.synth.scenarios import MERIDIAN, ORDINARY, THOUSAND
+from tests.estimation.nuisance.network import problem
+
+
+def asked(network, scale=1.0):
+    """The sizes of the sites that search, that send curvature and that send the gradient; and of all."""
+    sizes = {f"site {at}": rows for at, rows in enumerate(network.rows(scale))}
+    made = plan.make_plan(problem(), sizes)
+    rounds = (
+        plan.searching_sites(problem(), sizes),
+        plan.curvature_sites(made, sizes, 100, 300_000),
+        plan.fitting_sites(made, sizes, 100),
+        sizes,
+    )
+    return [[sizes[site] for site in sites] for sites in rounds]
+
+
+def test_the_sites_that_limit_the_last_round_do_none_of_the_planning():
+    searching, curving, stepping, every = asked(MERIDIAN)
+    assert max(searching + curving + stepping) < max(every) / 4
+    assert min(searching) >= plan.SEARCH_ROWS
+    assert min(stepping) > min(every)
+
+
+@pytest.mark.parametrize("network", [ORDINARY, MERIDIAN])
+def test_the_largest_sites_plan_where_rows_are_few(network):
+    searching, curving, stepping, every = asked(network, 60_000 / network.total)
+    assert searching[0] == curving[0] == max(every)
+    assert sum(stepping) > 0.85 * sum(every)
+
+
+def test_few_of_a_thousand_sites_are_asked_for_the_gradient():
+    assert len(asked(THOUSAND)[2]) == 64
