@@ -39,6 +39,8 @@ def decode(
 def pack(masks: NDArray[np.bool_]) -> Words:
     """Along the last axis, lowest bit first, and with zeros to fill the last word."""
     packed = np.packbits(masks, axis=-1, bitorder="little")
+    if masks.shape[-1] % 64 == 0 and masks.size:
+        return np.ascontiguousarray(packed).view("<u8")
     words = np.zeros((*masks.shape[:-1], -(-masks.shape[-1] // 64)), "<u8")
     words.view(np.uint8)[..., : packed.shape[-1]] = packed
     return words

@@ -26,7 +26,7 @@ from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Words, decode, pack, pair_counts
 from fedeffect.study.conditions import Mask
-from fedeffect.study.table import Labels, Table, Values
+from fedeffect.study.table import Labels, Table, Values, is_blank
 
 MOST_INDICATORS = 384
 """The time to count them, and their size, grow with their square: journal/cohort-bounds.md."""
@@ -180,13 +180,16 @@ class _Reader:
         self._table, self._indicators, self._column = table, indicators, indicators[0].column
         self._flag = stored_flag(self._column, table)
         self._distinct = None if self._flag else Distinct.of(self._column, table)
-        if self._distinct:  # in order of value, the places in an indicator are a run
+        if self._distinct:  # by their rank, an indicator's values take one comparison
             values = self._distinct.values
             order = np.argsort(values.codes if isinstance(values, Labels) else values)
             self._ranks = np.zeros(max(256, 1 << len(order).bit_length()), np.int16)
-            self._ranks[order] = np.arange(len(order))
+            self._ranks[order] = np.where(is_blank(values[order]), -1, np.arange(len(order)))
             inside = [each.among(values[order]) for each in indicators]
-            self._runs = [(np.int16(marks.argmax()), np.uint16(marks.sum())) for marks in inside]
+            self._bounds = [
+                int(m.sum() if each.test == "<" else m.argmax())
+                for each, m in zip(indicators, inside, strict=True)
+            ]
 
     def read(self, start: int, stop: int) -> Words:
         if self._flag:
@@ -198,4 +201,10 @@ class _Reader:
         places, ranks = self._distinct.places, np.empty(stop - start, np.int16)
         plan = np.array([[0, places.width, 0, len(self._ranks), 0]])
         decode(places.read(start, stop), self._ranks, plan, _EVERY_ROW[: stop - start], ranks)
-        return np.array([pack((ranks - first).view(np.uint16) < length) for first, length in self._runs])
+        tests = {"=": ranks.__eq__, ">=": ranks.__ge__, "<": ranks.view(np.uint16).__lt__}  # none holds of -1
+        return np.array(
+            [
+                pack(tests[each.test](bound))
+                for each, bound in zip(self._indicators, self._bounds, strict=True)
+            ]
+        )
