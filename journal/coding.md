@@ -31,8 +31,14 @@ Each asks for the mark of a coding, since a rule of "far from the others" refuse
 - **A reversed flag.** I expected the rate to show it. With events in 57% of patients it does not. The shared outcome
   model does, without its arm terms: the site's outcomes run against it. The rate's rule stays for rare events, which
   covariates predict too weakly.
+  I first trusted any shared model. A fault run then refused its largest site: only two small ones had fitted the model,
+  and noise gave it the wrong sign. Beside three sites of 150, a sound late site was refused in 5 draws of 60. A model
+  must now come from three sites and have a Wald statistic beyond noise, which gives 0 of 60.
 - **Swapped arms.** The same test on the treatment's model cannot tell them from an opposite policy. Where discord can
   replace a site, that is the gentler remedy, so the test applies only among three or four sites.
+- **Fillers and numbered codes.** Fresh inputs showed two more silent faults. A lab filled with 0 at three of four sites
+  gave 0.054 for no effect, and now counts as blank. 300 diagnosis groups written as integers gave 0.063, and are now
+  refused, since the treatment and the outcome both jump between neighbouring values.
 
 My first rule for numbered codes refused 2 of 766 sites of the catheter data. A coma score runs to 100, but those
 small sites could name only 0 and 9. The stroke trial's outcome codes tripped it too. Codes must now be

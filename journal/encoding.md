@@ -48,6 +48,8 @@ unharmed, but the transport of its patient mix is wrong, and the warning names i
 
 ## Reading it back
 
+Superseded by [a cohort made of bits](standing-encoding.md).
+
 Later, encoded columns came to be [shared between studies](site-cost.md#work-that-is-no-longer-done), and rows that are only
 scored are no longer spilled.
 
