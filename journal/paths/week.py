@@ -69,7 +69,7 @@ async def scenario(seed, cost, figures, world):
     cohorts = [cohort_rows(meridian, studies[arrival.study].cohort) for arrival in plan]
     schedule = Schedule({site.name: site.rows for site in meridian.sites}, 3, 2, seed)
 
-    def seats(_, question):
+    async def seats(_, question):
         rows = cohorts[question.seed]
         return {
             s: Seat(week_model.bound(rows[s], table), table_rows=table) for s, table in schedule.rows.items()

@@ -21,3 +21,19 @@ def test_a_site_counts_at_its_bound_unless_its_coding_is_in_doubt(status, action
     answers = HEARD | ({"other": Answer(refusal=Refusal(status=status, reason="No."))} if status else {})
     assert rounds.decide(RULE, SCORE, SEATS, answers, 1).action == action
     assert [site.rows for site in rounds.bystanders(rounds.close(SEATS, answers, {}))] == [rows]
+
+
+def test_a_round_with_no_answer_is_given_up_only_when_its_sites_could_be():
+    search = Round(2, "map", "request", "memo", ("other",), False)
+    assert rounds.decide(rounds.EVERY_SITE, search, SEATS, {}, 1e9) == rounds.WAIT
+    assert rounds.decide(Coverage(wait_s=10), search, SEATS, {}, 5) == rounds.WAIT
+    assert rounds.decide(Coverage(wait_s=10), search, SEATS, {}, 10) == rounds.CLOSE
+
+
+def test_a_site_that_declines_a_round_has_missed_it_and_one_without_patients_has_not():
+    answers = {
+        status: Answer(refusal=Refusal(status=status, reason="No."))
+        for status in ("declined", "not_estimable")
+    }
+    seats = rounds.close(dict.fromkeys(["silent", *answers, *HEARD], Seat(100)), answers | HEARD, {})
+    assert rounds.missed(Round(1, "profile", "request", "memo", None, False), seats) == {"silent", "declined"}

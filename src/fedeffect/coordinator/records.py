@@ -123,7 +123,7 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     closed: bool = False
     reason: str | None = None
     missed_planning: tuple[str, ...] = ()
-    """The sites that were asked in a round before Score, and had not answered when it closed."""
+    """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
 
     def ended(self, state: State, reason: str | None = None) -> "Stage":
         return msgspec.structs.replace(self, state=state, reason=reason, closed=True)

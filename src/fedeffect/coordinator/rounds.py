@@ -55,13 +55,12 @@ def decide(
     """
     silent = {site for site in asked(round, seats) if site not in answers}
     rows = _rows(seats, answers)
-    if round.counts_cohorts:
-        refused = {site: a.refusal.reason for site, a in answers.items() if a.refusal is not None}
-        if shortfall := _shortfall(rule, rows, refused):
-            return Verdict("fail", f"The coverage rule cannot be met: {shortfall}. {_causes(refused)}")
+    refused = {site: a.refusal.reason for site, a in answers.items() if a.refusal is not None}
+    if round.counts_cohorts and (shortfall := _shortfall(rule, rows, refused)):
+        return Verdict("fail", f"The coverage rule cannot be met: {shortfall}. {_causes(refused)}")
     if not silent:
         return CLOSE
-    if round.final:
+    if round.final or not answers:  # models are given up only for sites that the estimate can do without
         met = _shortfall(rule, rows, silent | refused.keys()) is None
         return CLOSE if met and rule.wait_s <= age_s and rule.wait_s < math.inf else WAIT
     if round.counts_cohorts and len(refused) == len(answers):
@@ -83,9 +82,9 @@ def need(
 def version_gap_s(sites: int, version: int) -> float:
     """The least time between a version and the next, unless the next completes the study.
 
-    An estimate's size grows with the square of its sites, and every version is kept for good. So the
-    gap is nothing much at 40 sites. At 1,000 it starts at 100 s and more than doubles, so that a week of
-    sites returning one by one makes a dozen versions.
+    A version's size and the number of late sites both grow with the network, and every version is kept for
+    good. So the gap is nothing much at 40 sites. At 1,000 it starts at 100 s and more than doubles, so
+    that a week of sites returning one by one makes a dozen versions.
     """
     return (sites / 100) ** 2 * (version - 1) * math.pow(1 + sites / 1000, version - 2)
 
@@ -100,6 +99,12 @@ def close(seats: Seats, answers: Mapping[str, Answer], extract_dates: Mapping[st
         date = seat.extract_date if seat.pin else extract_dates.get(site, seat.extract_date)
         closed[site] = Seat(_cohort_rows(seat, answer), date, seat.pin or answer.pin, answer)
     return closed
+
+
+def missed(round: Round, seats: Seats) -> set[str]:
+    """The sites that a closed round asked in vain, for any reason but what their rows hold."""
+    answers = ((site, seats[site].answer) for site in asked(round, seats))
+    return {site for site, a in answers if a is None or (a.refusal and a.refusal.status == "declined")}
 
 
 def summaries(seats: Seats) -> dict[str, str]:

@@ -59,7 +59,7 @@ class Stages:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
                 plan = self._compute.next(await self._renewed(live, round), rounds.summaries(seats))
-                missed = {*live.stage.missed_planning, *(set(rounds.asked(round, seats)) - answers.keys())}
+                missed = {*live.stage.missed_planning, *rounds.missed(round, seats)}
                 await self._open(live, *await asyncio.gather(self._put_roll(seats), plan), missed)
 
     async def _renewed(self, live: Live, round: Round) -> Round:
