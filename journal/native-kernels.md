@@ -1,5 +1,7 @@
 # One small C module under the NumPy definitions
 
+The kernels for features were later [rewritten in 16 bits](fast-fits.md).
+
 ## The problem
 
 In NumPy alone, a cold study of an 8M-row site with `features = 4000` took 507 s on two cores of a busy machine.

@@ -1,5 +1,7 @@
 # Fitting the shared models
 
+The floor on the ends of the link was [later moved](no-overlap.md), and the passes [made fewer](fast-fits.md).
+
 ## The problem
 
 Sites must share one fit of about 900 coefficients a model, in few rounds, since rounds wait on flaky sites. It must
