@@ -47,7 +47,21 @@ What is rebuilt: a working file goes with its whole folder, because one file's p
 again and is rebuilt only if that fails, so one bad read does not cost a version whose source has gone. A damaged SQLite file is set aside.
 Stored answers were already checked against their SHA-256.
 
-Not covered: bytes that go bad between being written and first hashed while a snapshot is built, and bad memory.
+**We first left the build unchecked**, and took its few seconds for too small a window. That was wrong, because damage causes rebuilds: the
+window opens just when the disk is bad. A promise check that recomputes summaries from the true tables, with three blocks zeroed each second,
+found two sites that had sealed a damaged column into a new version. Five estimates were wrong, and all passed their audits.
+
+| Option | Why not |
+|---|---|
+| A rebuild must give the recorded version | Misses the first build |
+| Build twice, and compare | Doubles the cold path |
+| A sum for each column, which sorting leaves alone | Widening, recoding and bundling each change it, and it misses damaged keys that only misorder the rows |
+| **Checksums from memory for each write, compared at every read-back** | Chosen: `tables/scratch.py` |
+
+At 8M rows a build hashes 3.9 GB, in 2.5% of its time. Whole builds took 4 to 33% more CPU in four alternating pairs, on a machine at twice its
+cores' load, so that figure is rough. The test flips a byte in each write of a build in turn.
+
+Not covered: bad memory, and damage to the hospital's own table.
 
 ## A disk that does not know that it is old
 
