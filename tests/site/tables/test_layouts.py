@@ -161,3 +161,18 @@ def test_damage_after_any_write_of_a_build_never_reaches_a_snapshot(tmp_path, mo
         except Damaged:
             refused += 1
     assert refused > 0.8 * count > 20
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [lambda text: bytes(len(text)), lambda text: b"\xff" + text, lambda text: text.replace(b"age", b"agf")],
+)
+def test_a_manifest_that_is_damaged_as_it_is_written_is_built_again(tmp_path, monkeypatch, damage):
+    snapshots = Snapshots(
+        tmp_path / "s", Source(path=str(write_parquet(tmp_path / "t.parquet", {"age": [1, 2]})))
+    )
+    write = Path.write_bytes
+    with monkeypatch.context() as patch, pytest.raises(Damaged):
+        patch.setattr(Path, "write_bytes", lambda path, text: write(path, text and damage(text)))
+        snapshots.current()
+    assert list(snapshots.current().kinds) == ["age"]

@@ -39,7 +39,12 @@ HUNG_S = 5.0
 
 
 def _read_manifest(folder: Path) -> Manifest:
-    return msgspec.json.decode((folder / _MANIFEST).read_bytes(), type=Manifest)
+    path = folder / _MANIFEST
+    sums = Checksums.of(path)  # so that a missing file or a bad sector is `Damaged` too
+    try:
+        return msgspec.json.decode(sums.read(path, 0, sums.size).data, type=Manifest)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise Damaged(path) from None
 
 
 class Snapshot:
@@ -125,7 +130,7 @@ class Snapshots:
         try:
             with ThreadPoolExecutor(self._threads) as pool:
                 return self._checked.setdefault(version, Snapshot(folder, each=pool.map))
-        except (Damaged, FileNotFoundError, msgspec.MsgspecError, UnicodeDecodeError):
+        except Damaged:
             return None
 
     def versions(self) -> list[str]:
@@ -184,7 +189,7 @@ class Snapshots:
 
     def _manifests(self) -> Iterator[tuple[str, Manifest]]:
         for version in self.versions():
-            with suppress(OSError, ValueError, msgspec.MsgspecError):
+            with suppress(OSError):
                 yield version, _read_manifest(self._folder / version)
 
     def _keep(self, scratch: Scratch, manifest: Manifest, pool: Executor) -> Snapshot:
