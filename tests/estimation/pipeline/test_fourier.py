@@ -1,5 +1,6 @@
 """The shared Fourier features of the modifiers: their sums, their noise, and what `predict` makes of them."""
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -12,10 +13,12 @@ from fedeffect.estimation.score.basis_plan import plan_basis
 from fedeffect.estimation.score.fourier import Features
 from fedeffect.estimation.score.fourier_sums import FourierSums
 from fedeffect.estimation.transfer.population import matching
+from fedeffect.exact.grids import CELLS, tally
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
+from tests.exact.test_kernels import assert_twins
 
 
 def modifiers(numbers, categories):
@@ -52,7 +55,7 @@ def margins(features, codes):
     return [np.bincount(axis.cells(codes[axis.source]), minlength=axis.size) for axis in features.axes]
 
 
-@pytest.mark.parametrize("shape", [(1, 0), (1, 3), (2, 0), (4, 2), (14, 9)])
+@pytest.mark.parametrize("shape", [(1, 0), (1, 3), (2, 0), (4, 2), (7, 3)])
 def test_sums_through_the_grids_are_those_of_the_features_in_any_order(shape):
     features, codes = features_of(*shape), patients(*shape, 3000)
     scores = np.rint(np.random.default_rng(1).normal(1, 2, 3000) * 64) / 64
@@ -72,7 +75,26 @@ def test_sums_through_the_grids_are_those_of_the_features_in_any_order(shape):
 def test_there_are_fewer_features_where_sites_are_smaller():
     sizes = [features_of(4, 2, rows).size for rows in (10**7, 40_000, 10_000)]
     assert 440 <= sizes[0] <= 512 and 150 <= sizes[1] <= 200 and sizes[2] == 0
-    assert features_of(0, 3).size == 0
+    assert features_of(0, 3).size == features_of(12, 8).size == 0
+
+
+@pytest.mark.parametrize("shape", [(1, 6), (2, 8), (4, 2), (7, 3), (10, 0)])
+def test_every_two_modifiers_have_a_feature(shape):
+    features = features_of(*shape)
+    pairs = {frozenset(group.support) for group in features.groups if len(group.support) == 2 and len(group)}
+    assert len(pairs) == math.comb(sum(shape), 2) and features.size <= 512
+
+
+def test_the_kernel_tallies_as_numpy_does():
+    random = np.random.default_rng(0)
+    coordinates, strides = (random.integers(-99, 9999, shape, np.int16) for shape in ((3, 5000), (2, 3)))
+    values = np.rint(random.normal(0, 99, 5000))
+
+    def tallied():
+        tally(coordinates, strides, values, grids := np.zeros((2, CELLS, 2)))
+        return grids
+
+    assert_twins(tallied)
 
 
 def test_a_patient_in_the_furthest_corner_moves_the_sums_little_more_than_a_usual_one():

@@ -31,6 +31,8 @@ _ROUGHNESS = 0.03
 """Of the effect's standard deviation: what the cells and the made-up patients get wrong at any size."""
 _OWN_DETAIL = 0.5
 """A site's own detail, beyond the small basis, is taken to differ from the borrowed one by this share."""
+_MOST_FAVOUR = 3.0
+"""For a site's detail, no patient counts more than so many times their share of the network."""
 _CHUNK = 4096
 
 _Reading = Callable[[Floats, Floats], list[Interval]]
@@ -54,8 +56,10 @@ def refined(
     if not features.size or not len(rows := np.flatnonzero(_within_reach(profiles, psi, codes))):
         return found
     sizes = np.array([each.rows for each in network.sums], float)
-    shares = sizes * ~network.discordant if site is None else network.borrowing.low_rank().row(site).clip(0.0)
-    if (fit := _fit(profiles, shares / sizes)) is None:
+    weights: Floats = np.where(network.discordant, 0.0, 1.0)
+    if site is not None:
+        weights = (network.borrowing.low_rank().row(site) * sizes.sum() / sizes).clip(0.0, _MOST_FAVOUR)
+    if (fit := _fit(profiles, weights)) is None:
         return found
     reading = _over_network(profiles, fit) if site is None else _at_site(profiles, fit, site)
     for chunk in np.split(rows, range(_CHUNK, len(rows), _CHUNK)):

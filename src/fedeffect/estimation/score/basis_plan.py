@@ -18,6 +18,8 @@ _MOST_TERMS, MOST_LEVELS, _MOST_PRODUCTS, _FULL_SIZE = 100, 11, 18, 56
 _FEW_ROWS = 1500
 _LEAST_FOURIER, _MOST_FOURIER, _ROWS_PER_FOURIER = 96, 512, 200
 """The noise on the features grows with their number. See journal/fourier-effects.md."""
+LEAST_WAVES = {(1, 0): 8, (1, 1): 2, (2, 0): 4}
+"""Of the Fourier features, for each set of so many numbers and flags."""
 TURN_BITS = 20
 
 
@@ -79,16 +81,23 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
         and 0 < sum(sizes) < _FEW_ROWS
     )
     by_arm = by_arm and len(terms) < _FULL_SIZE and not question.follow_up
-    fourier = _fourier_features(sizes, len(terms)) if smooth else 0
+    fourier = _fourier_features(sizes, terms) if smooth else 0
     return BasisPlan(tuple(terms), tuple(products), waves, by_arm, fourier)
 
 
-def _fourier_features(sizes: Sequence[int], terms: int) -> int:
-    """As many as the middle patient's site can release with little noise, or none if that is too few."""
+def _fourier_features(sizes: Sequence[int], terms: Sequence[Term]) -> int:
+    """As many as the middle patient's site can release with little noise, or none if that is too few.
+
+    Every two modifiers need features of their own, or `predict` could not tell how they vary together.
+    """
     ranked = np.sort(sizes)
     middle = int(ranked[np.searchsorted(np.cumsum(ranked), ranked.sum() / 2)]) if len(ranked) else 0
     count = min(middle // _ROWS_PER_FOURIER, _MOST_FOURIER)
-    return count if count >= max(_LEAST_FOURIER, 4 * terms) else 0
+    numbers = sum(term.kind == "number" for term in terms)
+    flags = [term.source for term in terms if term.kind in ("level", "blank")]
+    needed = len(flags) + sum(first != second for first, second in itertools.combinations(flags, 2))
+    needed += sum(least * math.comb(numbers, n) * len(flags) ** f for (n, f), least in LEAST_WAVES.items())
+    return count if count >= max(_LEAST_FOURIER, 1.5 * needed) else 0
 
 
 def _products(numbers: Sequence[int], flags: Sequence[int]) -> list[tuple[int, int]]:

@@ -15,7 +15,7 @@ import numpy as np
 
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_UNIT
-from fedeffect.estimation.score.basis_plan import Term
+from fedeffect.estimation.score.basis_plan import LEAST_WAVES, Term
 from fedeffect.exact.maths import Floats, cos, sin, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts, look_up
@@ -25,7 +25,6 @@ REACH = 3 * CODE_UNIT
 
 _SHARES = {(1, 0): 0.25, (1, 1): 0.13, (2, 1): 0.1, (3, 0): 0.12, (2, 0): 0.4}
 """Of the features, by how many numbers and flags they read. See journal/fourier-effects.md."""
-_LEAST_WAVES = 4  # for any one set of modifiers
 _SLOWEST_SINGLE, _SLOWEST_JOINT = math.pi / 7, 1.05  # radians for each standard deviation
 _GOLDEN_ANGLE = 0.618034 * math.pi
 
@@ -86,7 +85,7 @@ class Features:
 
     @cached_property
     def groups(self) -> list[Group]:
-        """Where there is not room for every set of modifiers, those that were listed first have it."""
+        """Where there is not room for every three modifiers, those that were listed first have it."""
         places = {axis.source: at for at, axis in enumerate(self.axes)}
         numbers = [places[term.source] for term in self._terms if term.kind == "number"]
         flags = [
@@ -97,20 +96,21 @@ class Features:
         ]
 
         def sets(count: int, signs: int) -> list[tuple[Support, tuple[tuple[int, int], ...]]]:
-            found = product(
-                combinations(numbers[: 12 if count > 1 else None], count), combinations(flags, signs)
-            )
+            found = product(combinations(numbers, count), combinations(flags, signs))
             apart = [(n, f) for n, f in found if len({*n, *(axis for axis, _ in f)}) == count + signs]
             return sorted(apart, key=lambda each: sum(each[0]) + sum(map(sum, each[1])))
 
-        flat = [*sets(0, 1), *sets(0, 2)[: self._most // 16]]
-        groups = [Group(*each, np.zeros((1, 0)), np.zeros(1)) for each in flat]
+        groups = [Group(*each, np.zeros((1, 0)), np.zeros(1)) for each in (*sets(0, 1), *sets(0, 2))]
         kinds = {kind: found for kind in _SHARES if (found := sets(*kind))}
-        for at, (kind, found) in enumerate(kinds.items()):  # what one kind cannot use goes to the later ones
-            room, shares = self._most - sum(map(len, groups)), sum(_SHARES[later] for later in [*kinds][at:])
-            allowed = int(room * _SHARES[kind] / shares)
-            chosen = found if kind == (1, 0) else found[: allowed // _LEAST_WAVES]
-            groups += [self._waves(*each, max(allowed // len(chosen), 1)) for each in chosen]
+        for kind, found in list(kinds.items()):  # what one kind cannot use goes to the later ones
+            room, shares = self._most - sum(map(len, groups)), sum(_SHARES[later] for later in kinds)
+            del kinds[kind]
+            owed = sum(LEAST_WAVES.get(later, 0) * len(rest) for later, rest in kinds.items())
+            allowed = min(
+                max(int(room * _SHARES[kind] / shares), LEAST_WAVES.get(kind, 0) * len(found)), room - owed
+            )
+            chosen = found if kind in LEAST_WAVES else found[: allowed // 4]
+            groups += [self._waves(*each, allowed // len(chosen)) for each in chosen]
         return groups
 
     @cached_property

@@ -14,11 +14,12 @@ from fedeffect.estimation.cohort.encoding import Codes
 from fedeffect.estimation.disclosure import fits
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.score.fourier import Features, Support
-from fedeffect.exact.linalg import matmul
+from fedeffect.exact.grids import CELLS, tally
+from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
+from fedeffect.exact.rows import look_up
 
-_MOST_CELLS = 1 << 16
 _ONE, _LARGEST = 2.0**10, 2.0**28
 """Scores are added as whole multiples of 1 / _ONE, so that the order of the rows cannot matter."""
 
@@ -28,7 +29,11 @@ class FourierSums:
 
     def __init__(self, features: Features, parts: tuple[Part, ...] = ()) -> None:
         self._features, self._parts, self._adding = features, parts, threading.Lock()
-        self._grids = {axes: np.zeros(self._size(axes), complex) for axes in self._cover()}
+        self._axes = self._cover()
+        self._grids = np.zeros((len(self._axes), CELLS, 2))
+        self._strides = np.zeros((len(self._axes), len(features.axes)), np.int16)
+        for strides, axes in zip(self._strides, self._axes, strict=True):
+            strides[list(axes)] = np.array([self._size(axes[at + 1 :]) for at in range(len(axes))])
 
     @classmethod
     def if_allowed(cls, features: Features, rows: int, limits: Limits) -> "FourierSums | None":
@@ -42,35 +47,51 @@ class FourierSums:
 
     def add(self, codes: Codes, scores: Floats) -> None:
         """`codes` has a row for each covariate."""
-        cells = [axis.cells(codes[axis.source]).view(np.uint16) for axis in self._features.axes]
-        both = np.empty(len(scores), complex)  # one scatter then adds to a cell's count and to its total
-        both.real, both.imag = 1.0, np.rint(np.clip(scores * _ONE, -_LARGEST, _LARGEST))
-        for axes, grid in self._grids.items():
-            places = cells[axes[0]].copy()
-            for axis in axes[1:]:
-                places *= self._features.axes[axis].size
-                places += cells[axis]
-            with self._adding:
-                np.add.at(grid, places.astype(np.intp), both)
+        cells = np.empty((len(self._features.axes), len(scores)), np.int16)
+        for axis, row in zip(self._features.axes, cells, strict=True):
+            look_up(axis.cell_of_code, codes[axis.source], row)
+        values = scores * _ONE
+        np.rint(values.clip(-_LARGEST, _LARGEST, out=values), out=values)
+        with self._adding:
+            tally(cells, self._strides, values, self._grids)
 
     def sums(self) -> Floats:
         """(2, features): each feature's sum, and its sum of products with the scores less their mean."""
-        found = np.empty((2, self._features.size))
+        found, margins = np.empty((2, self._features.size)), self._margins()
         for group, part in self._features.parts():
-            margin = self._margin(group.support).ravel()
-            centred = (margin.imag - margin.real * (margin.imag.sum() / margin.real.sum())) / _ONE
+            rows, scores = margins[group.support].reshape(2, -1)
+            centred = (scores - rows * (scores.sum() / rows.sum())) / _ONE
             table = self._features.table(group).reshape(len(group), -1)
-            found[:, part] = matmul(table, np.column_stack([margin.real, centred])).T
+            found[:, part] = matvec(table, rows), matvec(table, centred)
         return found
 
     def margins(self) -> Floats:
         """The rows in each cell of each axis in turn."""
-        return np.concatenate([self._margin((axis,)).real for axis in range(len(self._features.axes))])
+        known = self._margins()
+        return np.concatenate([self._margin(known, (at,))[0] for at in range(len(self._features.axes))])
 
-    def _margin(self, support: Support) -> np.ndarray:
-        axes = next(axes for axes in self._grids if set(support) <= set(axes))
-        grid = self._grids[axes].reshape([self._features.axes[axis].size for axis in axes])
-        return np.asarray(np.einsum(grid, list(range(len(axes))), [axes.index(axis) for axis in support]))
+    def _whole(self) -> dict[Support, Floats]:
+        return {
+            axes: grid[: self._size(axes)].T.copy().reshape(2, *(self._features.axes[at].size for at in axes))
+            for axes, grid in zip(self._axes, self._grids, strict=True)
+        }
+
+    def _margins(self) -> dict[Support, Floats]:
+        known = self._whole()
+        for support in self._supports():
+            known[support] = self._margin(known, support)
+        return known
+
+    def _margin(self, known: dict[Support, Floats], support: Support) -> Floats:
+        """From the smallest table that has all its axes. Whole numbers may be added in any order."""
+        axes = min((axes for axes in known if set(support) <= set(axes)), key=self._size)
+        kept = [0, *(1 + axes.index(at) for at in support)]
+        summed = [at for at in range(len(axes) + 1) if at not in kept]
+        return np.asarray(known[axes].transpose(kept + summed).sum(tuple(range(len(kept), len(axes) + 1))))
+
+    def _supports(self) -> list[Support]:
+        """Largest first."""
+        return sorted((group.support for group in self._features.groups), key=self._size, reverse=True)
 
     def _size(self, axes: Support) -> int:
         return math.prod(self._features.axes[axis].size for axis in axes)
@@ -78,11 +99,9 @@ class FourierSums:
     def _cover(self) -> list[Support]:
         """Few grids, such that each feature's modifiers are all in one."""
         grids: list[Support] = []
-        for support in sorted(
-            (group.support for group in self._features.groups), key=self._size, reverse=True
-        ):
+        for support in self._supports():
             joined = [tuple(sorted({*grid, *support})) for grid in grids]
-            fitting = [at for at, axes in enumerate(joined) if self._size(axes) <= _MOST_CELLS]
+            fitting = [at for at, axes in enumerate(joined) if self._size(axes) <= CELLS]
             if fitting:
                 best = min(fitting, key=lambda at: len(joined[at]) - len(grids[at]))
                 grids[best] = joined[best]

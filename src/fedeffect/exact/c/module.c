@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 13, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 14, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -166,6 +166,28 @@ FUNCTION(take_bytes, "Bvr qk Bvk!") { return take_any(call); }
 FUNCTION(look_up, "ht hn hn!") {
     if (!SIZE('t') || SIZE('t') > 1 << 16 || SIZE('t') & (SIZE('t') - 1)) return OUT_OF_RANGE;
     kernels->look_up(ARRAY(0), SIZE('t'), ARRAY(1), SIZE('n'), ARRAY(2));
+    return DONE;
+}
+
+/* The twin of grids.py. Its time goes in scattered additions, which no wider vector would help. */
+FUNCTION(tally, "han hga dn dgc2!") {
+    enum { AT_ONCE = 2048 };
+    const uint16_t *coordinates = ARRAY(0), *strides = ARRAY(1);
+    const double *values = ARRAY(2);
+    const Size rows = SIZE('n'), axes = SIZE('a');
+    if (SIZE('c') != 1 << 16) return OUT_OF_RANGE;
+    for (Size g = 0; g < SIZE('g'); g++) {
+        double(*restrict grid)[2] = (double(*)[2])ARRAY(3) + (g << 16);
+        for (Size start = 0; start < rows; start += AT_ONCE) {
+            const Size count = rows - start < AT_ONCE ? rows - start : AT_ONCE;
+            uint16_t cells[AT_ONCE] = {0};
+            for (Size a = 0; a < axes; a++) {
+                const uint32_t stride = strides[g * axes + a];
+                for (Size i = 0; stride && i < count; i++) cells[i] += (uint16_t)(stride * coordinates[a * rows + start + i]);
+            }
+            for (Size i = 0; i < count; i++) grid[cells[i]][0] += 1, grid[cells[i]][1] += values[start + i];
+        }
+    }
     return DONE;
 }
 
@@ -359,7 +381,7 @@ static PyMethodDef methods[] = {
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
-    METHOD(take),      METHOD(take_bytes), METHOD(look_up),
+    METHOD(take),      METHOD(take_bytes), METHOD(look_up), METHOD(tally),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
     METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values), METHOD(pair_counts),
     METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program), {NULL},
