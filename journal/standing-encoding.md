@@ -65,7 +65,10 @@ already has checked reads and the checks on coding. The changes were timed toget
 
 With the machine at half that load, the whole table took 0.02, 0.14 and 0.24, against floors of about 0.1 for the first two
 and 0.06 for the last. The look-ups are 0.1 of that. AVX-512 does those of single bytes by permutations, which took the
-kernel from 0.19 to 0.11. A 10% cohort is not in proportion: its rows are scattered, so every place is still read and
+kernel from 0.19 to 0.11 in two unpaired runs. A 10% cohort is not in proportion: its rows are scattered, so every place is still read and
 checked, and then its codes are spilled, since the models read them many times.
+
+A file for each of 1,000 flags took 3.2 of the 4.8 s in which a table of 200,000 rows was profiled, so a table under a
+million rows packs its stored flags afresh.
 
 My first version held each mask for the whole table. It was simpler, but memory grew by 2.4 bytes a row.

@@ -144,14 +144,14 @@ class EncodedCohort:
         self._columns = columns or Columns(coders(note.encoder), table, workspace)
         self._lines = {index: _line(encoding, index) for index in encoding.plain}
         self._is_flag = list(map(is_flag, encoding.described)) + [False] * len(encoding.crowded)
-        self._places = (
-            np.where(self._is_flag, np.cumsum(self._is_flag), np.cumsum(~np.array(self._is_flag, bool))) - 1
-        )
-        self._described, self._has_repeats = (
-            len(encoding.described),
-            self.rows > self.census.eligible_patients,
-        )
-        self._latest: tuple[int, NDArray[np.int64]] = (-1, np.zeros(0, np.int64))
+        flags = np.array(self._is_flag, bool)
+        self._places = np.where(flags, np.cumsum(flags), np.cumsum(~flags)) - 1  # in FLAGS, or in CODES
+        self._described = len(encoding.described)
+        self._has_repeats = self.rows > self.census.eligible_patients
+        self._latest: tuple[int, NDArray[np.int64]] = (
+            -1,
+            np.zeros(0, np.int64),
+        )  # a chunk's start, and its rows
 
     def read(self, start: int, stop: int) -> Rows:
         self.checkpoint()
@@ -178,10 +178,8 @@ class EncodedCohort:
         facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
         small, outcome = np.zeros((2, stop - start), np.uint8), np.empty(stop - start)
         for rows, piece in self._stored.pieces(start, stop):
-            facts[:, rows], small[: 1 + bool(question.follow_up), rows] = (
-                piece.bits(FACTS),
-                piece.values(BYTES),
-            )
+            facts[:, rows] = piece.bits(FACTS)
+            small[: 1 + bool(question.follow_up), rows] = piece.values(BYTES)
             outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
             self._fill(codes, rows, piece, flags, others)
         proxies, plain, crowded = np.empty((0, stop - start)), codes[:0], codes[:0]

@@ -11,13 +11,18 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.table import Table
 
 _ROWS = 131_072  # at a time; a whole number of words
+_LEAST_KEPT_FLAG_ROWS = (
+    1_000_000  # with fewer, making a file takes longer than packing the flag several times
+)
 
 
 class Masks:
-    def __init__(self, table: Table, key: object, count: int, compute: Callable[[int, int], Mask]) -> None:
+    def __init__(
+        self, table: Table, key: object, count: int, compute: Callable[[int, int], Mask], keep: bool = True
+    ) -> None:
         """`compute` gives (count, rows) for a range of rows, and `key` names all that it depends on."""
         self._rows, self._count, self._compute, self._stored = table.rows, count, compute, None
-        if common := Common.behind(table):
+        if keep and (common := Common.behind(table)):
             if not (path := common.path("bits", key)).exists():
                 checked.write(path, [self._computed(0, table.rows)])
             self._stored = path, checked.Checksums.stored_in(path)
@@ -39,4 +44,5 @@ def stored_flag(column: str, table: Table) -> Masks | None:
     """Where it is 1, for a column that is 0 or 1 in every row and is stored as such."""
     if table.flag(column, 0, 0) is None:
         return None
-    return Masks(table, ["ones", column], 1, lambda *span: np.asarray(table.flag(column, *span))[None])
+    keep = table.rows >= _LEAST_KEPT_FLAG_ROWS
+    return Masks(table, ["ones", column], 1, lambda *span: np.asarray(table.flag(column, *span))[None], keep)
