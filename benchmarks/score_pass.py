@@ -1,0 +1,90 @@
+"""What the pass over all rows costs in the Score round, apart from the fits before it.
+
+    python benchmarks/score_pass.py TABLES KEPT [--case whole] [--rows 8000000] [--threads 1 --threads 2]
+
+TABLES and KEPT are those of site_rounds.py, and any release's Python can run this too. On one thread it
+also gives the core-seconds of each step that the release has. FEDEFFECT_KERNELS chooses the instruction set.
+"""
+
+import shutil
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import reduce
+from pathlib import Path
+from typing import Any
+
+import click
+import threadpoolctl
+from site_rounds import CASES, Bench, answer, cpu_seconds, warm  # type: ignore[import-not-found]
+
+from fedeffect import estimation
+from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.score import scoring
+from fedeffect.site import memory
+
+STEPS = {
+    "read": "cohort.encoded.EncodedCohort.block",
+    "predict": "nuisance.Predictor.predict",
+    "rows": "score.row_sums.RowSums.__call__",
+    "gram": "score.scoring.gram",
+    "fourier": "score.fourier_sums.FourierSums.add",
+}
+
+
+def watch(step: str, path: str, used: Counter[str]) -> None:
+    *owners, name = path.split(".")
+    owner = reduce(lambda found, part: getattr(found, part, None), owners, estimation)
+    if function := getattr(owner, name, None):
+
+        def timed(*arguments: Any) -> Any:
+            began, result = time.thread_time(), function(*arguments)
+            used[step] += time.thread_time() - began  # type: ignore[assignment]
+            return result
+
+        setattr(owner, name, timed)
+
+
+def reporting(add_up: Callable[[Any], Any], used: Counter[str]) -> Callable[[Any], Any]:
+    """The pass is the one call that adds up the blocks' sums."""
+
+    def timed(blocks: Any) -> Any:
+        used.clear()
+        began, before, sums = time.monotonic(), cpu_seconds(), add_up(blocks)
+        steps = "  ".join(f"{step} {seconds:.3f}" for step, seconds in used.items())
+        print(
+            f"pass {cpu_seconds() - before:.3f} core-s {time.monotonic() - began:.3f} s  {steps}", flush=True
+        )
+        return sums
+
+    return timed
+
+
+@click.command(help=__doc__)
+@click.argument("tables", type=Path)
+@click.argument("kept", type=Path)
+@click.option("--case", type=click.Choice(list(CASES)), default="whole")
+@click.option("--rows", default=8_000_000)
+@click.option("--threads", "counts", type=int, multiple=True, default=[1])
+def main(tables: Path, kept: Path, case: str, rows: int, counts: tuple[int, ...]) -> None:
+    threadpoolctl.threadpool_limits(1)
+    memory.keep_between_blocks()
+    bench, used = Bench(tables, kept), Counter[str]()
+    request, table = bench.requests(case)[-1], bench.hospital(CASES[case].world, rows)
+    with tempfile.TemporaryDirectory() as common:
+        warm(CASES[case], table, Path(common))
+        for step, path in STEPS.items():
+            watch(step, path, used)
+        scoring.add_up = reporting(scoring.add_up, used)  # type: ignore[attr-defined, assignment]
+        standing = set(Path(common).rglob("*"))
+        for threads in counts:
+            with tempfile.TemporaryDirectory() as work:
+                print(f"{case}, {threads} thread(s): ", end="")
+                answer(request, table, Workspace(Path(work), threads, common=Path(common)))
+            for kept_by_study in set(Path(common).glob("*")) - standing:  # such as its predictions
+                shutil.rmtree(kept_by_study) if kept_by_study.is_dir() else kept_by_study.unlink()
+
+
+if __name__ == "__main__":
+    main()
