@@ -66,12 +66,13 @@ CASES = {
 class Bench:
     tables: Path
     kept: Path
+    seed: int = 0  # of tables that are not there yet
 
     def hospital(self, world: str, rows: int) -> Snapshot:
         home = self.tables.absolute() / f"{world}-{rows}"
         if not (home / f"{SITE}.truth.json").exists():
             scale = rows / synth.make_world(world).site(SITE).rows
-            synth.write(synth.make_world(world, scale), home, sites=[SITE])
+            synth.write(synth.make_world(world, scale, self.seed), home, sites=[SITE])
         return Snapshots(self.kept / home.name, Source(path=str(home / f"{SITE}.parquet")), 2).current()
 
     def requests(self, name: str) -> list[Message]:
