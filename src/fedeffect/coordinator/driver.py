@@ -24,6 +24,8 @@ from fedeffect.wire.api import PROTOCOL
 log = logging.getLogger(__name__)
 
 TICK_S = 0.2
+LOOK_AT_A_SITE_S = 0.002
+"""A round rests this long for each silent site between looks, or a thousand sites would take all our time."""
 TURN_S = 1.0
 OVERDUE_S = 30.0
 """After this long, the next in order does the work too, in case the first is stuck on a slow disk."""
@@ -118,8 +120,12 @@ class Driver:
         parts.board.prune(parts.mirror.is_over, time)
 
     def _expects_more(self, live: Live, time: float) -> bool:
+        if live.silent and time < live.expected_at + LOOK_AT_A_SITE_S * len(live.silent):
+            return True
         sites = live.silent - self._withdrawn(live) - self._outdated(live) - self._behind
-        return live.stragglers.expects_any(sites, self._parts.presence, time)
+        expects = live.stragglers.expects_any(sites, self._parts.presence, time)
+        live.expected_at = time if expects else -math.inf
+        return expects
 
     def _find_backlogs(self, time: float) -> None:
         """Tell sites which of the waiting studies they hold up. No round waits behind a queue of those."""

@@ -25,6 +25,8 @@ class Live:
         self.published = stage.state == "published"
         self.answers: dict[str, Answer] = {}
         self.first_late_answer = math.inf
+        self.expected_at = -math.inf
+        """When some silent site was last found to be worth waiting for."""
         if self.published:
             self.answers = {site: seat.answer for site, seat in seats.items() if seat.answer is not None}
         asked = {site: seats[site].rows for site in rounds.asked(stage.round, seats)} if stage.round else {}

@@ -53,6 +53,7 @@ class Coordinator:
             group.create_task(self.parts.mirror.follow())
             group.create_task(self._driver.run())
             group.create_task(keep_tidy(self.parts))
+            group.create_task(self.parts.mirror.roster.keep_ready())
             for peer in self.gossip.others:
                 group.create_task(self.gossip.listen(peer, self.parts.mirror.is_over))
                 group.create_task(self.gossip.canvass(peer))

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache, cached_property, partial
 
 import msgspec
@@ -15,10 +16,11 @@ from fedeffect.estimation.cohort.pairs import Pairs
 from fedeffect.estimation.cohort.registered import Registered, Standing
 from fedeffect.estimation.cohort.standing import ColumnProfile
 from fedeffect.study.check import Catalog, Offer
-from fedeffect.study.model import Question
+from fedeffect.study.model import Question, StudyError
 from fedeffect.study.table import fold
 from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
 
+_QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
 _BOUNDS_KEPT = 128  # for each site
 _BOUNDS_AT_ONCE = 4
 
@@ -141,6 +143,20 @@ class Roster:
         if self._registered is None:
             self._registered = Registered({site: self._standing[site] for site in self.members()})
         return self._registered
+
+    async def keep_ready(self) -> None:
+        """Once registrations pause, work out what studies will ask. At 1,000 sites that takes seconds."""
+        seen = ready = None
+        while True:
+            await asyncio.sleep(_QUIET_S)
+            if (registered := self.registered) is seen and registered is not ready:
+                for column in [*self.columns.catalog][:_MOST_READY]:
+                    if registered is self.registered:
+                        with suppress(StudyError):
+                            registered.agreed(column)
+                        await asyncio.sleep(_REST_S)
+                ready = registered
+            seen = registered
 
     def extract_dates(self) -> dict[str, str | None]:
         return {site: member.extract_date for site, member in self.sites.items()}

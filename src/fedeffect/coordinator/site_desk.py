@@ -88,6 +88,8 @@ class SiteDesk:
         presence = self._parts.presence
         presence.polled(site, poll, now())
         until = now() + presence.hold_s
+        await presence.hold_if_busy(site)
+        await self._parts.sites_turn()
         work = self._work(site, poll)
         if _takes_away(work, poll) or now() - self._mirror.synced_at > IDLE_SYNC_S:
             with presence.attending(site, now()):
@@ -101,6 +103,7 @@ class SiteDesk:
             and now() < until - 0.002
         ):
             await self.work_changed.wait(until - now(), site)
+            await self._parts.sites_turn()
             known = replace(known, tasks=tuple(t for t in known.tasks if not self._has_answered(site, t)))
             work = self._work(site, poll)
         return work

@@ -1,6 +1,7 @@
 """Waking the coroutines that wait for a change."""
 
 import asyncio
+from collections import deque
 from collections.abc import Hashable
 
 
@@ -27,6 +28,35 @@ class Signals:
     def wake(self, key: Hashable = None) -> None:
         for future in self._waiters.get(key, ()):
             _resolve(future)
+
+
+class Turnstile:
+    """Lets only a few callers through in each pass of the event loop, in the order in which they came.
+
+    With thousands of sites' calls ready at once, one pass would take seconds. Readers and the other
+    coordinators get one step a pass, so they would take this coordinator for dead.
+    """
+
+    def __init__(self, each_pass: int) -> None:
+        self._each_pass, self._passed = each_pass, 0
+        self._waiting: deque[asyncio.Future[None]] = deque()
+
+    async def __call__(self) -> None:
+        loop = asyncio.get_running_loop()
+        if self._passed == 0:
+            loop.call_soon(self._next_pass)
+        if self._passed < self._each_pass:
+            self._passed += 1
+        else:
+            self._waiting.append(turn := loop.create_future())
+            await turn
+
+    def _next_pass(self) -> None:
+        self._passed = min(len(self._waiting), self._each_pass)
+        for _ in range(self._passed):
+            _resolve(self._waiting.popleft())
+        if self._passed:
+            asyncio.get_running_loop().call_soon(self._next_pass)
 
 
 def _resolve(future: "asyncio.Future[None]") -> None:

@@ -34,7 +34,7 @@ class Workers:
     """The real `Compute`. Plans and estimates follow from hashes, so a repeated study reuses them."""
 
     def __init__(self, ledger: Ledger, pool: Pool) -> None:
-        self._ledger, self._pool = ledger, pool
+        self._ledger, self._pool, self._framing = ledger, pool, asyncio.Lock()
         self._requests: Recent[tuple[Message, int]] = Recent(REQUEST_CACHE_BYTES, lambda pair: pair[1])
         self._sizes: Recent[int] = Recent(SIZES_CACHED, lambda _: 1)
         self._plans: Recent[Plan] = Recent(PLAN_CACHE_BYTES, lambda plan: len(plan.request) + len(plan.memo))
@@ -42,7 +42,8 @@ class Workers:
 
     async def first(self, question: Question, registered: Registered | None = None) -> Plan:
         """In a thread, as it only frames the question, and a submission waits for it."""
-        return await asyncio.to_thread(jobs.first, question, registered)
+        async with self._framing:  # threads would only share the interpreter, and repeat each other's work
+            return await asyncio.to_thread(jobs.first, question, registered)
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan:
         async def plan() -> Plan:

@@ -110,10 +110,13 @@ class Channel:
                     await connection.socket.close()
 
 
-async def answer_calls(mesh: Mesh, request: web.Request) -> web.WebSocketResponse:
+async def answer_calls(mesh: Mesh, request: web.Request) -> web.StreamResponse:
     """The answering end. A caller that has vanished is found out by TCP's keep-alive."""
     socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_MESSAGE_BYTES, timeout=0.1)
-    await socket.prepare(request)
+    try:
+        await socket.prepare(request)
+    except ConnectionError:
+        return web.Response()  # the caller gave up while this replica was held up
 
     async def answer(number: int, name: str, body: Raw) -> None:
         reply: tuple[Outcome, object]

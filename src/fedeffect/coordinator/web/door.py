@@ -24,7 +24,7 @@ _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
 class Door:
     def __init__(self, parts: Parts, metrics: Metrics) -> None:
         self._mirror, self._presence, self._metrics = parts.mirror, parts.presence, metrics
-        self._gossip = parts.gossip
+        self._gossip, self._sites_turn = parts.gossip, parts.sites_turn
         self._app = web.Application()
 
     def add(self, handlers: Mapping[api.Route, Handler], *, sync_first: bool) -> None:
@@ -99,6 +99,7 @@ class Door:
             await self._mirror.sync()
             return
         with self._presence.attending(caller.name, now()):
+            await self._sites_turn()
             await self._presence.in_step()
             await self._mirror.sync()
 

@@ -67,11 +67,14 @@ class Registered:
             return None
         names = [(name, False) for name in question.described]
         names += [(question.outcome, True)] * (question.outcome_type == "continuous")
-        for name in {*names} - self._agreed.keys():
-            self._agreed[name] = self._agree(*name)
-        agreed = [found for name in names if (found := self._agreed[name])]
+        agreed = [found for name in names if (found := self.agreed(*name))]
         sizes = [site.rows for site in self.sites.values()]
         return consensus.Columns.of(question, agreed, sizes) if len(agreed) == len(names) else None
+
+    def agreed(self, column: str, measured: bool = False) -> consensus.Agreed | None:
+        if (column, measured) not in self._agreed:
+            self._agreed[column, measured] = self._agree(column, measured)
+        return self._agreed[column, measured]
 
     def _is_broad(self, question: Question) -> bool:
         """A cohort that is chosen by the outcome may leave out the very values that set its scale."""
