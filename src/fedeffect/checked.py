@@ -5,7 +5,7 @@ A failing disk can hand back wrong bytes with no error, at any time after a file
 
 import errno
 import os
-import tempfile
+import secrets
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -19,6 +19,9 @@ from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 BLOCK_BYTES = 1 << 15
 """Smaller blocks cost more in calls, and larger ones in bytes read for nothing: journal/damaged-sites.md."""
+
+UNFINISHED = "unfinished-"
+"""Begins the name of a file that is being written, or that a crash left behind."""
 
 _SUM_BYTES = _SIZE_BYTES = 8
 _PIECE_BYTES = 16 * BLOCK_BYTES
@@ -104,8 +107,9 @@ class Checksums:
 
 def write(path: Path, pieces: Iterable[NDArray[Any] | bytes]) -> None:
     """A file that carries its own checksums. It takes its name only when whole, and is not synced."""
-    with tempfile.TemporaryDirectory(dir=path.parent) as folder:
-        with Path(folder, "new").open("wb") as file:
+    unfinished = path.with_name(f"{UNFINISHED}{secrets.token_hex(8)}")
+    try:
+        with unfinished.open("xb") as file:
 
             def written() -> Iterator[bytes | memoryview]:
                 for piece in pieces:
@@ -115,7 +119,10 @@ def write(path: Path, pieces: Iterable[NDArray[Any] | bytes]) -> None:
 
             sums = Checksums.of_pieces(written())
             file.write(sums.blocks + sums._footer(path))
-        Path(file.name).replace(path)
+        unfinished.replace(path)
+    except BaseException:
+        unfinished.unlink(missing_ok=True)
+        raise
 
 
 def read(path: Path, offset: int = 0, length: int | None = None) -> Bytes:

@@ -13,6 +13,7 @@ from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
 
+from fedeffect.checked import UNFINISHED
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.estimation.reuse import Memo
 from fedeffect.exact.message import sha256
@@ -48,8 +49,8 @@ class Workspaces:
         self._folder = folder
         self._memos: defaultdict[str, Memo] = defaultdict(Memo)
         folder.mkdir(exist_ok=True)
-        for unfinished in folder.glob("*/*/tmp*"):
-            shutil.rmtree(unfinished)
+        for unfinished in folder.rglob(f"{UNFINISHED}*"):
+            unfinished.unlink()
 
     def lend(
         self,
