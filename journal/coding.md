@@ -64,4 +64,4 @@ standard deviation is 0.0035 at 150 and 800 codes, and 0.005 at 4,000.
 
 At 4,000 codes, 9% of patients have a level with one arm only. The second row bounds their effect as if the arm were
 closed to them. The fourth looked neat, but it leaves them with the outcome model alone, whose error is then of first
-order. In the last the standard error is 0.009, nearly twice the truth, and the overlap check still fails.
+order. In the last the standard error is 0.009, nearly twice the truth.

@@ -29,6 +29,7 @@ def hospital(seed, units=1.0, patients=2000):
         "lab": np.where(rng.random(ROWS) < 0.1, np.nan, units * np.round(rng.normal(9, 1, ROWS), 1)),
         "score": rng.normal(size=ROWS),
         "ward": rng.choice(["north", "south", "east"], ROWS).astype(object),
+        "code": np.array([f"c{code}" for code in rng.integers(0, 300, ROWS)], object),
         "smoker": rng.integers(2, size=ROWS),
         "sex": rng.choice(["f", "m"], ROWS).astype(object),
         "drug": np.where(rng.random(ROWS) < 0.05, np.nan, rng.integers(2, size=ROWS)),
@@ -51,6 +52,7 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
         ("age > 40", "days", "continuous"),
         ("age >= 18", "died", "binary", LISTED),
         ("age > 80", "died", "binary", LISTED),
+        *[(None, "died", "binary", ("age", "lab", "sex", "code"))] * 2,
     ]
     for number, study in enumerate(studies):
         step = estimation.first_step(question(*study))

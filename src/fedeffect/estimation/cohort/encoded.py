@@ -170,7 +170,8 @@ class EncodedCohort:
     def block(self, start: int, stop: int, columns: Sequence[int] | None = None) -> Block:
         """With `columns`, only those covariates are read, in that order."""
         question, stop = self._question, min(stop, self.rows)
-        chosen = range(len(self._is_flag)) if columns is None else columns
+        wanted = range(self._described) if columns is None else columns
+        chosen = [*wanted, *range(self._described, len(self._is_flag))]  # the rates say who is matched
         flags = {int(self._places[index]): at for at, index in enumerate(chosen) if self._is_flag[index]}
         others = {int(self._places[index]): at for at, index in enumerate(chosen) if not self._is_flag[index]}
         groups, controls = len(question.subgroups), len(question.negative_controls)
@@ -182,10 +183,11 @@ class EncodedCohort:
             small[: 1 + bool(question.follow_up), rows] = piece.values(BYTES)
             outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
             self._fill(codes, rows, piece, flags, others)
-        proxies, plain, crowded = np.empty((0, stop - start)), codes[:0], codes[:0]
+        codes, crowded = codes[: len(wanted)], codes[len(wanted) :]
+        proxies, plain = np.empty((0, stop - start)), codes[:0]
         if columns is None:
-            proxies = self._measures.labels(codes[len(question.covariates) : self._described])
-            codes, crowded = codes[: len(question.covariates)], codes[self._described :]
+            proxies = self._measures.labels(codes[len(question.covariates) :])
+            codes = codes[: len(question.covariates)]
             plain = np.empty((len(self._lines) + len(crowded), stop - start), np.int16)
             plain[len(self._lines) :] = crowded
             for row, (index, line) in zip(plain, self._lines.items(), strict=False):

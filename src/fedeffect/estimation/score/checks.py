@@ -66,8 +66,8 @@ def support_terms(
     least = least_propensities(census)
     groups = [
         (low <= e) & (e <= high),
-        e < _UNLIKELY * min(2 * share, 1),
-        1 - e < _UNLIKELY * min(2 - 2 * share, 1),
+        block.matched & (e < _UNLIKELY * min(2 * share, 1)),
+        block.matched & (1 - e < _UNLIKELY * min(2 - 2 * share, 1)),
         (1 - e < least[0]) | (e < least[1]),
     ]
     arms = np.stack([~treated, treated])

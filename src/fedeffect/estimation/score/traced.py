@@ -20,6 +20,7 @@ _FACTS = (
     "controls",
     "controls_known",
     "proxies",
+    "matched",
 )
 """The fields of a block that traced code may read."""
 
