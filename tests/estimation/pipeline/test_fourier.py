@@ -65,11 +65,11 @@ def test_sums_through_the_grids_are_those_of_the_features_in_any_order(shape):
         pieces.add(np.ascontiguousarray(codes[:, rows]), scores[rows])
     values = in_cells(features, codes)
     assert 0 < features.size <= 512
-    assert whole.sums() == pytest.approx(
+    assert whole.sums()[0] == pytest.approx(
         np.array([values.sum(0), (scores - scores.mean()) @ values]), abs=1e-6
     )
-    assert whole.margins().tolist() == np.concatenate(margins(features, codes)).tolist()
-    assert whole.sums().tobytes() == pieces.sums().tobytes()
+    assert whole.sums()[1].tolist() == np.concatenate(margins(features, codes)).tolist()
+    assert whole.sums()[0].tobytes() == pieces.sums()[0].tobytes()
 
 
 def test_there_are_fewer_features_where_sites_are_smaller():

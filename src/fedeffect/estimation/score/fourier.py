@@ -16,6 +16,7 @@ import numpy as np
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_UNIT
 from fedeffect.estimation.score.basis_plan import LEAST_WAVES, Term
+from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats, cos, sin, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts, look_up
@@ -128,30 +129,55 @@ class Features:
         for group in self.groups:
             yield group, slice(end, end := end + len(group))
 
-    def table(self, group: Group) -> Floats:
-        """(features, cells of the first axis in its support, cells of the second, ...)."""
-        real, imaginary = cos(group.phases), sin(group.phases)
-        for axis, frequencies in zip(group.numbers, group.frequencies.T, strict=True):
-            angles = frequencies[:, None] * self.axes[axis].positions
-            across, up = (f(angles).reshape(len(group), *[1] * (real.ndim - 1), -1) for f in (cos, sin))
-            real, imaginary = real[..., None], imaginary[..., None]
-            real, imaginary = real * across - imaginary * up, real * up + imaginary * across
-        for axis, cell in group.flags:
-            real = real[..., None] * (1 - 2 * (np.arange(self.axes[axis].size) == cell))
+    def summed(self, group: Group, table: Floats) -> Floats:
+        """(k, features): each feature's sum against a `table` of (k, cells of each axis in its support).
+
+        A wave is a product of one complex turn for each axis, so the axes are summed out one at a time.
+        """
+        for axis, cell in reversed(group.flags):
+            table = total(table * (1 - 2 * (np.arange(self.axes[axis].size) == cell)))
+        if not group.numbers:
+            return table[:, None]
+        angles = np.array(
+            [
+                np.outer(self.axes[at].positions, each)
+                for at, each in zip(group.numbers, group.frequencies.T, strict=True)
+            ]
+        )
+        angles[0] += group.phases
+        *earlier, (across, up) = zip(cos(angles), sin(angles), strict=True)
+        real, imaginary = matmul(table, across), matmul(table, up)
+        for across, up in reversed(earlier):
+            real, imaginary = (
+                total(real * across - imaginary * up, -2),
+                total(real * up + imaginary * across, -2),
+            )
         return real
+
+    def table(self, group: Group) -> Floats:
+        """(cells of each axis in its support, features)."""
+        cells = np.indices([self.axes[at].size for at in group.support])
+        codes = {
+            self.axes[at].source: self.axes[at].codes[each.ravel()]
+            for at, each in zip(group.support, cells, strict=True)
+        }
+        return self._values(group, codes).reshape(*cells.shape[1:], -1)
 
     def at(self, codes: Mapping[int, Codes]) -> Floats:
         """(rows, features) for these very values, and not for the middles of their cells."""
-        columns = []
-        for group in self.groups:
-            angles = np.tile(group.phases, (len(codes[self.axes[0].source]), 1))
-            for axis, frequencies in zip(group.numbers, group.frequencies.T, strict=True):
-                code, (low, *_, high, _) = codes[self.axes[axis].source], self.axes[axis].positions
-                angles += np.clip(code * (code != BLANK) / CODE_UNIT, low, high)[:, None] * frequencies
-            for axis, cell in group.flags:
-                angles += math.pi * (self.axes[axis].cells(codes[self.axes[axis].source]) == cell)[:, None]
-            columns.append(np.cos(angles))
-        return np.hstack(columns)
+        return np.hstack([self._values(group, codes) for group in self.groups])
+
+    def _values(self, group: Group, codes: Mapping[int, Codes]) -> Floats:
+        """Only for `predict`, so the cosine may be the library's."""
+        angles = group.phases
+        for axis, frequencies in zip(group.numbers, group.frequencies.T, strict=True):
+            code, (low, *_, high, _) = codes[self.axes[axis].source], self.axes[axis].positions
+            angles = angles + np.clip(code * (code != BLANK) / CODE_UNIT, low, high)[:, None] * frequencies
+        for axis, cell in group.flags:
+            angles = (
+                angles + math.pi * (self.axes[axis].cells(codes[self.axes[axis].source]) == cell)[:, None]
+            )
+        return np.cos(angles)
 
     def _waves(self, numbers: Support, flags: tuple[tuple[int, int], ...], count: int) -> Group:
         """Frequencies fill a ball evenly from its centre, as far as the count and the cells allow."""

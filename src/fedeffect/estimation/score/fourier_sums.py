@@ -15,7 +15,6 @@ from fedeffect.estimation.disclosure import fits
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.score.fourier import Features, Support
 from fedeffect.exact.grids import CELLS, tally
-from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.rows import look_up
@@ -42,7 +41,8 @@ class FourierSums:
         return cls(features, parts) if features.size and fits(parts, limits) else None
 
     def added_to(self, draft: Draft) -> Draft:
-        arrays = {**draft.summary.arrays, "fourier": self.sums(), "fourier_cells": self.margins()}
+        sums, cells = self.sums()
+        arrays = {**draft.summary.arrays, "fourier": sums, "fourier_cells": cells}
         return replace(draft, summary=Message({}, arrays), parts=draft.parts + self._parts)
 
     def add(self, codes: Codes, scores: Floats) -> None:
@@ -55,32 +55,25 @@ class FourierSums:
         with self._adding:
             tally(cells, self._strides, values, self._grids)
 
-    def sums(self) -> Floats:
-        """(2, features): each feature's sum, and its sum of products with the scores less their mean."""
-        found, margins = np.empty((2, self._features.size)), self._margins()
-        for group, part in self._features.parts():
-            rows, scores = margins[group.support].reshape(2, -1)
-            centred = (scores - rows * (scores.sum() / rows.sum())) / _ONE
-            table = self._features.table(group).reshape(len(group), -1)
-            found[:, part] = matvec(table, rows), matvec(table, centred)
-        return found
+    def sums(self) -> tuple[Floats, Floats]:
+        """(2, features): each feature's sum, and its sum with the scores less their mean.
 
-    def margins(self) -> Floats:
-        """The rows in each cell of each axis in turn."""
-        known = self._margins()
-        return np.concatenate([self._margin(known, (at,))[0] for at in range(len(self._features.axes))])
+        Then the rows in each cell of each axis in turn.
+        """
+        known, found = self._whole(), []
+        for support in [*self._supports(), *((at,) for at in range(len(self._features.axes)))]:
+            known[support] = self._margin(known, support)
+        for group in self._features.groups:
+            rows, scores = known[group.support]
+            centred = (scores - rows * (scores.sum() / rows.sum())) / _ONE
+            found.append(self._features.summed(group, np.array([rows, centred])))
+        return np.hstack(found), np.concatenate([known[at,][0] for at in range(len(self._features.axes))])
 
     def _whole(self) -> dict[Support, Floats]:
         return {
             axes: grid[: self._size(axes)].T.copy().reshape(2, *(self._features.axes[at].size for at in axes))
             for axes, grid in zip(self._axes, self._grids, strict=True)
         }
-
-    def _margins(self) -> dict[Support, Floats]:
-        known = self._whole()
-        for support in self._supports():
-            known[support] = self._margin(known, support)
-        return known
 
     def _margin(self, known: dict[Support, Floats], support: Support) -> Floats:
         """From the smallest table that has all its axes. Whole numbers may be added in any order."""

@@ -52,7 +52,7 @@ def matching(features: Features, margins: Sequence[Floats], mean: Floats, doubt:
     variables = [each[:-1] if at in numbers else each for at, each in enumerate(margins)]
     variables += [np.array([margins[at][:-1].sum(), margins[at][-1]]) for at in blanks]
     cuts = [_normal_scores(np.cumsum(each)[:-1] / max(each.sum(), 1e-300)) for each in variables]
-    tables = [np.moveaxis(features.table(group), 0, -1).astype(np.float32) for group in features.groups]
+    tables = [features.table(group).astype(np.float32) for group in features.groups]
 
     def drawn(size: int, most: int, slack: float) -> tuple[Floats, list[NDArray[np.intp]], Singles, Floats]:
         latent, start = _normal_points(size, correlation)
