@@ -123,11 +123,19 @@ def test_small_sites_share_each_coefficient_among_several_features(count, link):
     assert outcome_error(found, small["site 0"]) < 1.03 * outcome_error(switched_off(found), small["site 0"])
 
 
-def test_a_study_with_no_numbers_has_waves_of_its_flags():
-    site = make_site(4000, 0)
-    flags = {"only": site.changed(codes=site.all_rows.codes[6:])}
-    study = problem(features=200)
-    assert fitted(structs.replace(study, covariates=study.covariates[6:]), flags).features == 200
+@pytest.mark.parametrize(
+    "kept", [slice(6, None), slice(5, None), slice(5, 6), slice(6, 7), slice(8, None), slice(0)]
+)
+@pytest.mark.parametrize("count", [1, 3, 200])
+def test_any_covariates_will_do(kept, count):
+    site, study = make_site(4000, 0), problem(features=count)
+    site, study = (
+        site.changed(codes=site.all_rows.codes[kept]),
+        structs.replace(study, covariates=study.covariates[kept]),
+    )
+    found = fitted(study, {"only": site})
+    assert found.features == count or not study.covariates or count == 1
+    assert outcome_error(found, site) < 0.2
 
 
 def test_a_strict_site_sends_zeros(shared, sites):

@@ -58,6 +58,7 @@ class Waves:
         law, pairs = self.law, (self.law.count + 1) // 2
         stream = Stream(law.seed, "frequencies")
         drawn = matmul(stream.normal((pairs, len(law.inputs))), np.array(law.root).T)
+        drawn = np.where(drawn[:, :1] < 0, -drawn, drawn)  # so that a lone input is a plain column
         lengths = np.sqrt(total(drawn * drawn)) + 1e-12
         weights = np.rint(WEIGHT_UNIT * drawn / lengths[:, None]).astype(np.int64)
         lengths *= exp(_SCATTER * (2 * stream.uniform(pairs) - 1))
