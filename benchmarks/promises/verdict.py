@@ -73,6 +73,13 @@ def extent(record: Record) -> Iterator[str]:
         f"{sum(len(audit.due) for audit in record.audits.values())} summaries recomputed; "
         f"{len(sent)} in the sites' logs, {sum(line.recovered for line in sent)} of them lost and recovered"
     )
+    pending = (
+        (max(times) - min(times), study)
+        for study, sightings in record.sightings().items()
+        if (times := [call.end for call, seen in sightings if seen.state == "pending"])
+    )
+    longest, study = max(pending, default=(0, "none"))
+    yield f"The longest that a study was seen pending: {longest:.0f} s ({study})"
     refusals = (site for version in versions for site in version.sites("declined", "not_estimable").values())
     for reason, count in Counter(site.reason for site in refusals).most_common(8):
         yield f"{count} times a site sent no summary: {reason}"
