@@ -31,9 +31,25 @@ def answer(request, site, table, limits, workspace):
         workspace.checkpoint()
         blocks.append(print("busy", file=sys.stderr, flush=True))
         time.sleep(0.01)
-    while e.question_of(request).seed == 2 and (before := len(blocks)) and not time.sleep(0.3):
+    while e.question_of(request).seed == 2 and (before := len(blocks)) and not time.sleep(0.2):
+        workspace.checkpoint()
         if len(blocks) == before:
             break
+    return real(request, site, table, limits, workspace)
+e.answer = answer
+"""
+SEED_1_PAUSES_WITH_A_LOCK = """
+import threading, time, fedeffect.estimation as e
+real, lock, wanted = e.answer, threading.Lock(), threading.Event()
+def answer(request, site, table, limits, workspace):
+    if e.question_of(request).seed == 2:
+        wanted.set()
+    with lock:
+        print("busy", file=sys.stderr, flush=True)
+        wanted.wait()
+        for _ in range(50):
+            time.sleep(0.01)
+            workspace.checkpoint()
     return real(request, site, table, limits, workspace)
 e.answer = answer
 """
@@ -73,6 +89,15 @@ async def test_a_late_task_pauses_for_a_pending_one_and_loses_no_work(site):
     (site.home.path / "go").touch()
     assert (await site.script.answer("late")).route == "summary"
     assert "abandoned" not in site.events
+
+
+async def test_a_task_that_pauses_with_a_lock_does_not_stop_the_one_that_needs_it(site):
+    """As `functools.cached_property` does in Python 3.11, with one lock for all instances."""
+    site.start(SEED_1_PAUSES_WITH_A_LOCK)
+    site.script.post("late", first_step(question(seed=1)), late=True)
+    await until(lambda: "busy" in site.events)
+    assert (await site.script.ask("pending", first_step(question(seed=2)))).route == "summary"
+    assert (await site.script.answer("late")).route == "summary"
 
 
 async def test_a_task_that_runs_out_of_memory_is_tried_again_on_one_thread(site):

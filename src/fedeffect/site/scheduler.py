@@ -14,6 +14,7 @@ which no pending study waits for, runs only while there is nothing else, and pau
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import Literal, NamedTuple
 
 from fedeffect.wire.api import Activity, Task, Trouble
@@ -26,6 +27,8 @@ LAG_S = 3.0
 """How far need may put one analyst's time ahead of another's: about one large task."""
 SPARE_WAIT_S = 300.0
 """If no spare task has finished for this long, one takes its turn with the others."""
+STALLED_S = 0.5
+"""Many blocks of rows. Too short a time only lets spare work share the cores."""
 MOST_REQUEST_BYTES = 32 << 20
 """Of the requests that came with polls, and are kept until their tasks begin."""
 LEAD_S = 120.0
@@ -58,6 +61,8 @@ class Job:
     request: bytes | None = None
     overdue: bool = False
     paused: bool = False
+    moved_at: float = 0.0
+    """When it last went on from one block of rows to the next."""
 
     @property
     def is_spare(self) -> bool:
@@ -67,8 +72,10 @@ class Job:
     def is_blocking(self) -> bool:
         return self.task.need == "blocking"
 
-    def must_pause(self, in_hand: Sequence["Job"]) -> bool:
-        return self.is_spare and by_precedence(in_hand)[:1] != [self]
+    def must_pause(self, in_hand: Sequence["Job"], now: float) -> bool:
+        """Only for a task that is getting on: a stalled one may be waiting for a lock that this holds."""
+        ahead = takewhile(lambda job: job is not self, by_precedence(in_hand))
+        return self.is_spare and any(now < max(job.began_at, job.moved_at) + STALLED_S for job in ahead)
 
 
 def by_precedence(in_hand: Iterable[Job]) -> list[Job]:

@@ -223,10 +223,14 @@ class _Watch:
 
     def wanted(self) -> bool:
         with self._pausing:
-            while (wanted := self._is_wanted()) and self._may_pause and self.job.must_pause(self._in_hand()):
+            while (
+                (wanted := self._is_wanted())
+                and self._may_pause
+                and self.job.must_pause(self._in_hand(), time.monotonic())
+            ):
                 self.job.paused, self.paused_s = True, self.paused_s + _PAUSE_S
                 time.sleep(_PAUSE_S)
-            self.job.paused = False
+            self.job.paused, self.job.moved_at = False, time.monotonic()
         return wanted
 
     def crowded(self) -> bool:
