@@ -50,7 +50,7 @@ bias. If the column is only misnamed, there is all of it. So a correction alone 
 - **Set aside** assumes nothing, and costs √8 times the width at worst.
 
 The combiner takes whichever of the first and last gives the narrower headline, with a quarter's preference for keeping a
-site. The choice reads the measured bias and the variances, and never the effects, so it does not select on the answer. At
+site. That choice reads only the measured bias and the variances. At
 60M rows any trace of bias is many standard errors, so nobody is set aside while the allowance is under 0.3 points of risk.
 
 A site that is set aside counts against the coverage rule, as any refusal does. So under the default rule, 2 of 8 equal
@@ -58,3 +58,9 @@ sites fail the study, with the column named. We chose that over publishing for 7
 
 A column that is blank in every site's table fails the study. One that has a few values somewhere does not, or a rare lab
 would fail narrow cohorts.
+
+**A second wrong guess** showed only at 60M rows. In the synthetic networks one hospital never measures lactate, so nothing
+confounds there. Correcting it moved the headline of `layers` by 17 standard errors and widened it 13 times, all under that
+margin of 0.3 points. But such a site's own estimate tells which case holds: it is where the other sites predict, and 60 of
+its standard errors from where the bias would put it. So a site stands uncorrected where that is plain. This does read the
+effect, but only to choose between two values that lie over eight standard errors apart.
