@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedeffect.estimation.nuisance import probe
-from fedeffect.estimation.nuisance.bias import share_expected
+from fedeffect.estimation.nuisance.bias import shares_expected
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.exact.linalg import dot, matvec
@@ -22,10 +22,10 @@ _REMOVED, _ALLOWED = 3.0, 2.6
 def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
     """(site, 2): the bias, and a signed allowance for its error."""
     rows, signs = np.array([site.rows for site in sites]), np.array([site.bias for site in sites]).T
-    learned, _, least, measured = signs
+    least, measured = signs[2:]
     if not (probed := measured != 0).any():
         largest = np.argmax(np.abs(matvec(signs[:3], rows)))
-        return np.column_stack([share_expected(request.message) * learned, signs[largest]])
+        return np.column_stack([matvec(signs[:2].T, shares_expected(request.message)), signs[largest]])
     # The sites share their models, so each probe measures much the same thing.
     read, variance = np.minimum(rows, probe.MOST_ROWS), rows * [site.everyone.variance for site in sites]
     seen, error = _pooled(measured[probed], (probe.FEATURES * variance / read / read)[probed])

@@ -36,6 +36,8 @@ _CROWD = 9.0
 """How many times the faintest terms count."""
 _USUAL_REACH = 30_000
 """A search of more rows than this leaves less of that crowd, though by how much is unsure."""
+_FIXED_SHARE = 0.25
+"""Faint fixed terms move an estimate this much, if the search was large enough to have replaced them."""
 _OFFSET_SHARE = 1 / 6
 """Of the faint terms' sizes, the share that a large search allows for even if their signs cancel."""
 _NOISE, _NOISE_PER_TERM = 300, 20
@@ -84,9 +86,10 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> Signs:
     return Signs(float(total(learned)), float(total(fixed)) * shortfall, least, measured)
 
 
-def share_expected(request: Message) -> float:
-    """How much of the bias that the learned terms imply is taken out of an estimate."""
-    return math.sqrt(math.sqrt(_shortfall(Header.of(request).reach)))
+def shares_expected(request: Message) -> tuple[float, float]:
+    """How much of the learned terms' figure is taken out of an estimate, and how much of the fixed terms'."""
+    reach = Header.of(request).reach
+    return math.sqrt(math.sqrt(_shortfall(reach))), _FIXED_SHARE * min(reach / _USUAL_REACH, 1.0)
 
 
 def _shortfall(reach: int) -> float:
