@@ -3,8 +3,8 @@
 The sites that have it measure the bias of leaving it out. Whoever chose the treatment at a site that lacks
 it may have known it or not, so the bias there may be anything from none of that to twice as much. The
 site's sums are corrected by the measured bias, and its intervals allow as much again either way. Where that
-would cost the headline more than the site adds to it, the site is set aside. But a site whose estimate
-plainly lacks the bias never knew the value, and stands as it is.
+would cost the headline more than the site adds to it, the site is set aside. Both figures fade as the site's
+own estimate shows that it lacks the bias.
 """
 
 import math
@@ -23,13 +23,13 @@ from fedeffect.estimation.score.view import Lack, SiteSums
 from fedeffect.estimation.transfer.evidence import median
 from fedeffect.estimation.transfer.posterior import borrow
 from fedeffect.exact.linalg import dot, matvec
-from fedeffect.exact.maths import Z_95, Floats, total
+from fedeffect.exact.maths import Z_95, Floats, expit, total
 from fedeffect.study.spelling import some_of
 
 _WORTH_KEEPING = 1.25
 """A site stays unless the headline is this many times wider for it, as without it the answer is for fewer."""
-_SURE = 2.0  # standard errors
-_FEWEST_WITNESSES = 3  # sites, or nothing shows how far sound ones differ
+_FAR_OUT = 3.0  # standard errors
+_FEWEST_WITNESSES, _MOST_WITNESSES = 3, 40  # fewer sites cannot show how far sound ones differ
 _MOST_NAMED = 5
 
 
@@ -40,7 +40,7 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
     """
     kept, aside = dict(sorted(sums.items())), dict[str, str]()
     while kept and any(lacks := _lacks(request, list(kept.values()))):
-        names, lacks = list(kept), _excusing(request, list(kept.values()), lacks)
+        names, lacks = list(kept), _weighed(request, list(kept.values()), lacks)
         if not (leaving := _leaving(list(kept.values()), lacks)):
             marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
             return kept | marked, aside
@@ -123,26 +123,31 @@ def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
     return Lack(names, float(total(biases)), float(total(allowances)) + crossed)
 
 
-def _excusing(
-    request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]
-) -> list[Lack | None]:
-    """Where the other sites predict a site's estimate, and would not if it had even half of the bias."""
+def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
+    """By the chance that each site has the bias at all, given how far it is from what the others predict."""
     biases = np.array([lack.bias if lack else 0.0 for lack in lacks])
     own, variance = np.array([(site.everyone.estimate, site.everyone.variance) for site in sites]).T
-    suspect = biases * biases > variance
-    if (
-        np.count_nonzero(~suspect) < _FEWEST_WITNESSES
-        or not (biases * biases > 4 * _SURE * _SURE * variance).any()
-    ):
+    suspects = np.flatnonzero(biases * biases > variance)
+    by_precision = np.argsort(variance, kind="stable")
+    witnesses = by_precision[~np.isin(by_precision, suspects)][:_MOST_WITNESSES]
+    if not len(suspects) or len(witnesses) < _FEWEST_WITNESSES:
         return lacks
-    others = borrow(stack(request, sites), barred=suspect)
-    gaps = (own - others.implied) * np.sign(biases)
-    doubt = _SURE * np.sqrt(variance + others.implied_variance + others.spread * others.spread)
-    excused = suspect & (np.abs(gaps) < 1.5 * doubt) & (gaps + doubt < np.abs(biases) / 2)
-    return [
-        replace(lack, bias=0.0, allowance=max(gap, 0.0)) if lack and is_excused else lack
-        for lack, gap, is_excused in zip(lacks, gaps.tolist(), excused, strict=True)
-    ]
+    heard, count = np.r_[suspects, witnesses], len(suspects)
+    others = borrow(stack(request, [sites[at] for at in heard]), barred=np.arange(len(heard)) < count)
+    doubt = (variance[heard] + others.implied_variance + others.spread * others.spread)[:count]
+    sizes, gaps = (
+        np.abs(biases[suspects]),
+        (own[suspects] - others.implied[:count]) * np.sign(biases[suspects]),
+    )
+    # A site that is far out on the other side differs in some way of its own, and shows nothing.
+    chances = np.where(gaps < -_FAR_OUT * np.sqrt(doubt), 1.0, expit(sizes * (gaps - sizes / 2) / doubt))
+    weighed = list(lacks)
+    for at, chance, gap in zip(suspects.tolist(), chances.tolist(), gaps.tolist(), strict=True):
+        lack = weighed[at]
+        assert lack is not None
+        allowance = max(lack.allowance * min(2 * math.sqrt(chance), 1.0), min(gap, lack.allowance))
+        weighed[at] = replace(lack, bias=chance * lack.bias, allowance=allowance)
+    return weighed
 
 
 def _leaving(sites: Sequence[SiteSums], lacks: Sequence[Lack | None]) -> list[int]:
@@ -170,6 +175,6 @@ def _reason(lack: Lack | None) -> str:
             "Map the column, or take it out of the study's covariates."
         )
     return (
-        f"{head}. By the sites that have them, leaving that out biases the effect by {lack.bias:+.2g}, give "
-        f"or take {lack.allowance:.2g}, which is too much to correct. Map the column at this site."
+        f"{head}. By the sites that have them, leaving that out biases the effect by about "
+        f"{lack.allowance:.2g}, which is too much to correct. Map the column at this site."
     )
