@@ -62,5 +62,6 @@ would fail narrow cohorts.
 **A second wrong guess** showed only at 60M rows. In the synthetic networks one hospital never measures lactate, so nothing
 confounds there. Correcting it moved the headline of `layers` by 17 standard errors and widened it 13 times, all under that
 margin of 0.3 points. But such a site's own estimate tells which case holds: it is where the other sites predict, and 60 of
-its standard errors from where the bias would put it. So a site stands uncorrected where that is plain. This does read the
-effect, but only to choose between two values that lie over eight standard errors apart.
+its standard errors from where the bias would put it. I first excused a site where that was plain, at four standard errors. That left a site of 4,800 rows
+corrected by 2.3 of its own. So the correction is weighed by the chance that the site has the bias, with no threshold. This
+reads the effect, but only to choose within the range that the other sites measured. `layers` is then 2.0 times the oracle's width.

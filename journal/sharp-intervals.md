@@ -35,7 +35,8 @@ At 60,000 rows, over 26 worlds, with release 0.2.0's models. Each rule has its b
 
 **Then the shared models gained noise, and `warning-score` fell to 88%.** Its search finds two terms, so the learned ones miss
 its bias. Adding a share of the cosines cost every world the same width. Taking the *larger* of the two figures costs only the
-worlds that were under the median anyway.
+worlds that were under the median anyway. With 64 fresh draws of each world, `warning-score` and `blind-3` were still at 92.8%
+and 92.0%. Widening by a fifth for the cosines took the median from 1.53 to 1.59. Taking out a quarter of their figure costs no width, and does as well.
 
 ## Large studies
 
@@ -59,7 +60,8 @@ rows, weighted as 60M, showed where each fails. Figures are in the SE of 60M row
   precision, which took its noise from 0.3 SE at four sites to 0.12.
 - `blind-4`'s bias has the wrong sign. A floor on the terms' sizes, whatever their signs, raised it from 59% to 91%.
 
-There are now nine constants: the crowd, faintness, the usual reach and its power, the floor, two for a trial, and two for the probe.
+There are now nine constants: the crowd, faintness, the usual reach, the cosines' share, the floor, two for a trial, and two for the
+probe. Three powers of the search's size were chosen too.
 
 ## Sites
 
