@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from fedeffect.site.scheduler import LAG_S, SPARE_WAIT_S, STALLED_S, Scheduler
+from fedeffect.site.scheduler import LAG_S, SPARE_WAIT_S, STALLED_S, Job, Scheduler
 from fedeffect.wire.api import Task
 
 
@@ -132,7 +132,8 @@ def test_spare_work_takes_no_lane_and_pauses_until_it_is_needed_or_overdue():
     scheduler.update([*late, task("c")], 1)
     in_hand = [first, scheduler.take(1, [first], lanes=1)]
     assert [job.must_pause(in_hand, 1) for job in in_hand] == [True, False]
-    assert not first.must_pause(in_hand, 1 + STALLED_S)
+    moving = Job(task("d"), 0, moved_at=1 + STALLED_S)
+    assert not first.must_pause([*in_hand, moving], 1 + STALLED_S)
     in_hand[1].moved_at = SPARE_WAIT_S
     assert scheduler.take(SPARE_WAIT_S, in_hand) is None
     assert not first.must_pause(in_hand, SPARE_WAIT_S)

@@ -73,9 +73,10 @@ class Job:
         return self.task.need == "blocking"
 
     def must_pause(self, in_hand: Sequence["Job"], now: float) -> bool:
-        """Only for a task that is getting on: a stalled one may be waiting for a lock that this holds."""
+        """Only while all the others get on: a stalled one may be waiting for a lock that this holds."""
         ahead = takewhile(lambda job: job is not self, by_precedence(in_hand))
-        return self.is_spare and any(now < max(job.began_at, job.moved_at) + STALLED_S for job in ahead)
+        moves = [max(job.began_at, job.moved_at) for job in ahead if not job.paused]
+        return self.is_spare and bool(moves) and now < min(moves) + STALLED_S
 
 
 def by_precedence(in_hand: Iterable[Job]) -> list[Job]:
