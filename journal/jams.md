@@ -1,5 +1,7 @@
 # When healthy sites look like stragglers
 
+Its rules were replaced in [the harsh week](harsh-week.md), which also rewrote `paths/week.py`.
+
 ## The problem
 
 On 1,000 one-core machines with 200M rows, three studies in a row took 73, 72 and 88 s and were right. But version 1 held 93.5, 82.6 and

@@ -61,3 +61,10 @@ With wrong restores, the model of three replicas, three epochs and three crashes
 (stored as hashes, so a collision could hide one).
 
 The simulator's `restores` and `sick` scenarios have a mutant for each protection. The ballast is tested on a real tmpfs.
+
+## Hung workers
+
+A frozen worker took a study from 4 s to 153 s: its coordinator went on saying that it was busy with the study, so the others waited 30 s at each stage.
+A time limit on jobs cannot serve both a 10 ms planner and a 5,000-site combiner, and a heartbeat thread would outlive a deadlock. But a job is all computing, so a worker
+that is asleep and has used no processor time for 2 s has hung. `ProcessPoolExecutor` cannot end one worker, so each has an executor of its own. With every worker of one coordinator
+frozen, the slowest of 15 studies took 4.5 s, and the last five 1.0 s.

@@ -1,5 +1,7 @@
 # Whom a round waits for
 
+Its rules were replaced in [the harsh week](harsh-week.md), which also rewrote `paths/week.py`.
+
 ## The problem
 
 Meridian's sites differ 400-fold in size, several are always slow or offline, and the largest is also the one with

@@ -47,3 +47,12 @@ Nothing can be added to 0.1.0, so each rule is kept by the newer node, and a mis
   waiting for every coordinator to report, under which one dead machine would halt all studies.
 
 The price of the last rule is that a network cannot go back once a new round has opened.
+
+## Protocol 3
+
+The rules above for mixed coordinators are gone: a store now names its timeline, which an older ledger cannot, so all coordinators are upgraded together.
+
+Sites also stopped answering older requests. Doing so would have kept the exact, unprotected Score summary and the old search in every site for good.
+So a pending study of an older protocol starts again from its first round, through the same `Stages.begin` that opens a queued one, and a published one
+is closed to late sites. We considered planning a published study afresh for its next version, but a version would then no longer differ from the one
+before only in who answered.

@@ -1,5 +1,7 @@
 # Where the week's slowest studies lose their time
 
+Its rules were replaced in [the harsh week](harsh-week.md), which also rewrote `paths/week.py`.
+
 ## The problem
 
 On separate machines, release 0.1.0 missed the week's target: 49 s beyond the coverage rule at the median, and 152 s at p95

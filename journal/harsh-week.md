@@ -1,0 +1,78 @@
+# The slowest studies of a harsh week
+
+This supersedes the rules in [stragglers](stragglers.md), [jams](jams.md) and [week-tail](week-tail.md).
+
+## The problem
+
+The manual gave a p95 of 65 s beyond what the coverage rule forces. An independent week, with mixed rules, narrow cohorts and long
+outages, gave 1,109 s, and 19 studies failed. Our own week had one lenient rule, broad cohorts and spells of 90 s, so it could not show any of it.
+
+So the load generator came first (`benchmarks/speed/traffic.py` and `trouble.py`). Cohorts run from the whole table to half a percent, and
+two exist at only half of the sites. 30% of studies wait for every site. 40% repeat or vary an earlier one. On average three sites are crashed
+or frozen and two are 2 to 10 times slower, in spells of 30 s to half an hour, and a third of spells pick their site by its size.
+On 44 machines, release 0.2.0 had a p95 of 1,385 s beyond the rule, and 17 failures. That is the same picture as the independent week's.
+
+## What each change gains by itself
+
+`python -m journal.paths.week --seeds 8` runs the production coordinator and site scheduler in virtual time, over 1,600 studies. Tasks have guessed
+costs that add up to a study of about 5 s, and nothing is reused. Each row is today's code with one thing taken out.
+
+| Seconds beyond the rule | p50 | p90 | p95 | p99 | Over 20 s | Failed |
+|---|--:|--:|--:|--:|--:|--:|
+| **Today** | 1.7 | 20 | 38 | 97 | 10.3% | 0 |
+| A strict study waits for everyone in every round | 3.6 | 992 | 1,904 | 3,431 | 35.3% | 0 |
+| An absent site counts at its whole table | 33 | 965 | 1,550 | 2,015 | 56.6% | 0 |
+| - at a bound that is half as much again as the truth | 3.8 | 81 | 186 | 521 | 21.4% | 0 |
+| A waiting study keeps its place in admission | 4.6 | 444 | 810 | 1,934 | 31.4% | 0 |
+| Every online site is waited for | 3.6 | 64 | 120 | 863 | 21.6% | 0 |
+| A site with no such patients counts against the shares | 1.8 | 19 | 34 | 89 | 8.4% | 9.3% |
+| 0.2.0's four rules for stragglers | 1.9 | 21 | 43 | 99 | 10.2% | 0 |
+| Sites are not told which studies they hold up | 1.9 | 22 | 37 | 94 | 11.1% | 0 |
+| Rounds wait behind a returning site's backlog | 1.8 | 22 | 38 | 96 | 10.6% | 0 |
+| All of 0.2.0's rules together, at today's costs | 158 | 1,528 | 1,940 | 3,432 | 66.2% | 9.3% |
+
+The row on admission overstates that change: 0.2.0 did free the place of a study that waited, and only took it back when the site returned.
+
+| Other designs | p50 | p90 | p95 | p99 | Over 20 s |
+|---|--:|--:|--:|--:|--:|
+| Four barriers: no gradient round | 1.7 | 19 | 38 | 98 | 9.4% |
+| Two barriers: Profile and Score, as if the shared models cost nothing | 1.5 | 16 | 30 | 89 | 8.0% |
+| A grace of 2 s for every study | 1.7 | 20 | 37 | 96 | 10.1% |
+| Offline after 2 s, not 4 | 1.8 | 20 | 38 | 95 | 10.2% |
+| Tasks cost half | 0.9 | 9 | 18 | 48 | 3.8% |
+| Tasks cost twice | 6.0 | 56 | 96 | 1,956 | 25.1% |
+| Tasks cost four times, about as in 0.2.0 | 34 | 203 | 613 | 2,091 | 63.9% |
+
+Three rules carry the gain: only Score needs everyone, an absent site counts at a tight bound, and empty sites count neither way. After
+those, **the tail is the cost of Score at a large site**, times a slowdown or times the backlog of a long outage. No waiting rule that we tried
+moves it, and even giving up the shared models altogether takes off only a fifth. So five barriers stay, with the accuracy that they buy.
+What is left above 100 s is a site that fails in the seconds between a submission and its Score, which the measure counts against us.
+
+## Wrong guesses
+
+- **That any bound would do.** The first bound joined one-column counts by Fréchet's inequality. We listed each study over 20 s in the model with the site
+  that it had waited for, and most were waiting for a site that the rule did not need. A rule of 80% is often within a few points of being met, so a loose
+  bound turns 30 s into a whole outage. Fréchet was 3 to 10 times loose on the week's narrow conjunctions, and counts of pairs brought that to 1.01.
+- **That ordering a returning site's backlog would matter.** It moves the p90 by 2 s and the p95 not at all. Nearly all of a backlog is needed, so the last
+  study in it waits for all of it in any order. We kept it, since a new study no longer waits behind the backlog at all, which a test shows and a percentile hides.
+- **That an unanswered round could simply close.** With strict studies no longer waiting, the promise check found one whose Map and Fit closed with
+  no answer, since the unasked sites counted as heard. Such a round now waits as Score would.
+
+## One rule for stragglers
+
+0.2.0 timed a site from the coordinator's side, and so needed three more rules to excuse what was not the site's fault: a coordinator that held its call, a
+crowd of late sites, and a standstill. Sites now say in each heartbeat whether a task is queued, computing or being sent, and **only time between two heartbeats that
+both say "computing" counts**. A jam stops the heartbeats or shows as "sending", so it makes no evidence. Twelve constants became four, and the old rules are in
+`paths/stacked_patience.py`.
+
+| `python -m journal.paths.jam`: half of 1,000 sites behind an unseen queue | Three studies, s | Patients in version 1 |
+|---|---|---|
+| 0.2.0's rules | 204, 104, 104 | 96.2%, which is every healthy site |
+| Today's | 77, 98, 77 | 96.2% |
+
+The constants: 3 covers machines that differ twofold with two tasks side by side. Until half have answered, the peers are the fastest machines, so it is squared; a test with a third of
+the machines six times faster needs that. The grace of 2 s is two heartbeats. A strict study gets 8 s, since a false straggler changes its digest, and the table shows that this costs nothing.
+A stall of 30 s is longer than the 20 s that a slow coordinator held a call in the jam tests.
+
+## On real machines
+
