@@ -63,8 +63,8 @@ already has checked reads and the checks on coding. The changes were timed toget
 | Encoding | 1.31 | 0.15 | 0.90 | 0.29 |
 | Reading every row once | 1.02 | 0.48 | 0.09 | 0.06 |
 
-With the machine at half that load, the whole table took 0.02, 0.14 and 0.24, against floors of about 0.1 for the first two
-and 0.06 for the last. The look-ups are 0.1 of that. AVX-512 does those of single bytes by permutations, which took the
+The quietest run of the whole table took 0.02, 0.14 and 0.24, and the worst 0.04, 0.26 and 0.61. The floors are about 0.1
+for the first two together, and 0.06 for the last. The look-ups are 0.1 of that. AVX-512 does those of single bytes by permutations, which took the
 kernel from 0.19 to 0.11 in two unpaired runs. A 10% cohort is not in proportion: its rows are scattered, so every place is still read and
 checked, and then its codes are spilled, since the models read them many times.
 
