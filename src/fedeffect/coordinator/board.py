@@ -89,7 +89,8 @@ class Board:
                 self.settle(Entry(round, entry.site, None, entry.revision + 1))
 
     def since(self, position: int) -> list[Entry]:
-        return [entry for _, entry in self._log[bisect_right(self._log, position, key=lambda e: e[0]) :]]
+        later = self._log[bisect_right(self._log, position, key=lambda e: e[0]) :]
+        return [entry for _, entry in later if entry.round in self._rounds]
 
     def files(self) -> Iterator[str]:
         settled = (entry.answer for entries in self._rounds.values() for entry in entries.values())
@@ -103,7 +104,8 @@ class Board:
             for key in over:
                 del self._rounds[key]
                 self._notebook.drop(key)
-            self._log = [(at, entry) for at, entry in self._log if entry.round in self._rounds]
+            if len(self._log) > 2 * sum(map(len, self._rounds.values())):  # or each round would copy it all
+                self._log = [(at, entry) for at, entry in self._log if entry.round in self._rounds]
 
     def _keep(self, entry: Entry) -> bool:
         entries = self._rounds.setdefault(entry.round, {})
