@@ -61,7 +61,7 @@ found two sites that had sealed a damaged column into a new version. Five estima
 At 8M rows a build hashes 3.9 GB, in 2.5% of its time. Whole builds took 4 to 33% more CPU in four alternating pairs, on a machine at twice its
 cores' load, so that figure is rough. The test flips a byte in each write of a build in turn.
 
-Not covered: bad memory, and damage to the hospital's own table.
+Not covered: a flipped bit that leaves a manifest's date, notes or list of blanks well formed; bad memory; and damage to the hospital's own table.
 
 ## A disk that does not know that it is old
 
@@ -93,6 +93,8 @@ One stuck task is tried each second, and the first success frees the rest. Doubl
 
 A site whose log is on the full disk may send nothing, since nothing is sent before it is logged. The log is allowed to list a message that never
 left, so the poll that says `disk_full` is logged at start, and sent when needed.
+
+A share that hangs raises no error, so a look at the table that takes 5 s is reported as `table` too.
 
 A site could answer new studies from its last snapshot while the table is away. We chose to wait: a hospital that removes its table may mean it.
 

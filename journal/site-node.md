@@ -1,6 +1,7 @@
 # The site node: one way out, one version, one task at a time (then two)
 
-*Pins need no secret, and a fault is never a refusal: see [damaged, old and stuck sites](damaged-sites.md).*
+*Pins need no secret, and a fault is never a refusal: see [damaged, old and stuck sites](damaged-sites.md). The order of tasks and the
+helper's pipe are superseded by [what a site does next](site-scheduling.md).*
 
 ## One way out
 
