@@ -54,6 +54,11 @@ def test_a_site_too_small_to_describe_a_modifier_is_listed():
     assert left_out(estimate)["modifiers.age"] == ("site_02",)
 
 
+def test_small_sites_hide_their_range_but_ordinary_patients_still_get_an_effect():
+    finished = wards.run(wards.wards(*[150] * 8), modifiers=["lab"])
+    assert all(finished.predict(MemoryTable.of({"lab": wards.ward(500, 99)["lab"]})))
+
+
 @cache
 def adults():
     return wards.run(wards.wards(3000, 3000), modifiers=["age", "lab", "payer"], cohort="age >= 40")

@@ -135,7 +135,7 @@ def effects_or_causes(
     effects = [fine or coarse for fine, coarse in zip(finer, function.at(psi, place), strict=True)]
     if not UNSEEN_PROFILES.applies(network.request.method):
         return [*effects]
-    causes = unseen(network.request, profiles, psi, function.sums.gram)
+    causes = unseen(network, profiles, psi, function.sums.gram)
     return [cause or effect for cause, effect in zip(causes, effects, strict=True)]
 
 

@@ -4,28 +4,30 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from fedeffect.estimation.cohort.description import NORMAL_SCORES
 from fedeffect.estimation.cohort.encoding import Category, Number
+from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, CODE_UNIT
+from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.transfer.evidence import choose_scaling
-from fedeffect.exact.maths import Floats
+from fedeffect.estimation.transfer.evidence import choose_scaling, median
+from fedeffect.exact.maths import Floats, normal_quantile
 from fedeffect.study.conditions import All, Mask
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Labels, Table, Values, is_blank
 
-_MARGIN = CODE_UNIT // 2
-"""Sites hide their most extreme values, so patients reach a little beyond the range that is known."""
 _MOST_NAMED = 12
 
 Findings = Iterator[tuple[Mask, str]]
 
 
-def unseen(request: ScoreRequest, profiles: Table, psi: Floats, gram: Floats) -> list[str | None]:
+def unseen(network: Network, profiles: Table, psi: Floats, gram: Floats) -> list[str | None]:
     """For each profile, why it has no effect, or None. `gram` is the sum of psi psi' behind the effects."""
+    request, margin = network.request, _margin(network)
     causes: list[str | None] = [None] * profiles.rows
     for rows, cause in (
-        *_values(request, profiles),
+        *_values(request, profiles, margin),
         *_cohort(request, profiles),
         *_terms(request, psi, gram),
     ):
@@ -34,7 +36,15 @@ def unseen(request: ScoreRequest, profiles: Table, psi: Floats, gram: Floats) ->
     return causes
 
 
-def _values(request: ScoreRequest, profiles: Table) -> Findings:
+def _margin(network: Network) -> int:
+    """Sites hide their most extreme values, so patients reach beyond the known range: the more so, the
+    smaller the sites. It ends where a normal column's codes would."""
+    rows = median(np.array([site.rows for site in network.sums], float))
+    known = float(normal_quantile(1 - min(Limits().min_cell / rows, 0.5)))
+    return CODE_LIMIT - round(CODE_UNIT * min(known, NORMAL_SCORES[-1]))
+
+
+def _values(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
     question = request.question
     in_subgroups = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
     for index, column in enumerate(request.encoding.columns):
@@ -50,7 +60,7 @@ def _values(request: ScoreRequest, profiles: Table) -> Findings:
             levels = [at for at in range(len(column.levels)) if at in told_apart or not is_modifier]
             yield _other_levels(column, values, levels)
         elif not isinstance(values, Labels):
-            yield _out_of_range(column, values)
+            yield _out_of_range(column, values, margin)
 
 
 def _other_levels(column: Category, values: Values, levels: list[int]) -> tuple[Mask, str]:
@@ -61,10 +71,10 @@ def _other_levels(column: Category, values: Values, levels: list[int]) -> tuple[
     )
 
 
-def _out_of_range(column: Number, values: Floats) -> tuple[Mask, str]:
+def _out_of_range(column: Number, values: Floats, margin: int) -> tuple[Mask, str]:
     (low, high), codes = column.bounds, column.encode(values)
     first, last = column.encode(np.array(column.bounds)).tolist()
-    least, most = max(first - _MARGIN, -CODE_LIMIT), min(last + _MARGIN, CODE_LIMIT)
+    least, most = max(first - margin, -CODE_LIMIT), min(last + margin, CODE_LIMIT)
     below = (values < low) & ((codes <= least) | ((values < 0) & (low >= 0)))
     return (
         below | ((values > high) & (codes >= most)),
@@ -87,7 +97,12 @@ def _cohort(request: ScoreRequest, profiles: Table) -> Findings:
 
 
 def _terms(request: ScoreRequest, psi: Floats, gram: Floats) -> Findings:
-    """A term that every site withheld, or on which all patients agree, has one value and no slope."""
+    """A term that every site withheld, or on which all patients agree, has one value and no slope.
+
+    That is common in a tiny network, whose intervals are as wide as the effect's whole spread in any case.
+    """
+    if request.basis.by_arm:
+        return
     scaling, names = choose_scaling(gram, 1.0), request.basis.names
     for column in range(1, 1 + len(request.basis.terms)):
         if scaling.scale[column] == 0:
