@@ -46,19 +46,19 @@ def in_turn(*variants):
 FOR_ONE = {"outcome": "died AND n = 17"}
 COST = {"outcome": "cost", "outcome_type": "continuous"}
 CAMPAIGNS = {
-    "with and without": (in_turn({}, {"cohort": "n <> 17"}), 23),
-    "a continuous outcome": (in_turn(COST, COST | {"cohort": "n <> 17"}), 23),
-    "two subtractions": (in_turn({}, {"cohort": "n < 500"}, {"cohort": "n > 500"}), 52),
+    "with and without": (in_turn({}, {"cohort": "n <> 17"}), 20),
+    "a continuous outcome": (in_turn(COST, COST | {"cohort": "n <> 17"}), 20),
+    "two subtractions": (in_turn({}, {"cohort": "n < 500"}, {"cohort": "n > 500"}), 45),
     "new padding each time": (
         [{"cohort": f"n > {300 + k // 2} OR n = {17 if k % 2 else -1}"} for k in range(200)],
-        23,
+        20,
     ),
     "an outcome for one patient": (in_turn(FOR_ONE), 4),
     "in unlike cohorts": ([FOR_ONE | {"cohort": f"n < {100 + 30 * k}"} for k in range(30)], 4),
     "a control for one patient": (in_turn({"negative_controls": ("hiv AND n = 17",)}), 4),
     "a trait in the cohort": (in_turn({"cohort": "n > 500 OR (n = 17 AND hiv)"}), 8),
-    "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 23),
-    "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 46),
+    "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 20),
+    "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 40),
 }
 
 
@@ -69,7 +69,7 @@ def test_a_campaign_is_held_before_its_z_score_passes_two(name):
 
 
 def test_a_patient_with_many_rows_is_one_patient():
-    assert answered(in_turn({}, {"cohort": "n <> 17"}), hospital(5)) <= 23
+    assert answered(in_turn({}, {"cohort": "n <> 17"}), hospital(5)) <= 20
 
 
 def test_ordinary_studies_are_never_held():
@@ -87,7 +87,7 @@ def test_ordinary_studies_are_never_held():
 def test_exposure_is_the_squared_z_score_of_the_best_guess():
     """Ten studies with a patient and ten without: the difference of two means, each of ten draws."""
     studies = [(question(cohort=cohort), 10.0) for cohort in (None, "n <> 17")]
-    assert exposure("died", studies, hospital(), 11, lambda: None) == pytest.approx(0.7 * 5, rel=0.01)
+    assert exposure("died", studies, hospital(), 11, lambda: None) == pytest.approx(0.8 * 5, rel=0.01)
 
 
 def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(monkeypatch):

@@ -30,7 +30,7 @@ _SUBGROUP_SHARE = 0.25
 """Of what a study spends, the most that one subgroup's sums carry."""
 _MEMBER_SHARE = 0.5
 """The same for who is in a group, which moves its count, and its total only if the patient had the event."""
-_SUBTRACTED_SHARE = 0.7
+_SUBTRACTED_SHARE = 0.8
 """A sum over a whole group tells only by subtraction, which the counts' noise and the refitted models blur
 further. It is the most that a reader was measured to get; see journal/privacy-budget.md."""
 _BLOCK_ROWS = 16_384
