@@ -1,5 +1,7 @@
 # Stopping two studies from revealing the patients between them
 
+[Noise](noise.md) and [the privacy budget](privacy-budget.md) supersede all of this. Its scripts run at release 0.2.0.
+
 ## The problem
 
 A minimum cell size guards one release. Two releases over 5,000 and 4,999 patients pass it, and their difference

@@ -1,5 +1,7 @@
 # The effect for one patient
 
+In large studies, [Fourier features](fourier-effects.md) supersede this.
+
 ## Intervals when the truth is off the basis
 
 The prototype's profile intervals covered 46-56% when the true effect had steps or ripples that the basis lacked. At
