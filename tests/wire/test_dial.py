@@ -123,7 +123,8 @@ async def test_giving_up_names_each_coordinators_trouble(dial):
     dialler = await dial(None, no_majority, paused, patience_s=3)
     with pytest.raises(Unreachable) as failure:
         await dialler.fetch(api.SITES)
-    assert all(cause in str(failure.value) for cause in ("Cannot connect", "no majority here", "no answer"))
+    assert all(cause in str(failure.value) for cause in ("not running", "no majority here", "no answer"))
+    assert "ssl" not in str(failure.value) and "Connect call" not in str(failure.value)
 
 
 async def test_a_site_cannot_pose_as_a_coordinator(dial):

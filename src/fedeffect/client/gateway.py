@@ -26,6 +26,8 @@ async def gateway(home: Home, port: int = 0) -> AsyncIterator[str]:
     async def forward(request: web.Request) -> web.Response:
         if not secrets.compare_digest(request.match_info["secret"].encode(errors="replace"), secret.encode()):
             return _problem(403, "Open the address that `fedeffect console` printed.")
+        if not request.match_info["slash"]:  # the pages' links are relative
+            raise web.HTTPFound(request.rel_url.with_path(f"/{secret}/", keep_query=True))
         page = request.match_info["page"]
         if page not in pages.PAGES:
             return _problem(404, "There is no such page.")
@@ -36,7 +38,7 @@ async def gateway(home: Home, port: int = 0) -> AsyncIterator[str]:
         except Rejected as error:
             return _problem(error.status, str(error))
         except Unreachable as error:
-            return _problem(503, str(error))
+            return _problem(503, f"The network is out of reach: {error}.")
         return web.Response(body=content, headers=pages.HEADERS)
 
     app = web.Application()

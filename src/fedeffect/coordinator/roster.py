@@ -1,7 +1,7 @@
 """The network's members as the ledger has them: each site's latest registration, and revocations."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import cache, cached_property, partial
 
@@ -35,11 +35,16 @@ class Columns:
         self._sites = sorted(members)
         self._declared = declared
 
+    def declarations(self) -> Iterator[tuple[list[Column], list[str]]]:
+        """Each distinct list of columns, with the sites that declare it."""
+        for declaration, sites in self._declared.items():
+            yield msgspec.json.decode(declaration, type=list[Column]), sites
+
     @cached_property
     def _offers(self) -> dict[str, dict[Offer, list[str]]]:
         offers: dict[str, dict[Offer, list[str]]] = {}
-        for declaration, sites in self._declared.items():
-            for column in msgspec.json.decode(declaration, type=list[Column]):
+        for columns, sites in self.declarations():
+            for column in columns:
                 offer = Offer(column.kind, column.levels, column.complete)
                 offers.setdefault(fold(column.name), {}).setdefault(offer, []).extend(sites)
         return offers

@@ -177,11 +177,11 @@ def _shortfall(rule: Coverage, rows: Mapping[str, int], without: Collection[str]
     if required := [site for site in rule.required if site in without]:
         return f"it requires {some_of(required, MAX_NAMED)}"
     if sites / counted < rule.min_site_share:
-        return f"{sites} of {counted} sites can contribute, and min_site_share is {rule.min_site_share:g}"
+        return f"{sites} of {counted} sites can contribute, and it needs {100 * rule.min_site_share:.10g}%"
     if patients < rule.min_patient_share:
         return (
             f"the sites that can contribute hold {math.floor(patients * 1000) / 10:g}% of patients, "
-            f"and min_patient_share is {rule.min_patient_share:g}"
+            f"and it needs {100 * rule.min_patient_share:.10g}%"
         )
     return None
 

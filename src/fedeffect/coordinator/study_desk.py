@@ -1,5 +1,6 @@
 """What analysts can ask of a coordinator. Every answer comes from a view that a majority vouches for."""
 
+import asyncio
 import logging
 from dataclasses import dataclass
 from itertools import islice
@@ -8,9 +9,11 @@ import msgspec
 from cachetools import LRUCache
 
 from fedeffect.coordinator import records
+from fedeffect.coordinator.archive import Line
 from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.delays import delays
 from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.mirror import PAGE
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.records import Roll, Stage, Submitted
 from fedeffect.coordinator.waiting import now
@@ -72,7 +75,9 @@ class StudyDesk:
             if self._mirror.lines[study].number == found.number:
                 await self._mirror.changed.wait(until - now(), study)
 
-    async def list(self, limit: int, before: int | None, owner: str | None, state: str | None) -> api.Listing:
+    async def list(
+        self, limit: int, before: int | None, owner: str | None, state: str | None, search: str = ""
+    ) -> api.Listing:
         view = await self._mirror.sync()
         matching = (
             line
@@ -81,7 +86,10 @@ class StudyDesk:
             and owner in (None, line.owner)
             and state in (None, line.state)
         )
-        lines = [*islice(matching, limit + 1)]
+        if words := search.casefold().split():
+            lines = await _search(view, [*matching], words, limit + 1)
+        else:
+            lines = [*islice(matching, limit + 1)]
         studies = tuple(self.status(self._found(view, line.id, None)) for line in lines[:limit])
         return api.Listing(studies=studies, before=lines[limit - 1].place if len(lines) > limit else None)
 
@@ -214,6 +222,21 @@ class StudyDesk:
         if caller.role != "operator" and caller.name != found.submitted.owner:
             raise Denied(403, f"Study {study} belongs to {found.submitted.owner}.")
         return found
+
+
+async def _search(view: View, lines: list[Line], words: list[str], most: int) -> list[Line]:
+    """The first studies whose id, owner and title hold every word. Titles are on disk, so it takes turns."""
+    found: list[Line] = []
+    for count, line in enumerate(lines, 1):
+        if (value := view.get(records.STUDIES + line.id)) is not None:
+            text = f"{line.id} {line.owner} {records.decode_submitted(value).title}".casefold()
+            if all(word in text for word in words):
+                found.append(line)
+        if len(found) == most:
+            break
+        if count % PAGE == 0:
+            await asyncio.sleep(0)
+    return found
 
 
 def _find(view: View, study: str, version: int | None) -> Found:

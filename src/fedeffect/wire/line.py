@@ -8,7 +8,9 @@ therefore tell sites their `beat`: how long to wait before a ping, and for its a
 """
 
 import asyncio
+import errno
 import math
+import ssl
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -76,7 +78,7 @@ class Line:
         except (aiohttp.ClientError, TimeoutError) as error:
             if isinstance(error, aiohttp.ConnectionTimeoutError):
                 self._connect_s = min(2 * connect_s, CONNECT_S[1])
-            raise Failed(str(error) or type(error).__name__) from error
+            raise Failed(_cause(error)) from error
         finally:
             self._sending_bytes -= size
 
@@ -126,6 +128,23 @@ class Line:
             await asyncio.sleep(LAST_LOOK_S)
             heard_at = max(heard_at, self.answered_at)
         self._silent.set()
+
+
+def _cause(error: Exception) -> str:
+    """In a reader's words. Only a fault of certificates keeps the library's, which say what to mend."""
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        reason = getattr(error.certificate_error, "verify_message", None) or error.certificate_error
+        return f"certificate verify failed: {reason}"
+    if isinstance(error, aiohttp.ClientConnectorDNSError):
+        return "its host name is not known"
+    if isinstance(error, TimeoutError):
+        return "no answer in time"
+    if isinstance(error, aiohttp.ClientSSLError) or isinstance(error.__cause__, ssl.SSLError):
+        return f"no secure connection could be made: {error}"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        is_refused = error.errno == errno.ECONNREFUSED
+        return "not running, or its port is closed" if is_refused else "cannot be reached"
+    return "the connection was cut"
 
 
 async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
