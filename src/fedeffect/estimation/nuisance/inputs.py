@@ -93,11 +93,10 @@ class Cohort(Protocol):
 
 
 @dataclass(frozen=True)
-class Recoded:
-    """The same cohort, with each block's codes replaced by a function of the block."""
+class Derived:
+    """A cohort that differs from another only in what `read` gives."""
 
     cohort: Cohort
-    codes: Callable[[Rows], NDArray[np.int16]]
 
     @property
     def rows(self) -> int:
@@ -106,6 +105,13 @@ class Recoded:
     @property
     def workspace(self) -> Workspace:
         return self.cohort.workspace
+
+
+@dataclass(frozen=True)
+class Recoded(Derived):
+    """The same cohort, with each block's codes replaced by a function of the block."""
+
+    codes: Callable[[Rows], NDArray[np.int16]]
 
     def read(self, start: int, stop: int) -> Rows:
         rows = self.cohort.read(start, stop)

@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.disclosure.thinning import is_kept
-from fedeffect.estimation.nuisance.inputs import Cohort, Problem, Rows
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.nuisance.inputs import Derived, Problem, Rows
+from fedeffect.estimation.protocol import Limits
 
 _LARGEST_LABEL = 6.0
 """In standard deviations, so that no extreme cost draws the shared models towards its patient."""
@@ -16,21 +16,12 @@ _DECOYS = 40
 
 
 @dataclass(frozen=True)
-class Thinned:
+class Thinned(Derived):
     """The patients left out have no known label. They are the same in every round with this seed."""
 
-    cohort: Cohort
     share: float
     limits: Limits
     seed: int
-
-    @property
-    def rows(self) -> int:
-        return self.cohort.rows
-
-    @property
-    def workspace(self) -> Workspace:
-        return self.cohort.workspace
 
     def read(self, start: int, stop: int) -> Rows:
         rows = self.cohort.read(start, stop)

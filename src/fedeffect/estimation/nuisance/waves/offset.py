@@ -5,12 +5,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import Cohort, Rows
+from fedeffect.estimation.nuisance.inputs import Derived, Rows
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.sample import Sample, with_arm
 from fedeffect.estimation.nuisance.terms import Map
 from fedeffect.estimation.nuisance.waves.features import Waves
-from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, expit, total
 
@@ -19,10 +18,9 @@ _TRUST = 8.0  # the curvature, in log likelihood, of the belief that the shared 
 
 
 @dataclass(frozen=True)
-class Offset:
+class Offset(Derived):
     """A cohort whose labels have, on average, the values that they would have without the waves' change."""
 
-    cohort: Cohort
     design: Design
     whole: Map
     start: Floats  # (models, terms and waves): the shared terms, with the site's intercepts
@@ -48,14 +46,6 @@ class Offset:
         change[:, 0] = -pushed / np.maximum(weight, 1e-9)
         length = (gain + _TRUST) / (np.maximum(cost + change[:, 0] * pushed, 0.0) + _TRUST)
         return cls(sample.cohort, design, whole, start, change * length.clip(0, 1)[:, None])
-
-    @property
-    def rows(self) -> int:
-        return self.cohort.rows
-
-    @property
-    def workspace(self) -> Workspace:
-        return self.cohort.workspace
 
     def read(self, start: int, stop: int) -> Rows:
         """A yes-or-no label is scaled towards one end, so that it stays between 0 and 1."""
