@@ -12,7 +12,7 @@ probably by whether its core's other thread was busy. So only alternating runs a
 ## Result
 
 `benchmarks/site_rounds.py --asked`, with 0.2.0 and `f72efd6` taking turns three times. Core-seconds on one thread, as median (range). A study is
-Profile, the gradient and Score, so it includes the gains in [the pass over all rows](score-pass.md) and in encoding. It counts the gradient at every
+Profile, the gradient and Score, so it includes the gains in the pass over all rows and in encoding. It counts the gradient at every
 size, although the largest and smallest sites are not asked for it.
 
 | | 0.2.0 | After | Times fewer | Target |
@@ -111,7 +111,9 @@ core. Turning off their skipping of zeros gained 17% on the screen with AVX-512,
 candidates, which cost accuracy where we tried. On six single-site draws each of `pockets`, `waves` and `layers`, its models' errors were 0.2.0's or less,
 to within 3% (leaving out one draw in which 0.2.0 blew up).
 
-**Two threads** kept about 1.4 cores busy in Map, since half of it is Python. On this loaded machine they gave no gain in wall time, so the target of 1.8 is unmet.
+**Two threads** kept about 1.4 cores busy in Map, since half of it is Python. On this loaded machine they gave Map no gain in wall time.
+A whole 8M-row study took 3.9 s on two threads in each of three runs, with 1.6 cores busy, against 3.2, 5.6 and 6.0 s on one. That is 1.4 times at
+the median, for a target of 1.8.
 
 **Training** is two thirds Python, at 960 rows a step. Batches of 1,920 and 2,880 rows, with higher rates, gave no gain that we could measure, and 5 to 30%
 more bias in two draws of `layers`, so the code is unchanged. It is slower than in 0.2.0. We put that down to the thinning and decoys that each reading now
