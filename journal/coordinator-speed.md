@@ -75,6 +75,8 @@ Both leave out Python's imports, and are single runs. The first start after an u
   a record that has gone, or that an index hides. Such damage could already arise at any time *after* a start and stay unseen
   until the next, so it now also runs every six hours. What must never happen is that the loss spreads: the sums of the
   buckets are stored, and a donor checks each page of its index against them.
+- **The inspection first ran in a thread,** with rests. SQLite hands the interpreter over at every row, so for half a minute
+  after a start, studies cost three times their usual CPU. It is a process of its own.
 
 ## A thousand sites, and one link
 
@@ -87,3 +89,35 @@ TCP sent them again *together*, at doubling intervals. No congestion control hel
 A coordinator now keeps at most 1 MiB unacknowledged, by asking each socket. That needs no setting for the link's speed.
 A poll is a heartbeat, so it never queues: it carries the request only if there is room. Fetched apart, the request is
 compressed, and is 49 kB in place of 100. The study took 31 s, with one timeout and nobody silent.
+
+Of a warm study's 27 s, Map and curvature take 9 s at the largest few sites, the two rounds that ask everyone take 10 s
+with six sites to a core, and combining takes 3 s. The first study on each coordinator spent 4 s more on decoding the standing
+profiles. That is now begun as soon as registrations pause; we did not time it again.
+
+## Fifty studies at once
+
+With 5% of those sites failing, 50 studies submitted together first made no progress at all: three of 24 open Profile rounds
+had closed after two minutes. We made three changes together, so their separate gains are unknown.
+
+| Seen | Change |
+|---|---|
+| The driver looked at every silent site of every round five times a second: 53% of the time | A round rests 2 ms for each silent site |
+| Thousands of calls were ready in one pass of the event loop, and other coordinators' calls timed out | A turnstile lets eight sites' calls through in a pass |
+| Each move of each study was answered by a poll from every site | A site with tasks in hand hears news once a beat |
+
+All 50 then published in 689 s, against a target of 600. All passed their audits and held the truth, and one healthy site was
+absent from one version 1. The coordinators were the limit, each at one core and up to 2.2 GB. **What is left** is the interpreter:
+the main thread waits for it behind the file threads, which used 60% as much time as it did. While passes are long, new
+connections queue too, since the loop seems to accept one in each. The pack is the next step.
+
+## Memory
+
+`python -m benchmarks.coordinator.memory` ran 1,200 distinct real studies on three sites.
+
+| Studies | 1 | 160 | 320 | 640 | 960 | 1,200 |
+|---|---|---|---|---|---|---|
+| A coordinator, MiB | 87 | 176 | 221 | 266 | 289 | 306 |
+
+Growth falls from 0.55 to 0.07 MiB a study, but had not stopped. We then looked inside the process. A full collection freed nothing,
+and the three largest caches were at their limits, which come to 80 MiB. Five smaller ones were still filling, and 42 MiB was free
+in the allocator's hands. What grows for good is one line a study: with 50,000 studies and six sites a coordinator holds 105 MiB.

@@ -1,5 +1,7 @@
 # A ledger that survives an old disk
 
+[restores-and-sickness](restores-and-sickness.md) extends this to disks from another history.
+
 ## The problem
 
 A coordinator may come back with an old or empty disk: a restored snapshot, a replaced machine. Raft assumes that
