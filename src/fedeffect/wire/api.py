@@ -32,10 +32,10 @@ MAX_TASKS = 256
 MAX_HELD_TASKS = 1000
 PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
-MAX_HOLD_S = 3.0
+MAX_HOLD_S = 10.0
 
 BEAT_HEADER = "Fedeffect-Beat"
-BEAT_S = (0.15, 3.5)
+BEAT_S = (0.15, 11.0)
 """The bounds of that header: how many seconds a site should let a call take before it checks with a ping."""
 SLOW_HEADER = "Fedeffect-Slow"
 """Present if this coordinator is much slower than another. A caller should try the next one first."""

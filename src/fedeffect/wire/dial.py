@@ -30,6 +30,8 @@ RETRY_AFTER_S = 0.1
 SECOND_OPINION_S = 1.0
 """A coordinator with a slow disk still answers pings, so a person's overdue call also goes to one other.
 Sites' calls do not: a thousand of them, doubled, would turn a busy spell into an overload."""
+SITE_FIRST_BEAT_S = 3.5
+"""Until a coordinator says otherwise: a thousand sites may be starting together."""
 WAITING_BEAT_S = 0.55
 """Hundreds of people may be waiting for their studies, so those calls ping more rarely."""
 LARGE_BODY_BYTES = 64 << 10
@@ -58,7 +60,7 @@ class Dialler:
         self._preferred, self._left_at = 0, -math.inf
         self._homing: asyncio.Task[None] | None = None
         self._is_site = home.credential().identity.role == "site"
-        self._first_beat_s = BEAT_S[1] if self._is_site else BEAT_S[0]
+        self._first_beat_s = SITE_FIRST_BEAT_S if self._is_site else BEAT_S[0]
 
     async def __aenter__(self) -> Self:
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=IDLE_S)
