@@ -8,7 +8,8 @@ from fedeffect.synth import SCENARIOS, make_world
 
 ONE_CAUSE = ("bedside", "steps", "waves", "products", "layers", "pockets", "warning-score")
 TWO_CAUSES = ("mixed-terms", "friedman", "organs", "protocols")
-BLIND = tuple(name for name, recipe in SCENARIOS.items() if recipe.held_out)
+BLIND = tuple(name for name in SCENARIOS if name.startswith("blind-"))
+UNSEEN = tuple(name for name in SCENARIOS if name.startswith("unseen-"))
 HARSH = ONE_CAUSE + TWO_CAUSES + BLIND
 AWKWARD = ("jagged", "heavy-tails", "poor-overlap", "missing", "varied", "family", "tangle")
 LATENT = ("latent", "latent-curved", "latent-curved-treatment", "latent-curved-outcome")
@@ -184,4 +185,8 @@ CASES: dict[str, list[Check]] = {
         ("censored", "landmark"), replace(_NETWORK, at_most=0.98), _width("network", m.headline), _BIAS
     ),
     "records": _each(("repeated", "wide"), _NETWORK, _width("network", m.headline), _BIAS),
+    "unseen": [
+        *(Check((name,), (*_INTERVALS, *_profiles(name), *_widths(None))) for name in UNSEEN),
+        Check(UNSEEN, _SHARPNESS),
+    ],
 }

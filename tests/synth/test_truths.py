@@ -10,6 +10,7 @@ from fedeffect.synth.care import TREATMENT
 from fedeffect.synth.follow_up import HORIZON, LANDMARK
 from fedeffect.synth.model import Rows
 from fedeffect.synth.patients import FACTORS
+from fedeffect.synth.truth import row_truth
 
 PAIRED = [name for name in SCENARIOS if "causes" in make_world(name).variables]
 
@@ -46,6 +47,29 @@ def test_weighting_the_table_by_true_propensities_removes_real_confounding(name)
     centred, gain = outcome - outcome.mean(), (site.rows.treated - site.rows.control).mean()
     assert errors_from(centred / (site.rows.propensity - 1 + arm), gain) < 4
     assert errors_from(centred / (arm.mean() - 1 + arm), gain) > 8
+
+
+@pytest.mark.parametrize("name", [name for name in SCENARIOS if name.startswith("unseen-")])
+def test_true_propensities_find_the_truth_where_linear_adjustment_does_not(name):
+    world = make_world(name, scale=4)
+    parts = []
+    for site in world.sites:
+        rows = Rows(world, site, 0, site.rows)
+        columns = [rows.constant(other == site) for other in world.sites]
+        for column in world.study.covariates:
+            values = rows[column]
+            if column in world.levels:
+                columns += [values == code for code in range(len(world.levels[column]))]
+            else:
+                columns += [np.nan_to_num(values), np.isnan(values)]
+        truth = row_truth(rows, world.study)
+        known = [truth.treated - truth.control, truth.propensity, rows[world.study.outcome], rows[TREATMENT]]
+        parts.append(np.array([*known, *columns], np.float64))
+    table = np.hstack(parts)
+    (gain, propensity, outcome, arm), design = table[:4], table[3:]
+    assert errors_from((outcome - outcome.mean()) / (propensity - 1 + arm), gain.mean()) < 4
+    fitted = np.linalg.lstsq(design @ design.T, design @ outcome)[0][0]
+    assert abs(fitted - gain.mean()) > 3 * truths(world, [world.study], workers=1)[0].network.oracle_error
 
 
 @pytest.mark.parametrize("name", [name for name in SCENARIOS if not name.startswith("latent")])

@@ -8,7 +8,7 @@ from functools import partial
 
 import numpy as np
 
-from fedeffect.synth import blind, severity, shapes, twists
+from fedeffect.synth import blind, severity, shapes, twists, unseen
 from fedeffect.synth.care import network
 from fedeffect.synth.causes import Pair, assays, confounded_by, odds_ratio, whole_chart
 from fedeffect.synth.follow_up import censoring, delayed_treatment
@@ -122,6 +122,12 @@ SCENARIOS = {
             "Held out, to judge an estimator", ORDINARY, severity.linear, changes, held_out=True
         )
         for number, changes in enumerate(blind.TWISTS, 1)
+    },
+    **{
+        f"unseen-{number}": Scenario(
+            "Held out, and kept out of all tuning", ORDINARY, severity.linear, (story,), held_out=True
+        )
+        for number, story in enumerate(unseen.STORIES, 1)
     },
     "shared": _twisted(_REGIONAL, "One effect function at every hospital", twists.continuous),
     "shared-thousand": _twisted(
