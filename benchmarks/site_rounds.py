@@ -26,6 +26,7 @@ from fedeffect import estimation, synth
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local.inprocess import run_study
+from fedeffect.site import memory
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.source import Source
 from fedeffect.study.parse import parse_study
@@ -154,6 +155,7 @@ def main(
     threads: int,
 ) -> None:
     threadpoolctl.threadpool_limits(1)
+    memory.keep_between_blocks()  # as a site does
     bench = Bench(tables, kept)
     for name in cases * fresh:
         shutil.rmtree(kept / f"requests-{name}", ignore_errors=True)
