@@ -44,7 +44,9 @@ With 300 readers, and twelve studies whose 40 sites answer within 2 s, on five c
 | Before | 132, 86 | 1,064, 290 | 13-19 |
 | After | 15, 18 | 105, 218 | 9.6-9.9 |
 
-That misses 20 ms. The coordinators were still 85% busy, and also waited for a core. What is left is TLS handshakes, and
+With three studies and 50,000 past ones, at a load average of 14, p50 was 7 ms and p99 33 and 32 ms.
+
+Both miss 20 ms. Under twelve studies the coordinators were still 85% busy, and also waited for a core. What is left is TLS handshakes, and
 messages that go unbatched in a small network. A process for readers alone is the next step.
 
 ## A pause
@@ -109,6 +111,13 @@ All 50 then published in 689 s, against a target of 600. All passed their audits
 absent from one version 1. The coordinators were the limit, each at one core and up to 2.2 GB. **What is left** is the interpreter:
 the main thread waits for it behind the file threads, which used 60% as much time as it did. While passes are long, new
 connections queue too, since the loop seems to accept one in each. The pack is the next step.
+
+## Five thousand sites
+
+The same machines ran 5,000 toy sites, of which 250 died. They joined in 137 s, and the first study jammed: polls every 3 s were
+already most of what a coordinator could answer, the queue of new connections was full, and Profile closed without half of the
+sites. The wait of a poll now goes on rising with the network, to 10 s. Studies then took 66 and 57 s, and a coordinator up to 1.9 GB.
+Version 1 lacked 248 and 209 healthy sites, which version 2 added within 8 s. We did not find out why they were late.
 
 ## Memory
 
