@@ -27,3 +27,8 @@ def browser(width=1240):
         page.on("console", lambda message: message.type == "error" and errors.append(message.text))
         yield page
         assert not errors
+
+
+def opened(page, html, tmp_path):
+    (tmp_path / "page.html").write_text(html, encoding="utf-8")
+    page.goto((tmp_path / "page.html").as_uri())

@@ -104,7 +104,8 @@ def estimate(names=("st_marys", "county", "north", "east", "west"), **changes):
 def shown(of, **status):
     """The answer to SHOW for this estimate."""
     state = Status(
-        **{"study": "0123abcd", "state": "published", "title": STUDY.title, "versions": 1} | status
+        **{"study": "0123abcd", "state": "published", "title": STUDY.title, "versions": 1, "closed": True}
+        | status
     )
     dates = {site.site: f"2026-0{1 + rank % 2}-01" for rank, site in enumerate(of.sites)}
     publication = Publication(version=1, digest=of.digest(), replicas=3, extract_dates=dates)

@@ -9,17 +9,13 @@ from msgspec.structs import replace
 
 from fedeffect.console import charts, pages, wording
 from fedeffect.estimation.estimate import types as t
+from fedeffect.study.model import Coverage
 from fedeffect.wire import api
 from fedeffect.wire.shown import NotPublished, Shown
-from tests.console.browser import browser
+from tests.console.browser import browser, opened
 from tests.console.results import STUDY, around, estimate, shown
 
 MARKUP = '"><img src=x onerror=alert(1)>{{ 7 * 7 }}'
-
-
-def opened(page, html, tmp_path):
-    (tmp_path / "page.html").write_text(html, encoding="utf-8")
-    page.goto((tmp_path / "page.html").as_uri())
 
 
 def test_warnings_and_flagged_sites_come_first_in_a_thousand_site_report(tmp_path):
@@ -49,21 +45,27 @@ def test_a_phone_need_not_scroll_the_page_sideways(tmp_path):
 
 def test_other_peoples_text_stays_text_on_every_page():
     result = estimate([MARKUP + letter for letter in "abcd"], subgroups={MARKUP: t.Subgroup(1, 0, 2, 9, ())})
-    study = msgspec.to_builtins(replace(STUDY, cohort=MARKUP, covariates=(MARKUP,)))
+    study = msgspec.to_builtins(
+        replace(STUDY, cohort=MARKUP, covariates=(MARKUP,), subgroups={MARKUP: MARKUP})
+    )
     status = api.Status(study=MARKUP, state="pending", title=MARKUP, owner=MARKUP, waiting_for=(MARKUP,))
     failed = replace(status, state="failed", reason=MARKUP)
     site = api.SiteHealth(site=MARKUP, state="offline", rows=1, extract_date=MARKUP, silent_s=None)
     health = api.Health(
         coordinator="a", release="1", replicas=3, reachable=(), sites_online=0, pending_studies=0
     )
-    column = api.OfferedColumn(name=MARKUP, kinds=(MARKUP,), sites=1, missing_at=(MARKUP,))
+    column = api.Column(name=MARKUP, kind="text", levels=(MARKUP,), roles=(MARKUP,))
     for html in (
         pages.study_page(shown(result, title=MARKUP, versions=2, study=MARKUP), study),
         pages.study_page(msgspec.json.encode(status), study),
         pages.study_page(msgspec.json.encode(failed), study),
-        pages.queue_page(api.Listing(studies=(status, failed), before=3), MARKUP),
+        pages.queue_page(
+            api.Listing(studies=(status, failed), before=3),
+            dict.fromkeys(("q", "owner", "state"), MARKUP),
+            {MARKUP: [MARKUP]},
+        ),
         pages.sites_page(api.Sites(sites=(site,)), health),
-        pages.columns_page(api.Catalogue(columns=(column,))),
+        pages.columns_page([([column], [MARKUP]), ([], [MARKUP * 2])]),
         pages.problem_page(404, MARKUP),
     ):
         assert "<img" not in html
@@ -145,3 +147,60 @@ def test_ticks_are_few_distinct_and_on_the_axis(low, width):
 )
 def test_an_interval_shows_as_many_digits_as_its_width_supports(value, text):
     assert wording.interval(value) == text
+
+
+@pytest.mark.parametrize(
+    ("rule", "text"),
+    [
+        (Coverage(min_patient_share=0.995, wait_s=90), "After 1 minute 30 s: at least 99.5% of patients"),
+        (
+            Coverage(min_site_share=0.07, min_patient_share=0.99999, required=("north",), wait_s=0.5),
+            "After 0.5 s: at least 7% of sites and 99.999% of patients, including north",
+        ),
+        (Coverage(min_patient_share=0, wait_s=0), "After 0 s: at least one site"),
+        (Coverage(wait_s=129_600), "After 1 day 12 hours: at least 80% of patients"),
+    ],
+)
+def test_a_coverage_rule_is_never_rounded(rule, text):
+    study = msgspec.to_builtins(replace(STUDY, coverage=rule))
+    assert f"<dd>{text}</dd>" in pages.study_page(b'{"study": "a", "state": "pending"}', study)
+
+
+def test_parts_that_leave_out_sites_are_called_as_on_the_page():
+    paths = ("survival.restricted_mean", "negative_controls.a.b", "balance")
+    result = estimate(omissions=tuple(t.Omission(path, ("north",)) for path in paths))
+    named = re.findall(r'"caption"><b>(.*)</b> leaves out north\.', pages.notebook_page(Shown(shown(result))))
+    assert named == ["Time free of any event", "Negative control a.b", "Balance"]
+
+
+def test_each_sites_largest_lenders_are_named_and_a_negative_weight_is_no_loan():
+    weights = ((1.0, 0.0, 0.0), (0.3, 0.2, 0.5), (-0.1, 0.4, 0.7))
+    result = estimate(["a", "b", "c", "d"], transfer=t.Transfer(("a", "b", "c"), weights))
+    assert re.findall(r"<li>(.* takes .*)</li>", pages.report_page(Shown(shown(result)), STUDY)) == [
+        "b takes 20.0% from its own patients, and borrows most from c (50.0%) and a (30.0%).",
+        "c takes 70.0% from its own patients, and borrows most from b (40.0%).",
+        "a takes 100.0% from its own patients.",
+    ]
+
+
+def test_columns_show_roles_blanks_clashes_values_and_every_site_that_lacks_one(tmp_path):
+    many = [f"site_{number:02}" for number in range(30)]
+    usual = [
+        api.Column(name="Admitted", kind="date"),
+        api.Column(name="sex", kind="text", levels=("F", "M"), complete=True),
+    ]
+    odd = [
+        api.Column(name="admitted", kind="number"),
+        api.Column(name="bmi", kind="blank"),
+        api.Column(name="sex", kind="text", levels=("F", "male"), roles=("negative_control", "cohort")),
+    ]
+    with browser(width=390) as page:
+        opened(page, pages.columns_page([(usual, many), (odd, ["north"])]), tmp_path)
+        assert page.evaluate("document.documentElement.scrollWidth") == 390
+        for summary in page.locator("summary").all():
+            summary.click()
+        admitted, bmi, sex = page.locator("tbody tr").all_inner_texts()
+    assert all(text in admitted for text in ("Types clash", "Number at north", "Date at site_00"))
+    assert "Empty at north" in bmi and "clash" not in bmi + sex and all(site in bmi for site in many)
+    assert "“F”, “M” at 30 sites, “male” at 1 site" in sex
+    assert "Anything at site_00" in sex and "Cohort, negative control at north" in sex

@@ -13,6 +13,7 @@ from fedeffect.estimation.estimate.types import Balance, Estimate, Interval, Mod
 
 MOST_BANDS = 40
 BALANCE_LIMIT = 0.1
+LEAST_WEIGHT = 0.0005  # anything less would read as 0.0%
 
 
 @dataclass(frozen=True)
@@ -114,6 +115,23 @@ def heat_map(estimate: Estimate) -> HeatMap:
     merged = (member_of / member_of.sum(axis=0)).T @ lent
     labels = [names[first] + (f" +{len(rest)}" if rest else "") for first, *rest in bands]
     return HeatMap(labels, merged.tolist(), family_starts[1:], size > 1)
+
+
+class Borrowing(NamedTuple):
+    site: str
+    own: float
+    lenders: list[tuple[str, float]]
+
+
+def borrowings(estimate: Estimate) -> list[Borrowing]:
+    """Each site's weight on itself, and its two largest on others. The site that borrows most is first."""
+    names, found = estimate.transfer.sites, list[Borrowing]()
+    for row in (row for block in estimate.transfer.blocks() for row in block):
+        own = len(found)
+        largest = (other for other in np.argsort(-row, kind="stable")[:3] if other != own)
+        lenders = [(names[other], float(row[other])) for other in largest if row[other] >= LEAST_WEIGHT]
+        found.append(Borrowing(names[own], float(row[own]), lenders[:2]))
+    return sorted(found, key=lambda each: each.own)
 
 
 def shade(weight: float) -> float:

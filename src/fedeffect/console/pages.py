@@ -5,7 +5,7 @@ They sit side by side under `ROOT` and link to each other relatively, so they wo
 
 import base64
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from importlib.resources import files
 from typing import Any, get_args
@@ -15,6 +15,7 @@ import msgspec
 from markupsafe import Markup
 
 from fedeffect.console import charts, wording
+from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.methods import methods
 from fedeffect.console.pseudonyms import Pseudonyms
 from fedeffect.estimation.estimate.types import Estimate
@@ -23,18 +24,18 @@ from fedeffect.wire import api
 from fedeffect.wire.shown import Publication, Shown
 
 ROOT = "/console/"
-PAGES = ("", "study", "sites", "columns")
+PAGES = ("", "study", "version", "sites", "columns")
 
 _STYLE = files(__package__).joinpath("templates/style.css").read_text(encoding="utf-8")
 _STYLE_HASH = base64.b64encode(hashlib.sha256(_STYLE.encode()).digest()).decode()
 _POLICY = (
     f"default-src 'none'; style-src 'sha256-{_STYLE_HASH}'; img-src data:; "
-    "base-uri 'none'; form-action 'none'"
+    "base-uri 'none'; form-action 'self'; frame-src 'self'"
 )
 
 HEADERS = {
     "Content-Type": "text/html; charset=utf-8",
-    "Content-Security-Policy": f"{_POLICY}; frame-ancestors 'none'",
+    "Content-Security-Policy": f"{_POLICY}; frame-ancestors 'self'",
     "Cache-Control": "no-store",
     "Referrer-Policy": "no-referrer",
     "X-Content-Type-Options": "nosniff",
@@ -52,8 +53,9 @@ _templates = jinja2.Environment(
 _templates.globals.update(w=wording, charts=charts, style=Markup(_STYLE), policy=_POLICY)
 
 
-def queue_page(listing: api.Listing, state: str | None = None) -> str:
-    return _render("queue", listing=listing, state=state, states=get_args(api.State))
+def queue_page(listing: api.Listing, filters: Mapping[str, str], lacking: Mapping[str, Sequence[str]]) -> str:
+    """`filters` may hold `state`, `owner` and a search, `q`. `lacking` has each result's missing sites."""
+    return _render("queue", listing=listing, filters=filters, lacking=lacking, states=get_args(api.State))
 
 
 def sites_page(sites: api.Sites, health: api.Health) -> str:
@@ -61,8 +63,13 @@ def sites_page(sites: api.Sites, health: api.Health) -> str:
     return _render("sites", sites=ordered, health=health)
 
 
-def columns_page(catalogue: api.Catalogue) -> str:
-    return _render("columns", columns=catalogue.columns)
+def columns_page(declarations: Declarations) -> str:
+    return _render("columns", columns=offered(declarations))
+
+
+def version_page(status: api.Status, version: int) -> str:
+    """Whether there is a newer version than the one that a reader has open."""
+    return _render("version", status=status, version=version)
 
 
 def study_page(shown: bytes, definition: Mapping[str, Any]) -> str:

@@ -10,6 +10,7 @@ from fedeffect.wire.api import PROTOCOL
 
 if TYPE_CHECKING:
     from fedeffect.estimation.estimate.types import Estimate
+    from fedeffect.study.model import Coverage
     from fedeffect.wire.api import SiteHealth, Status
 
 NOTHING = "\N{EN DASH}"
@@ -23,6 +24,20 @@ _STEPS = {
     "fit": "Fitting the models",
     "bridge": "Relating the proxies",
     "score": "Scoring every patient",
+}
+_UNITS = (("day", 86_400), ("hour", 3600), ("minute", 60))
+_SECTIONS = {
+    "subgroups": "Subgroup",
+    "modifiers": "The effect along",
+    "negative_controls": "Negative control",
+}
+_PARTS = {
+    "estimands.treated": "Effect on the treated",
+    "estimands.overlap": "Effect where either arm is likely",
+    "sensitivity": "Sensitivity to an unmeasured confounder",
+    "survival.curve": "Adjusted risk over time",
+    "survival.restricted_mean": "Time free of any event",
+    "survival.time_lost": "Time lost to the outcome",
 }
 
 
@@ -120,10 +135,39 @@ def moment(unix_s: float) -> str:
 def duration(seconds: float | None) -> str:
     if seconds is None:
         return NOTHING
-    for unit, length in (("day", 86_400), ("hour", 3600), ("minute", 60)):
+    for unit, length in _UNITS:
         if seconds >= length:
             return plural(int(seconds // length), unit)
     return f"{seconds:.0f} s"
+
+
+def exact_duration(seconds: float) -> str:
+    """A time that someone chose, which must not be rounded."""
+    parts = []
+    for unit, length in _UNITS:
+        amount, seconds = divmod(seconds, length)
+        if amount:
+            parts.append(plural(int(amount), unit))
+    return " ".join([*parts, f"{seconds:g} s"] if seconds or not parts else parts)
+
+
+def coverage_rule(rule: "Coverage | None") -> str:
+    if rule is None:
+        return "Wait for every site, and cover 80% of patients"
+    shares = {"sites": rule.min_site_share, "patients": rule.min_patient_share}
+    needs = " and ".join(f"{100 * share:.10g}% of {whole}" for whole, share in shares.items() if share)
+    including = f", including {', '.join(rule.required)}" if rule.required else ""
+    return f"After {exact_duration(rule.wait_s)}: at least {needs or 'one site'}{including}"
+
+
+def roles(allowed: tuple[str, ...] | None) -> str:
+    return "Anything" if allowed is None else label(", ".join(allowed).replace("follow_up", "follow-up"))
+
+
+def part(path: str) -> str:
+    """A part of an estimate, which names it by its path, as the result page calls it."""
+    section, _, name = path.partition(".")
+    return f"{_SECTIONS[section]} {name}" if section in _SECTIONS else _PARTS.get(path, label(path))
 
 
 def plain(text: str) -> str:

@@ -1,50 +1,93 @@
 """The console's pages, behind the same certificates as the API."""
 
+import asyncio
+from typing import Any
+
 import msgspec
 from aiohttp import web
 
 from fedeffect.console import pages
+from fedeffect.coordinator import rounds
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.results import Results
+from fedeffect.coordinator.study_desk import Found
 from fedeffect.coordinator.web.call import Call, Handler, content
 from fedeffect.wire import api
 
 PAGE_CACHE_BYTES = 16 << 20
+CACHED_NAMES = 50_000
 
 
 class Pages:
     def __init__(self, coordinator: Coordinator, results: Results, pool: Pool) -> None:
         self._studies, self._network = coordinator.studies, coordinator.network
         self._results, self._pool = results, pool
+        self._mirror = coordinator.parts.mirror
         self._drawn: Recent[bytes] = Recent(PAGE_CACHE_BYTES, len)
+        self._drawn_columns: Recent[str] = Recent(1, lambda _: 1)
+        self._left_out: Recent[list[str]] = Recent(CACHED_NAMES, lambda sites: 1 + len(sites))
 
     def handlers(self) -> dict[api.Route, Handler]:
-        served = {"": self._queue, "sites": self._sites, "columns": self._columns, "study": self._study}
+        served = {
+            pages.ROOT.rstrip("/"): _add_slash,
+            pages.ROOT: self._queue,
+            pages.ROOT + "sites": self._sites,
+            pages.ROOT + "columns": self._columns,
+            pages.ROOT + "study": self._study,
+            pages.ROOT + "version": self._version,
+        }
         return {
-            api.Route("console", "GET", pages.ROOT + name, api.SHOW.roles, "A page."): handler
-            for name, handler in served.items()
+            api.Route("console", "GET", path, api.SHOW.roles, "A page."): handler
+            for path, handler in served.items()
         }
 
     async def _queue(self, call: Call) -> web.Response:
-        state = call.query("state")
-        listing = await self._studies.list(api.PAGE, call.query("before"), call.query("owner"), state)
-        return _page(pages.queue_page(listing, state).encode())
+        query = call.request.query
+        owner, state, search = query.get("owner", "").strip() or None, _query(call, "state"), query.get("q")
+        listing = await self._studies.list(api.PAGE, _query(call, "before"), owner, state, search or "")
+        results = [each.study for each in listing.studies if each.versions and not each.dry_run]
+        lacking = dict(zip(results, await asyncio.gather(*map(self._lacking, results)), strict=True))
+        given = {"q": search, "owner": owner, "state": state}
+        filters = {name: value for name, value in given.items() if value is not None}
+        return _page(pages.queue_page(listing, filters, lacking).encode())
+
+    async def _lacking(self, study: str) -> list[str]:
+        """The sites that the study's latest version goes without, largest first."""
+        roll = (await self._studies.find(study)).shown.roll
+
+        async def read() -> list[str]:
+            seats = await self._mirror.seats(roll)
+            return sorted(seats.keys() - rounds.summaries(seats), key=lambda site: (-seats[site].rows, site))
+
+        return await self._left_out.get(roll, read)
 
     async def _sites(self, _: Call) -> web.Response:
         sites, health = await self._network.sites(), await self._network.coordinators()
         return _page(pages.sites_page(sites, health).encode())
 
     async def _columns(self, _: Call) -> web.Response:
-        return _page(pages.columns_page(await self._network.columns()).encode())
+        await self._mirror.sync()
+        columns = self._mirror.roster.columns
+        drawn = await self._drawn_columns.get(
+            columns, lambda: asyncio.to_thread(pages.columns_page, columns.declarations())
+        )
+        return _page(drawn.encode())
+
+    async def _version(self, call: Call) -> web.Response:
+        found = await self._find(call)
+        return _page(pages.version_page(self._studies.status(found), found.shown.version).encode())
+
+    async def _find(self, call: Call) -> Found:
+        if "id" not in call.request.query:
+            raise Denied(400, "This address names no study. Choose one from the list of studies.")
+        return await self._studies.find(call.request.query["id"], _query(call, "version"))
 
     async def _study(self, call: Call) -> web.Response:
         """A result's page is slow to draw, so a worker draws it, once."""
-        if "id" not in call.request.query:
-            raise Denied(400, "Say which study, with `id`.")
-        found = await self._studies.find(call.request.query["id"], call.query("version"))
+        found = await self._find(call)
         pieces, definition = await self._results.shown(found), msgspec.json.decode(found.submitted.study)
         if not found.shown.version:
             return _page(pages.study_page(b"".join(pieces), definition).encode())
@@ -53,6 +96,22 @@ class Pages:
             return (await self._pool.run(pages.study_page, b"".join(pieces), definition)).encode()
 
         return _page(await self._drawn.get((found.id, found.number, found.shown.version), draw))
+
+
+async def _add_slash(call: Call) -> web.Response:
+    """The pages' links are relative, so they need it."""
+    address = call.request.rel_url.with_path(pages.ROOT, keep_query=True)
+    return web.Response(status=302, headers={"Location": f".{address}"})
+
+
+def _query(call: Call, name: str) -> Any:
+    try:
+        return call.query(name)
+    except Denied as error:
+        fault = f"{name}={call.request.query[name][:80]}"
+        raise Denied(
+            400, f"The part “{fault}” of this address is not valid. Start again from Studies."
+        ) from error
 
 
 def _page(html: bytes) -> web.Response:
