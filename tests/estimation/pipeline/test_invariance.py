@@ -109,9 +109,9 @@ def test_sums_are_exact_whatever_the_sizes(pairs):
 
 
 def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
-    """Once it has as many as the models are fitted on."""
+    """Once it has well over as many as the models are fitted on."""
     request, peaks = run(wards(3000), **RICH | {"features": 4}).request, []
-    for rows in (800_000, 2_400_000):
+    for rows in (1_600_000, 4_800_000):
         columns = ward(rows, 0)
         table = MemoryTable.of(
             {name: columns[name] for name in ("age", "lab", "diabetes", "treated", "days")}

@@ -33,13 +33,13 @@ def test_a_lone_extreme_outcome_leaves_no_trace(cost):
 
 def test_two_extreme_outcomes_stay_in_the_mean_under_noise_of_their_own_size():
     ratios = []
-    for cost in 1e7 * np.arange(1, 25):
+    for cost in 1e7 * np.arange(1, 121):
         sites = with_one_cost(cost)
         sites["site_0"]["days"][3] = cost
         effect = run(sites, covariates=[]).estimate.effect
         ratios.append(effect.estimate * 200 / cost)
-    assert np.mean(ratios) == pytest.approx(2, abs=1)
-    assert 1 < np.std(ratios) < 2.5
+    assert np.mean(ratios) == pytest.approx(2, abs=0.5)
+    assert 1 < np.std(ratios) < 1.8
 
 
 @pytest.mark.parametrize("rows", [40, 400, 40_000])
