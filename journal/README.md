@@ -17,22 +17,31 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [exact-arithmetic](exact-arithmetic.md) | How does an estimate come out the same, bit for bit, on any machine? |
 | [native-kernels](native-kernels.md) | Which loops are worth compiling, and how do they keep the same bits? |
 | [speed](speed.md) | Where did the time go, and what moved it? |
+| [fast-fits](fast-fits.md) | What makes the fits quicker, and why did the search stay slow? |
+| [cold-path](cold-path.md) | Where does the time go between a file and its first study? |
 
 ## The statistics
 
 | Entry | Question |
 |---|---|
 | [encoding](encoding.md) | How do sites code a value alike with no pooled sample? |
+| [coding](coding.md) | How are a site's units and codes judged, and thousands of levels adjusted for? |
+| [standing-encoding](standing-encoding.md) | Can a request survive a missing site? |
+| [lacking-columns](lacking-columns.md) | What is done with a site that lacks a confounder? |
+| [no-overlap](no-overlap.md) | Why did a sign reverse, and what can be said where one arm is empty? |
 | [nuisance-map](nuisance-map.md) | Which features leave little enough bias at 60M rows? |
 | [term-search](term-search.md) | Why did the search miss large steps, and what finds them in half the time? |
 | [shared-network](shared-network.md) | What follows a shape that no product of terms can? |
 | [nuisance-fit](nuisance-fit.md) | How are the models fitted in few rounds, when a site may be corrupt? |
 | [bias-allowance](bias-allowance.md) | Can the bias that is left be measured, and how does an interval allow for the rest? |
+| [sharp-intervals](sharp-intervals.md) | Can the expected bias be taken out, so that intervals narrow? |
 | [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |
 | [transfer-model](transfer-model.md) | Who borrows from whom? |
 | [restraint](restraint.md) | How far may small sites borrow, if only they differ? |
 | [discordant-sites](discordant-sites.md) | How is a corrupt site found, beside others and at any size? |
 | [profile-intervals](profile-intervals.md) | How wide is one patient's interval when the basis may miss the truth? |
+| [fourier-effects](fourier-effects.md) | How do 512 Fourier features give effects for kinds of patients? |
+| [fourier-models](fourier-models.md) | How are 4,000 features fitted from pooled sums? |
 | [stating-the-result](stating-the-result.md) | What is the headline when bias and a true difference look alike? |
 | [methods](methods.md) | How can the statistics change while old estimates still audit? |
 | [censoring](censoring.md) | How do censored outcomes fit into the same rounds? |
@@ -44,11 +53,16 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [canonical-rows](canonical-rows.md) | Why does a site sort its table once? |
 | [reading-tables](reading-tables.md) | What makes reading a large or wide table quick? |
+| [misread-sources](misread-sources.md) | How are dates, identifiers and repeated rows read as their owners meant? |
+| [damaged-sites](damaged-sites.md) | What does a site do about a damaged, old or full disk? |
 | [site-node](site-node.md) | What leaves a site, from which version of its table, and in what order? |
 | [site-cost](site-cost.md) | What does a study cost a site, and what can the next one reuse? |
+| [site-scheduling](site-scheduling.md) | Which task goes first, and what is kept between studies? |
 | [score-summary](score-summary.md) | What can a very small site release safely? |
 | [differencing](differencing.md) | What stops two studies from revealing the patients between them? |
 | [one-patient](one-patient.md) | How are an extreme cost, a blank and a rare pair of traits hidden without bias? |
+| [privacy-budget](privacy-budget.md) | How is a campaign against one patient told from a busy week? |
+| [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 
 ## Coordinators
 
@@ -56,11 +70,16 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [ledger-epochs](ledger-epochs.md) | How does an acknowledged write survive a replica's old or empty disk? |
 | [ledger-arbiters](ledger-arbiters.md) | Should etcd or our own Paxos decide races? |
+| [restores-and-sickness](restores-and-sickness.md) | How is a disk from another history told apart, and a sick coordinator kept from the rest? |
 | [coordinator-routing](coordinator-routing.md) | How does an answer reach the coordinator that drives its study? |
 | [stragglers](stragglers.md) | Whom does a round wait for? |
 | [jams](jams.md) | Why did healthy sites look like stragglers at 1,000 machines? |
 | [week-tail](week-tail.md) | Where do the slowest studies of a busy week lose their time? |
+| [harsh-week](harsh-week.md) | Which rules shorten the wait under long outages and mixed coverage rules? |
+| [cohort-bounds](cohort-bounds.md) | How closely can an absent site's cohort be bounded? |
 | [coordinator-scale](coordinator-scale.md) | What does a coordinator cost at 1,000 sites? |
+| [coordinator-speed](coordinator-speed.md) | What slows reads, failover, starting and 1,000 sites? |
+| [large-estimates](large-estimates.md) | How does an estimate stay linear in its sites? |
 | [upgrades](upgrades.md) | What happens while nodes run different releases? |
 | [certificates](certificates.md) | Why two roots, and revocation in the ledger? |
 
