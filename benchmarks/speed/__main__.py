@@ -45,7 +45,7 @@ WEEK_GAP_S = 3600 / 200
 class Trial:
     case: str
     studies: int
-    first_s: float
+    window: tuple[float, float]
     readers: int
     wait_s: float | None
     patient_share: float
@@ -64,7 +64,7 @@ class Trial:
             plan = week(
                 fleet.world, self.studies, WEEK_GAP_S * self.studies, len(fleet.analysts()), self.seed
             )
-            return [arrival for arrival in plan if arrival.at_s < self.first_s]
+            return [arrival for arrival in plan if self.window[0] <= arrival.at_s < self.window[1]]
         return distinct(broad(fleet.world), [0.0] * self.studies, len(fleet.analysts()), self.seed)
 
     async def run(self, fleet: Fleet, path: Path, machine: Machine | None = None) -> Record:
@@ -124,7 +124,11 @@ def measure(fleet: Fleet, machine: Machine, trial: Trial, path: Path) -> Record:
 @click.option("--record", "path", type=Path, help="Unless given, a new file in FOLDER.")
 @click.option("--start-at", type=float, help="Unix time. Unless given, now.")
 @click.option("--studies", default=200, help="For `week`, they arrive at 200 an hour.")
-@click.option("--first-s", default=math.inf, help="Submit only this much of the week.")
+@click.option(
+    "--window",
+    default=(0.0, math.inf),
+    help="Submit only between these seconds of the week, from --start-at.",
+)
 @click.option("--readers", default=0, help="Analysts who read a result every two seconds meanwhile.")
 @click.option("--wait-s", type=float, help="One lenient rule for every study. A week has a mix otherwise.")
 @click.option("--patient-share", default=0.6, help="With --wait-s, the least that a version must cover.")

@@ -108,7 +108,7 @@ async def _afflict_site(
     spells: list[Spell], name: str, home: Path, pids: dict[str, int], start: float
 ) -> None:
     cores = os.sched_getaffinity(pids[name])
-    for spell in spells:
+    for spell in (spell for spell in spells if time.time() < start + spell.end_s):
         await asyncio.sleep(start + spell.start_s - time.time())
         victims, end = list(family(pids[name])), start + spell.end_s
         try:
