@@ -79,6 +79,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
     sound = [name for name in SCENARIOS if name != "corrupt" and not name.endswith("-60m")]
+    sound = [name for name in sound if not name.startswith("unseen-")]  # they are kept out of all tuning
     with ProcessPoolExecutor(options.jobs) as pool:
         jobs = [
             (name, pool.submit(_real, name, options.data, second))

@@ -75,7 +75,7 @@ def main(
                 for i in range(draws or check.draws)
             ],
         )
-        for case, check in _checks(cases or tuple(CASES), only, held_out)
+        for case, check in _checks(cases or tuple(case for case in CASES if case != "unseen"), only, held_out)
     ]
     if not plan and not set(SINGLE_RUNS) & set(cases):
         raise click.UsageError("These cases have none of these worlds. Held-out worlds need --held-out.")

@@ -126,6 +126,7 @@ def measure(fleet: Fleet, machine: Machine, trial: Trial, path: Path) -> Record:
 @click.option("--studies", default=200, help="For `week`, they arrive at 200 an hour.")
 @click.option(
     "--window",
+    type=(float, float),
     default=(0.0, math.inf),
     help="Submit only between these seconds of the week, from --start-at.",
 )
