@@ -1,4 +1,5 @@
 import re
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from fedeffect.console import charts, pages, wording
 from fedeffect.estimation.estimate import types as t
+from fedeffect.estimation.estimate import warnings
 from fedeffect.study.model import Coverage
 from fedeffect.wire import api
 from fedeffect.wire.shown import NotPublished, Shown
@@ -204,3 +206,24 @@ def test_columns_show_roles_blanks_clashes_values_and_every_site_that_lacks_one(
     assert "Empty at north" in bmi and "clash" not in bmi + sex and all(site in bmi for site in many)
     assert "“F”, “M” at 30 sites, “male” at 1 site" in sex
     assert "Anything at site_00" in sex and "Cohort, negative control at north" in sex
+
+
+def test_warnings_call_things_what_the_page_calls_them():
+    sites = estimate().sites
+    network = SimpleNamespace(
+        names=["north"],
+        sums=[SimpleNamespace(rows=90)],
+        everyone=SimpleNamespace(rows=90),
+        discord=SimpleNamespace(unlike=[False]),
+    )
+    omissions = [t.Omission(path, ("north",)) for path in ("modifiers.age", "survival.time_lost")]
+    stored = (
+        *warnings._missing(network, sites),
+        *warnings._disagreement(network, sites),
+        *warnings._partial(network, omissions),
+    )
+    result = estimate(warnings=stored)
+    missing, discordant, partial, _ = wording.alerts(result)
+    quoted = re.findall("“(.*?)”", missing + discordant)
+    assert len(quoted) == 2 and set(quoted) < dict(wording.key_figures(result)).keys()
+    assert partial.endswith("release it: The effect along age, Time lost to the outcome.")

@@ -1,6 +1,7 @@
 """How numbers, names and times read. The terminal, the console and notebooks all use these."""
 
 import math
+import re
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Protocol
@@ -38,6 +39,11 @@ _PARTS = {
     "survival.curve": "Adjusted risk over time",
     "survival.restricted_mean": "Time free of any event",
     "survival.time_lost": "Time lost to the outcome",
+}
+_PATH = re.compile("|".join(map(re.escape, [*_PARTS, *(f"{section}." for section in _SECTIONS)])))
+_FIELDS = {
+    "; whole_network allows for the rest": "; the range “Allowing for missing sites” covers the rest",
+    "spans face_value, which": "spans “Every site at face value”, which",
 }
 
 
@@ -178,7 +184,16 @@ def plain(text: str) -> str:
 def alerts(estimate: "Estimate") -> list[str]:
     """The estimate's warnings, and any failed check that they leave out."""
     failed = (check.sentence for check in estimate.diagnostics if check.verdict == "fail")
-    return [*estimate.warnings, *(s for s in failed if not any(s in w for w in estimate.warnings))]
+    extra = (s for s in failed if not any(s in w for w in estimate.warnings))
+    return [*map(_without_field_names, estimate.warnings), *extra]
+
+
+def _without_field_names(warning: str) -> str:
+    """A warning is under the digest and names fields of the JSON, so it is reworded only when shown."""
+    for stored, shown in _FIELDS.items():
+        warning = warning.replace(stored, shown)
+    head, lead, paths = warning.partition("lack the column or could not release it: ")
+    return head + lead + _PATH.sub(lambda found: part(found[0]), paths)
 
 
 def missing_sites(estimate: "Estimate") -> dict[tuple[str, str], list[str]]:
