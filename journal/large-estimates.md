@@ -20,8 +20,7 @@ The diagonal is whatever makes a row sum to 1. Up to 200 sites nothing changes. 
 
 ## The time
 
-Profiled core-seconds, for 1,000 sites and ten subgroups, on a machine so busy that it ran three to four times slower than when
-idle. So only the ratios mean much.
+Profiled core-seconds, for 1,000 sites and ten subgroups, on a busy machine, so only the ratios mean much.
 
 | Part | Before | After | Change |
 |---|---|---|---|
@@ -32,6 +31,10 @@ idle. So only the ratios mean much.
 | Who strays | 0.3 | 0 | Skipped where no site is suspect, since it then changes nothing |
 | Logarithms, with four families | 0.5 | 0.1 | A native twin |
 | The chain along the sizes, with four families | 0.6 | 0.2 | √n blocks side by side, in 3√n steps |
+
+On an idle machine, `python -m benchmarks.combiner` alternately gave 6.25, 7.09 and 6.36 core-seconds for 0.2.0, and 2.08, 2.02
+and 2.22 after. That misses the aim of well under a second. The estimate fell from 9.9 MB to 2.4. At 5,000 sites it is
+14.1 MB, and takes 12.8 s in 682 MiB.
 
 Turning off the garbage collector gained 2%, and was not kept. What is left is flat: about a third each is the transfer fit,
 reading the summaries, and the sites' diagnostics. The roofline is reading 18 MB, about 10 ms. The rest is Python, at some 1,300

@@ -74,7 +74,24 @@ sites vary. So the valid interval is taken at 97%, and `borrowed` is cut to that
 `model_bias` failed in most draws of every harsh world, though the interval allows for it. It now fails only where twice the
 allowance would bring zero into the interval. A check that fails at sites with under a fifth of the patients is no warning.
 
+## The result
+
+On 200 fresh draws of each of 26 worlds, with the sites' noise on. [Accuracy](../docs/accuracy.md) has the tables.
+
+| | 0.2.0 | Now | Target |
+|---|---|---|---|
+| Median width / oracle's | 2.1 | 1.55 | 1.5, missed |
+| Lowest coverage of a world | 94.5% | 94.0% | 93% |
+| Mean coverage | 99.1% | 97.7% | At most 98.5% |
+| RHC's width / its reference's | 1.78 | 1.34 | 1.3, missed |
+| Median width at 60M rows | 1.7 | 2.1 | None; it is the price of dropping the probe |
+
+The offline 1.29 did not survive: the noise on the shared models, and the cosines that it made necessary, took most of the gain
+beyond the sign's. No new blind worlds were ready, so nothing here is held out.
+
 ## What is left
 
+- The estimate is over-corrected in easy nonlinear worlds, by 0.5 to 1 SE, and by 2.0 in `steps` and 2.6 in `pockets`.
+- At 60M rows, a probe in every study would win back the width, at the cost of work on each row.
 - Small harsh studies miss, as they did. At 15,000 rows `blind-2` had 65% and three others 82 to 89%. At 4,800 rows the mean was 87%.
 - Counting the cosines in full at such sizes gave 95%, but took RHC to 1.9 times its reference's width and 2.3 SE from it.
