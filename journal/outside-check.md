@@ -144,7 +144,7 @@ So it gained `--repeats`, and I read the nodes' logs to see that each part had b
   a refresh before the study ends. No run hit it; I saw it when adding the refresh, and an ext4 image that lost power 10 s after a build confirmed the loss.
   Syncing only when the source changes would cost nothing, but misses a table replaced while the machine is off. So snapshots are synced when built.
 - **My first cold check was wrong.** It demanded the same digest always, and failed 5 of 19 versions, all of the cohort aged 45 and over. The smallest site
-  had withheld a subgroup that was too near the whole cohort's, as [the manual](../docs/rounds.md#with-no-coverage-rule) allows. A network with no
+  had withheld a subgroup that was too near the whole cohort's, as the differencing check then allowed. A network with no
   faults, asked both studies in turn, gave the very digest that four of them had. Dropping that cohort would have lost the studies that share columns and not rows.
   The check now lets only the withholding site's summary differ, and the same record passes.
 - **The near cohort needs sites of about 1,000 rows.** On `missing` at scale 0.1 it was within a few patients of the whole at most sites, which rightly
