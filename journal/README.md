@@ -17,6 +17,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [exact-arithmetic](exact-arithmetic.md) | How does an estimate come out the same, bit for bit, on any machine? |
 | [native-kernels](native-kernels.md) | Which loops are worth compiling, and how do they keep the same bits? |
 | [speed](speed.md) | Where did the time go, and what moved it? |
+| [score-pass](score-pass.md) | How is the pass over all rows one native loop, with the statistics still in Python? |
 | [fast-fits](fast-fits.md) | What makes the fits quicker, and why did the search stay slow? |
 | [cold-path](cold-path.md) | Where does the time go between a file and its first study? |
 
@@ -61,6 +62,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [score-summary](score-summary.md) | What can a very small site release safely? |
 | [differencing](differencing.md) | What stops two studies from revealing the patients between them? |
 | [one-patient](one-patient.md) | How are an extreme cost, a blank and a rare pair of traits hidden without bias? |
+| [noise](noise.md) | How does keyed noise hide one patient in every number of a summary? |
 | [privacy-budget](privacy-budget.md) | How is a campaign against one patient told from a busy week? |
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 
@@ -89,5 +91,6 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [local-network](local-network.md) | How does a whole network start quickly on one machine? |
 | [console](console.md) | How does a browser get in, and why do the pages have no script? |
+| [console-without-script](console-without-script.md) | How do pages with no script print, search and tell of a newer version? |
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
 | [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
