@@ -60,18 +60,20 @@ Core-seconds of the pass at 8M rows. The floors are the time at Zen 5's measured
 
 | Step | Floor | 0.2.0, quiet Zen 5 | Loaded Zen 5, AVX-512: 0.2.0, then today | The same, AVX2 | Zen 3, AVX2 |
 |---|--:|--:|--:|--:|--:|
-| Read and decode | 0.06 | 0.49 | 0.72, 0.43 | 0.61, 0.60 | 0.46, 0.40 |
-| Predict | 0.20 | 1.01 | 1.91, 0.99 | 2.68, 1.86 | 2.34, 1.54 |
+| Read and decode | 0.06 | 0.49 | 0.72, 0.43 | 0.61, 0.60 | 0.38, 0.32 |
+| Predict | 0.20 | 1.01 | 1.91, 0.99 | 2.68, 1.86 | 1.93, 1.07 |
 | The bias probe, since deleted | 0.05 | 0.56 | | | |
-| From predictions to sums, with the Gram matrix | 0.21 | 2.05 | today 0.83 | 1.25 | 0.88 |
-| Fourier sums, which are new | | | today 0.12 | 0.14 | 0.05 |
-| **The pass** | **0.52** | **4.1** | **7.57, 2.74** | **8.64, 4.38** | **6.47, 3.08** |
+| From predictions to sums, with the Gram matrix | 0.21 | 2.05 | today 0.83 | 1.25 | 0.72 |
+| Fourier sums, which are new | | | today 0.12 | 0.14 | 0.04 |
+| **The pass** | **0.52** | **4.1** | **7.57, 2.74** | **8.64, 4.38** | **5.35, 2.26** |
 
 The AVX2 column has two runs of 0.2.0. Today's pass also labels its rows and keeps their predictions on disk, which is 0.2 to 0.4.
 At the ratio of 0.36, a quiet Zen 5 would take 1.5 core-seconds, 2.8 times the floor. The aim was 1.0, and is missed. Two threads
-gave 1.4 to 1.7 times on Zen 5 and 1.66 on Zen 3, where 0.2.0 gave 1.1 to 1.4 and 1.6.
+gave 1.4 to 1.7 times on Zen 5 and 1.7 on Zen 3, where 0.2.0 gave 1.1 to 1.4 and 1.6.
 
-[Performance](../docs/performance.md) has the whole study, which is 2.6 times quicker on Zen 3.
+[Performance](../docs/performance.md) has the whole study, which is 2.6 times quicker on Zen 3, against an aim of 3. An earlier set of
+runs at `5bf9c35`, with seed 31 and the cold cases beside it, also gave 2.6. It gave 3.0 at 200,000 rows, 0.9 at 20,000, and 2.5 for the
+narrow cohort, whose size depends on the seed. In that set the benchmark did not keep its heap between blocks, as a site does.
 
 ## What is left
 
