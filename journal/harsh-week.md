@@ -76,3 +76,20 @@ A stall of 30 s is longer than the 20 s that a slow coordinator held a call in t
 
 ## On real machines
 
+Both releases ran on the same 44 machines, with the same seed. The whole hour of 0.2.0 gave p50 418 and p95 1,385 s beyond the rule, with 17 failures and 31 studies still overdue at the end.
+
+| Seconds beyond the rule | Studies | p50 | p95 | Longest | Failed |
+|---|--:|--:|--:|--:|--:|
+| Minutes 0 to 41, 0.2.0 | 148 | 515 | 1,425 | 2,049 | 12 |
+| - at `d850405` | 148 | 19 | 167 | 874 | 0 |
+| Minutes 0 to 25, 0.2.0 | 88 | 579 | 2,006 | 2,049 | 8 |
+| - at `d850405` | 88 | 15 | 49 | 874 | 0 |
+| Minutes 25.5 to 41, 0.2.0 | 56 | 398 | 1,360 | 1,360 | 4 |
+| - at `d850405` | 56 | 29 | 389 | 474 | 0 |
+
+**The run at `d850405` met a bug, and we stopped it after 41 minutes.** From minute 30 the third-largest site finished one task in eight minutes, while the largest was frozen and every study needed it.
+Its log shows tasks in hand for 480 s. That matches the [deadlock of paused work](site-scheduling.md) which the promise check had found a quarter of an hour before: a paused task held a lock that the next one needed.
+The model could not have shown it, since its tasks take no locks.
+
+A study on these machines takes 12 to 14 s, not the model's 5, which puts us near the model's row for twice the cost. The target of 20 s needs the row for half the cost.
+Of a cold 12.4 s, the search took 4.8, curvature 2.8, the gradient 1.2 and Score 2.9. So the next gain is in the search, or in reusing one for the next study of the same cohort and treatment.
