@@ -2,7 +2,8 @@
 
 The simulator runs the production logic, but with our own idea of disks, links and etcd. So the promises are also
 checked with none of that: real processes, and only what clients were told. The checks were written from the promises
-and the manual, without reading the coordinator's rules.
+and the manual, without reading the coordinator's rules. [Noise](#checking-noisy-summaries) supersedes what is said here of exact counts,
+differencing histories and refreshed tables.
 
 ## No search for a linearization
 
@@ -84,7 +85,7 @@ and the cores were saturated, one coordinator's return took over 2 s in 8 of 12 
 
 ### Both arbiters on separate machines
 
-The machines and sites are [those of the later run](../docs/promises.md#on-separate-machines). In 32 minutes, 41 faults struck the coordinators, and
+The machines and sites are [those of the later run](#the-later-run-on-separate-machines). In 32 minutes, 41 faults struck the coordinators, and
 all 28 checks passed with both. With etcd there were 118,936 calls, 269 studies and 371 versions, 245 with absent sites. With Paxos there were 118,170, 243, 332 and 211.
 The table gives the probe's longest call in each fault, in seconds: the median, the worst, and in brackets how many were over 2 s. "After" is the 6 to 45 s
 that follow the fault's end.
@@ -108,6 +109,34 @@ answers pings. That is why a slow disk costs so much here.
 
 The arbiters cannot be told apart. On cores this busy **the 2 s target is missed,** during 10 of the first five rows' 32
 faults with etcd and 9 with Paxos. Even between faults, 18 and 9 of about 2,750 writes take over 2 s.
+
+### The later run on separate machines
+
+This is as recorded in commit `342ac94`. Five coordinators with etcd run on five 2-core machines,
+40 sites on 35 one-core machines, and the clients on another. Power cuts drop unsynced writes, and one coordinator's clock
+is two days ahead. Throughout, one site has 400 ms of delay and 10% loss, one a 2 Mbit/s link that repeats and reorders
+packets, one a slow disk and one a clock three hours ahead, and one or two are paused or off. The tables are small
+(`meridian` at scale 0.002), so about five sites in each version decline or have too few patients.
+
+In 21 minutes, 30 faults struck the coordinators. All 28 checks of that time passed, over 89,131 calls, 282 studies and 403
+versions, of which 256 had absent sites. The table gives the probe's longest call in each fault, in seconds: the median and
+the worst. "After" is the 6 to 45 s that follow the fault's end.
+
+| Fault | Times | During | After |
+|---|---|---|---|
+| One is killed or loses power | 10 | 0.5, 0.6 | 0.6, 1.1 |
+| One returns with an old or empty disk | 4 | 0.8, 1.0 | 0.7, 0.9 |
+| One is paused | 3 | 1.1, 1.2 | 0.4, 0.5 |
+| One is cut off | 2 | 1.1, 1.1 | 0.6, 0.9 |
+| One is cut off one way | 2 | 0.8, 0.9 | 0.6, 0.6 |
+| One has a slow disk | 5 | 1.1, 1.1 | 0.4, 1.0 |
+| Two are cut off | 1 | 2.2 | 0.5 |
+| Two are cut from two, and the fifth reaches all | 1 | 1.1 | 0.5 |
+| No majority for 12 s | 1 | 10.6, when the client gives up | 0.7 |
+| All lose power for 5 s | 1 | 8.9 | 1.1 |
+
+The 2 s target holds in all 26 faults of one coordinator. A restarted one serves again in 2.6 s at the median, and with an old or empty
+disk in up to 23 s.
 
 ## A second reading
 
@@ -158,3 +187,86 @@ These shorter runs came first. All used `--hosts`, and every check passed. Only 
 | `missing`, 60,000 rows | 3, etcd | 4 | 23, 60 | 53 | Repeated counts, near-repeats |
 | `layers`, 1.8M rows | 3, etcd | 7 | 45, 104 | 50 | 42 studies began to train a network, 11 tasks lost their helper, 6 cold runs |
 | `wide`, 420,000 rows | 3, Paxos | 6 | 40, 91 | 36 | Flags stored as bits, 10 cold runs |
+
+## Runs of release 0.2
+
+Two runs at commit `46d774e`, each with five coordinators, etcd and `--hosts`. All 17 kinds of fault struck the
+coordinators, and two sites were impaired at a time. Each run had its own cores, which its sites and clients shared.
+
+| | Large tables | Small tables |
+|---|---|---|
+| Options | `--scenario layers --scale 30 --repeats --cold --probe-every 4 --seed 5` | `--seed 6` |
+| Sites; rows; cores | 12; 1.8M; 18 | 8; 6,000; 10 |
+| Minutes of load | 16 | 15 |
+| Faults on coordinators; on sites | 92; 235 | 90; 234 |
+| **Checks failed, of 29** | **None** | **None** |
+| Calls | 47,330 | 59,304 |
+| Studies, besides the probe's | 106 | 227 |
+| Versions, all audited; those with absent sites | 111; 30 | 292; 129 |
+| Versions that waited for every site; cold runs to compare them with | 51; 26 | 46; none |
+
+In the large run, sites' logs show 89 studies that began to train a network, 20 tasks that lost their helper, and 69 that
+met a full disk. No site declined anything. A six-minute run on small tables at `bd7bf02`, with 40 faults on coordinators, passed too.
+
+The next table pools both runs. It gives the probe's longest call in seconds, and in brackets how many faults had one over 2 s.
+
+| Coordinators struck | Times | During | On their return | Until all serve again |
+|---|---|---|---|---|
+| One | 110 | 1.1 (0) | 0.8 (0) | 6.9 |
+| Two | 49 | 5.5 (13) | 0.9 (0) | 9.2 |
+| All five | 23 | 10.5, when the client gives up | 2.2 (3) | 3.1 |
+
+**The 2 s target holds** for one coordinator's fault, a slow disk included. Two at once can take longer.
+
+## Checking noisy summaries
+
+Three checks failed once counts carried noise and only Score waited for every site. Two were out of date, and one was right.
+
+| Check | Why it failed | Outcome |
+|---|---|---|
+| `rows_count_once` | It wanted exact counts: 322 reports in 25 versions | Replaced |
+| `faults_change_no_digest` | Other sites had shaped the twins' models | Owed only where `missed_planning` is empty |
+| `faults_drop_no_site` | A sound site was refused for a "reversed" outcome | The product's fault |
+
+**How to prove "counted once".**
+
+| Option | Catches | Misses |
+|---|---|---|
+| Counts within six deviations | A site counted twice | Any error under 42 rows, and all damage that keeps the count |
+| The hash is in the site's log | A summary that the site never sent, or a log that lost it | A site that sent, and logged, a wrong one |
+| Recompute the summary from a clean table | One wrong bit | A fault of the estimator itself, whose code it shares |
+
+All three are kept, and the third does the work. It is possible because the noise is keyed by the rows and the Score request stands alone. It is
+stricter than the exact counts were, and needs no twin. It costs a Score pass for each site of each version, and does not work with `site_secret`.
+
+**The narrowed digest check was empty at first.** With two of eight sites always impaired, none of 27 versions had a twin with every site in every round.
+Fewer site faults would have weakened the run. So a last phase was added, in which coordinators fail and every site's data is damaged, but no site is
+away, and each such study is repeated afterwards. The short test then compared 13 versions, and it fails if it compares none.
+
+**A refreshed table has the same rows in another order.** An added column would change the noise's key.
+
+### What it found
+
+| Fault | How it showed | Cause |
+|---|---|---|
+| The largest site was refused for good, in 1 study of 21 | `faults_drop_no_site` | With two sites down, two small ones fitted the shared model. The test of a reversed outcome trusted that model |
+| **Five wrong estimates of 33, which all passed their audit,** and 7 failed studies | `summaries_recompute`, in the first run that damaged every site | A snapshot's checksums were taken by reading its files back, so a block zeroed during a rebuild became a new, sound version. The scripted cases of damage passed on the same code |
+| A site declined with "an unexpected fault" | `missed_planning_is_told` | Its manifest was zeroed just after it was written |
+| `missed_planning` left that site out | The same | A refusal counted as an answer |
+| A site answered no Score for 100 s, until a fault restarted it | No check: publishing nearly stopped in the run's log | Python 3.11's `cached_property` has one lock for all instances, and a late task paused inside one. A script reproduced the deadlock; a power cut took the site's log, so that it was the cause here is inferred |
+
+All five were mended. The last would have failed `every_study_ends` had nothing restarted the site, so the checker prints the longest wait too. I first
+blamed the table that had just been out of reach, and three such faults under load reproduced nothing.
+
+### On separate machines
+
+The first run, with five coordinators at `649b6bc`, came before the snapshot's mending and failed three checks. All were at one site and began after its
+disk was damaged: 10 versions of 446 had a wrong summary, and 3 lacked the site. [The manual](../docs/promises.md#results) has the two later runs.
+
+- **The same machines gave different waits.** In the first run a submission took 0.05 s at the median throughout, and no call took over 0.43 s while one
+  coordinator was paused or cut off (10 faults). In the later two, the median rose from 0.06 s to between 0.1 and 0.2 s, and the longest such calls were 0.73 and 1.02 s.
+  On one machine, at `ed5858b`, the median stayed between 0.03 and 0.06 s, and the longest in 9 such faults was 0.50 s. So I suspect the machines, but did not show it.
+- **A fixed timetable overlapped two faults.** A restore ended half a second before the next pause, so two of three coordinators were out, and a call took 7.4 s.
+  That pause is left out of the figures for one coordinator.
+- **A partition took 3.1 s to apply,** and I had logged when it was ordered. `the_cut_off_do_not_answer` reported two reads, 1.6 and 1.8 s after the order. With
+  the time at which it was confirmed, the record passes.
