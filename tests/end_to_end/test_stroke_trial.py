@@ -24,6 +24,13 @@ STUDY = {
     "modifiers": ["AGE"],
     "subgroups": {"atrial_fibrillation": "RATRIAL = 'Y'"},
 }
+RELATED = [
+    {"outcome": "ISC14 = 1"},
+    {"outcome": "ISC14 = 1 OR NK14 = 1 OR H14 = 1"},
+    {"outcome": "ID14 = 1"},
+    {"subgroups": {"old": "AGE >= 80", "older": "AGE >= 81"}},
+]
+"""Analyses of the same patients, each within a few of another at some country. None may lose one."""
 
 
 @needs_etcd
@@ -44,6 +51,10 @@ def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path)
     with Network(sites, tmp_path / "home", "--replicas", 3) as network:
         result = network.json("submit", study, "--wait")
         network.command("export", result["study"], "--out", tmp_path / "bundle")
+        later = []
+        for change in RELATED:
+            study.write_text(tomli_w.dumps(STUDY | change))
+            later.append(network.json("submit", study, "--wait"))
 
     effect = result["effect"]
     assert abs(effect["estimate"] - DIFFERENCE) < STANDARD_ERROR
@@ -52,5 +63,6 @@ def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path)
     untreated = {country: sum(p["RXHEP"] == "N" for p in patients) for country, patients in countries.items()}
     large = {country for country, n in untreated.items() if min(n, len(countries[country]) - n) >= 11}
     assert (len(countries), len(large)) == (36, 32)
-    assert {site["site"] for site in result["sites"] if site["summary"]} == large
+    for each in (result, *later):
+        assert {site["site"] for site in each["sites"] if site["summary"]} == large
     assert result["digest"] in fedeffect("audit", tmp_path / "bundle").stdout
