@@ -89,7 +89,8 @@ Both releases ran on the same 44 machines, with the same seed. The whole hour of
 
 **The run at `d850405` met a bug, and we stopped it after 41 minutes.** From minute 30 the third-largest site finished one task in eight minutes, while the largest was frozen and every study needed it.
 Its log shows tasks in hand for 480 s. That matches the [deadlock of paused work](site-scheduling.md) which the promise check had found a quarter of an hour before: a paused task held a lock that the next one needed.
-The model could not have shown it, since its tasks take no locks.
+The model could not have shown it, since its tasks take no locks. A replay of that stretch on the fixed code submitted nothing: the load generator
+slept for each arrival's whole offset, although the start lay in the past. So the fix is shown by its test and by the promise check, and not yet by a week.
 
 A study on these machines takes 12 to 14 s, not the model's 5, which puts us near the model's row for twice the cost. The target of 20 s needs the row for half the cost.
 Of a cold 12.4 s, the search took 4.8, curvature 2.8, the gradient 1.2 and Score 2.9. So the next gain is in the search, or in reusing one for the next study of the same cohort and treatment.

@@ -75,7 +75,7 @@ class Load:
         return time.monotonic() - self._began
 
     async def _submit(self, arrival: Arrival) -> None:
-        await asyncio.sleep(arrival.at_s)
+        await asyncio.sleep(arrival.at_s - self._now())
         study = self._studies[arrival.study].document() | arrival.changes | self._settings
         submission = api.Submission(key=f"{time.time()}-{arrival.study}", study=study)
         status = await self._diallers[arrival.analyst].call(api.SUBMIT, submission)
