@@ -110,4 +110,4 @@ def _varied(first: Arrival, studies: Sequence[synth.Study], draws: random.Random
 def peak_s(plan: Sequence[Arrival]) -> float:
     """Three seconds after the last arrival of the busiest minute."""
     times = [arrival.at_s for arrival in plan]
-    return 3 + max(times, key=lambda end: sum(end - 60 < at <= end for at in times))
+    return 3 + max(times, key=lambda end: sum(end - 60 < at <= end for at in times), default=0)
