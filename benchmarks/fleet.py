@@ -10,13 +10,14 @@ FLEET holds every private key, so it suits a test and nothing else.
 import json
 import shutil
 from dataclasses import dataclass, replace
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import click
 
 from fedeffect import coordinator, synth
+from fedeffect.caching import cached_property
 from fedeffect.site.home import SiteHome
 from fedeffect.site.policy import open_policy
 from fedeffect.site.tables.source import Source

@@ -16,7 +16,6 @@ import sys
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
@@ -25,6 +24,7 @@ import psutil
 from msgspec import Struct
 
 from benchmarks.fleet import Fleet
+from fedeffect.caching import cached_property
 from fedeffect.wire.home import Home
 
 SHORTEST_S, LONGEST_S, MEAN_S = 30, 1800, 153

@@ -14,9 +14,9 @@ import math
 import statistics
 from collections import defaultdict, deque
 from collections.abc import Collection, Mapping
-from functools import cached_property
 from unittest import mock
 
+from fedeffect.caching import cached_property
 from fedeffect.coordinator import live
 from fedeffect.coordinator.presence import KEPT_FOR_S, Presence
 

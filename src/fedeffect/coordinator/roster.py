@@ -3,11 +3,12 @@
 import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import cache, cached_property, partial
+from functools import cache, partial
 
 import msgspec
 from cachetools import LRUCache
 
+from fedeffect.caching import cached_property
 from fedeffect.coordinator import records
 from fedeffect.coordinator.records import Membership, Seat, Seats
 from fedeffect.estimation.cohort.bound import bounding_columns, most_rows

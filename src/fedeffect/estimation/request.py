@@ -1,11 +1,12 @@
 """What a request says, apart from the nuisance models' own part of it."""
 
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import Literal
 
 import msgspec
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.cohort.conventions import Convention
 from fedeffect.estimation.cohort.encoding import Encoding
 from fedeffect.estimation.gaps import Gap

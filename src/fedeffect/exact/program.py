@@ -7,12 +7,12 @@ Every step is one rounded operation on doubles, and sums are of whole numbers, s
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.caching import cached_property
 from fedeffect.exact import native
 from fedeffect.exact.maths import Floats
 

@@ -3,11 +3,12 @@
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from fedeffect import estimation
+from fedeffect.caching import cached_property
 from fedeffect.estimation.cohort.registered import Registered, Standing
 from fedeffect.estimation.estimate import Estimate, Interval, combine, predict
 from fedeffect.estimation.protocol import Bystander, Limits, NotEstimable, Step, Workspace

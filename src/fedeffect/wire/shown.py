@@ -2,11 +2,11 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import TYPE_CHECKING
 
 import msgspec
 
+from fedeffect.caching import cached_property
 from fedeffect.wire.api import State, Status, Wire
 
 if TYPE_CHECKING:

@@ -7,10 +7,10 @@ figure has two readings, with them and without, and its interval spans both.
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.estimate.discord import Discord, judge
 from fedeffect.estimation.estimate.intervals import UPPER_95, around, interval, reach, spanning, within
 from fedeffect.estimation.estimate.types import Interval

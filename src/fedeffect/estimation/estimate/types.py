@@ -6,13 +6,13 @@ the JSON, in an estimate whose method is older than the field.
 """
 
 from collections.abc import Iterator
-from functools import cached_property
 from typing import Literal
 
 import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
 
+from fedeffect.caching import cached_property
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
 

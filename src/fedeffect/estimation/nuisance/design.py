@@ -1,13 +1,13 @@
 """The shared map and coefficients, and their form in a request."""
 
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import Any, Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.nuisance.basis import arrange, ladder_terms, prior_of, used_by
 from fedeffect.estimation.nuisance.deep.features import Course, Deep, DeepColumns
 from fedeffect.estimation.nuisance.inputs import Model

@@ -1,10 +1,10 @@
 """The proxies as numbers that the shared models can predict from the covariates."""
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT, Model
 from fedeffect.exact.maths import Floats

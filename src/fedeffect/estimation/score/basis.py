@@ -2,12 +2,12 @@
 
 import math
 from collections.abc import Mapping
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.estimation.cohort.selection import truth
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT

@@ -8,11 +8,11 @@ Stored bundles hold only the number of features, so no change here may alter the
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from itertools import combinations, product
 
 import numpy as np
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_UNIT
 from fedeffect.estimation.score.basis_plan import LEAST_WAVES, Term

@@ -8,11 +8,11 @@ variance is written once, and pooling sites is adding their sums.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedeffect.caching import cached_property
 from fedeffect.exact.maths import Floats, floats, total
 
 

@@ -6,11 +6,12 @@ A table that is too long to hold a column of is first dealt into parts, by its k
 import itertools
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Executor
-from functools import cached_property, partial
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.caching import cached_property
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import Column
 from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking

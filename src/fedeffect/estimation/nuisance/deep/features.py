@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import msgspec
 import numpy as np
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.nuisance.deep.network import HEADS, Layout, Network
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, Covariate
 from fedeffect.estimation.nuisance.terms import Atom, Columns, Map, Source, Term, column, line

@@ -5,10 +5,10 @@ only if its units have the form of that function's own parts.
 """
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
+from fedeffect.caching import cached_property
 from fedeffect.exact import layers
 from fedeffect.exact.layers import SHAPES, Singles
 from fedeffect.exact.maths import Floats

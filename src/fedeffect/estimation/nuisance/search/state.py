@@ -2,11 +2,11 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.nuisance.basis import prior_of, used_by
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.likelihood import Features, Index, Likelihood, Linear
