@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedeffect.study.conditions import ColumnMismatch
-from fedeffect.study.grammar import parse_condition
+from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
 from fedeffect.study.table import read_columns
@@ -88,3 +88,23 @@ def test_dates_compare_only_when_the_year_comes_first():
     for text, dates in [("day >= '2020-02-01'", ["31/01/2020"]), ("day >= '01/02/2020'", ["2020-01-31"])]:
         with pytest.raises(ColumnMismatch, match="YYYY-MM-DD"):
             holds(text, dates)
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [
+        [
+            "age BETWEEN 18 AND 90",
+            "NOT (a AND b)",
+            "(c OR d AND e)",
+            "ward = 'ear and (nose'",
+            '"x and y" > 1',
+        ],
+        ["a AND b OR c"],
+        ["age NOT BETWEEN 1 AND 2", "(a AND b)"],
+        ["age BETWEEN 1 AND 2"],
+    ],
+)
+def test_a_condition_splits_into_its_and_terms_as_written(terms):
+    assert and_terms(" and ".join(terms)) == tuple(terms)
+    assert len(terms) == 1 or and_terms(f" (({' AND '.join(terms)})) ") == tuple(terms)

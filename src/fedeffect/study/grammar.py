@@ -125,6 +125,25 @@ def folded_condition(text: str) -> str:
     return "".join(pieces).strip()
 
 
+@functools.lru_cache(maxsize=1024)
+def and_terms(text: str) -> tuple[str, ...]:
+    """The parts that a condition joins with AND at its top level, as they are written and in that order."""
+    if not isinstance(parse_condition(text), All):
+        return (text.strip(),)
+    cuts, depth, in_between, outermost = [0], 0, False, []
+    for token in _parser().parse_interactive(text).exhaust_lexer():
+        depth += (token == "(") - (token == ")")
+        outermost += [token] * (depth == 0)
+        if depth == 0 and token.type == "_AND" and not in_between:
+            cuts += [token.start_pos or 0, token.end_pos or 0]
+        if token.type in ("_AND", "_BETWEEN"):
+            in_between = token.type == "_BETWEEN"
+    if outermost == [")"]:  # all of it is in one pair of brackets
+        return and_terms(text.strip()[1:-1])
+    cuts.append(len(text))
+    return tuple(text[start:stop].strip() for start, stop in zip(cuts[::2], cuts[1::2], strict=True))
+
+
 def _explain(text: str, error: UnexpectedInput) -> str:
     ended = getattr(getattr(error, "token", None), "type", None) == "$END"
     at = error.pos_in_stream or 0
