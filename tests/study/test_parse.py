@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from fedeffect.study.check import Offer, check_columns, check_sites
-from fedeffect.study.model import Coverage, StudyError
+from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study, read_study
 
 STUDY = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["Age", "payer"]}
@@ -76,4 +76,4 @@ def test_letter_case_and_outer_spaces_never_change_the_question():
 
 def test_a_misspelt_required_site_is_named():
     with pytest.raises(StudyError, match="Did you mean 'st_marys'"):
-        check_sites(Coverage(required=("st_mary",)), ["county", "st_marys"])
+        check_sites(parse_study(STUDY | {"coverage": {"required": ["st_mary"]}}), ["county", "st_marys"])

@@ -3,6 +3,8 @@
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
 
+from msgspec import UNSET
+
 from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural
 from fedeffect.study.model import Study
 from fedeffect.study.spelling import some_of
@@ -34,11 +36,18 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
     horizon = f" at {study.follow_up.time} = {study.follow_up.horizon:g}" if study.follow_up else ""
     cohort = f" with {study.cohort}" if study.cohort else ""
+    whose = "network's" if study.sites is UNSET else "study's"
     yield (
         f"We estimated the average effect of treatment ({study.treatment}) on the outcome ({study.outcome}), "
         f"as a {MEASURES[study.outcome_type]}{horizon}, in {plural(estimate.rows, 'patient record')}{cohort} "
-        f"at {contributed:,} of the network's {plural(len(estimate.sites), 'hospital')}."
+        f"at {contributed:,} of the {whose} {plural(len(estimate.sites), 'hospital')}."
     )
+    if study.sites is not UNSET:
+        yield (
+            f"We chose only {some_of(study.sites.only, 20)} from the network."
+            if study.sites.only
+            else f"We chose to leave out {some_of(study.sites.exclude, 20)}."
+        )
     yield "No record left its hospital: each released only summaries of a fixed size."
     if study.follow_up:
         yield "Censored records were kept, and weighted by their probability of remaining under observation."

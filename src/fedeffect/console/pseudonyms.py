@@ -12,6 +12,7 @@ from fedeffect.estimation.estimate.types import Estimate
 T = TypeVar("T")
 
 _NAME_FIELDS = {"site", "sites", "omitted", "required", "waiting_for", "missed_planning", "extract_dates"}
+_NAME_FIELDS |= {"only", "exclude"}
 _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
 _NUMBER_FIELDS = {"in_full", "factors"}
@@ -27,6 +28,8 @@ class Pseudonyms:
     def __init__(self, estimate: Estimate) -> None:
         by_size = sorted(estimate.sites, key=lambda site: -(site.rows or site.expected_rows or 0))
         self._aliases = {site.site: f"Site {rank}" for rank, site in enumerate(by_size, start=1)}
+        if estimate.site_choice is not msgspec.UNSET:
+            self._aliases |= dict.fromkeys(estimate.site_choice.exclude, "another site")
         # Our sentences quote a name. Bare, "7" or "a" is more likely a count or an article.
         self._spellings = Spellings(
             [name for name in self._aliases if len(letters(name)) > 1 and not letters(name).isdigit()]

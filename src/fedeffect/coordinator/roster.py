@@ -54,6 +54,16 @@ class Columns:
     def catalog(self) -> Catalog:
         return self._offers
 
+    def offered_to(self, question: Question) -> Catalog:
+        """By the sites that the question includes."""
+        if question.sites is msgspec.UNSET:
+            return self._offers
+        kept = {
+            column: [offer for offer, sites in offers.items() if any(map(question.includes, sites))]
+            for column, offers in self._offers.items()
+        }
+        return {column: offers for column, offers in kept.items() if offers}
+
     @cached_property
     def catalogue(self) -> Catalogue:
         columns = []
@@ -133,7 +143,9 @@ class Roster:
         """
         seats, key, columns = {}, (question.cohort, question.treatment), bounding_columns(question)
         members = [
-            (site, each, self._standing[site], self._bounds[site]) for site, each in self.members().items()
+            (site, each, self._standing[site], self._bounds[site])
+            for site, each in self.members().items()
+            if question.includes(site)
         ]
         for place, (site, member, standing, known) in enumerate(members, 1):
             if (rows := known.get(key)) is None:

@@ -183,9 +183,9 @@ class StudyDesk:
         roster = self._mirror.roster
         if not roster.members():
             raise Denied(409, "No site has joined the network yet.")
-        check_columns(study.question(), roster.columns.catalog)
+        check_sites(study, roster.members(), roster.withdrawn)
+        check_columns(study.question(), roster.columns.offered_to(study))
         seats = await roster.seats(study.question())
-        check_sites(study.coverage, seats)
         await self._compute.first(study.question())
         definition = canonical_json(study)
         if len(definition) > MAX_VALUE_BYTES // 2:

@@ -34,7 +34,7 @@ class _Standing(msgspec.Struct, frozen=True):
 
 def first_step(question: Question, registered: Registered | None = None) -> Step:
     """Raises StudyError if the sites' codings conflict."""
-    registered = registered or Registered()
+    registered = (registered or Registered()).chosen_by(question)
     standing = _Standing(agree_conventions(question, registered), registered.columns(question))
     header = Header("profile", question, standing.conventions, counts_only=standing.columns is not None)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))

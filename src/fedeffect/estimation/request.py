@@ -54,17 +54,17 @@ def question_of(request: Message) -> Question:
 
 
 def essence(request: Message) -> str | None:
-    """A hash of all that the answer depends on, for a round that ignores subgroups and modifiers.
+    """A hash of all that the answer depends on, in a round before Score.
 
-    Studies that differ only in those two share their Profile, Map and Fit answers. Conventions can only
-    turn an answer into a refusal, and Score checks them again.
+    Studies that differ only in subgroups, modifiers or choice of sites share their Profile, Map and Fit
+    answers. Conventions can only turn an answer into a refusal, and Score checks them again.
     """
     return core_of(request) if header_of(request).step in ("profile", "map", "fit") else None
 
 
 def core_of(request: Message) -> str:
     """A hash of all in a request that the cohort's rows and the models depend on."""
-    question = msgspec.structs.replace(question_of(request), subgroups={}, modifiers=())
+    question = msgspec.structs.replace(question_of(request), subgroups={}, modifiers=(), sites=msgspec.UNSET)
     meta = {
         **request.meta,
         "question": msgspec.to_builtins(question),

@@ -52,6 +52,7 @@ def run_study(
     With an executor's `map` as the mapper, sites answer in parallel.
     """
     question, limits = question.question() if isinstance(question, Study) else question, limits or Limits()
+    tables = {site: table for site, table in tables.items() if question.includes(site)}
     unshared = Workspace(Path())
     standing = {
         site: Standing.of(table, question, limits.min_cell, unshared) for site, table in tables.items()
@@ -60,6 +61,7 @@ def run_study(
     bystanders = {
         site: Bystander(site=site, status="absent", reason="It did not answer.", rows=rows)
         for site, rows in (absent or {}).items()
+        if question.includes(site)
     }
     sleeping = set(late)
     with tempfile.TemporaryDirectory(prefix="fedeffect-") as folder:

@@ -2,11 +2,11 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from fedeffect.study.conditions import ColumnMismatch, Constant, Test
 from fedeffect.study.dates import TEMPORAL
-from fedeffect.study.model import Coverage, Question, StudyError
+from fedeffect.study.model import Question, Study, StudyError
 from fedeffect.study.roles import conditions, measures, uses
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import USUAL_BLANKS, Kind, fold
@@ -66,10 +66,17 @@ def _check_measure(role: str, column: str, kinds: set[Kind]) -> None:
         )
 
 
-def check_sites(coverage: Coverage | None, sites: Collection[str]) -> None:
-    for site in coverage.required if coverage else ():
-        if site not in sites:
-            raise StudyError(unknown("required site", site, sites))
+def check_sites(study: Study, members: Collection[str], withdrawn: Collection[str] = ()) -> None:
+    """A study may go on excluding a site that has since withdrawn."""
+    named = [("required site", site) for site in (study.coverage.required if study.coverage else ())]
+    if study.sites is not UNSET:
+        named += [("site", site) for site in study.sites.only]
+        named += [("site", site) for site in study.sites.exclude if site not in withdrawn]
+    for what, site in named:
+        if site not in members:
+            raise StudyError(unknown(what, site, members))
+    if not any(map(study.includes, members)):
+        raise StudyError("[sites] leaves out every site.")
 
 
 def _kinds(offers: Collection[Offer]) -> set[Kind]:

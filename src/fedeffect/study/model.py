@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct, field, structs
+from msgspec import UNSET, Struct, UnsetType, field, structs
 
 IDENTIFIER = "patient_id"
 
@@ -43,8 +43,18 @@ class Coverage(_Section, frozen=True, kw_only=True):
     wait_s: float = 60.0
 
 
+class SiteChoice(_Section, frozen=True, kw_only=True):
+    """The sites that a study is for: `only` these, or all but those in `exclude`."""
+
+    only: tuple[str, ...] = ()
+    exclude: tuple[str, ...] = ()
+
+
 class Question(_Section, frozen=True, kw_only=True):
-    """All that decides an estimate's value, given the sites. Only this part enters requests."""
+    """All that decides an estimate's value, given the sites. Only this part enters requests.
+
+    An UNSET key is not written, so a study that does not use it has the same bytes in every release.
+    """
 
     treatment: str
     outcome: str
@@ -58,6 +68,12 @@ class Question(_Section, frozen=True, kw_only=True):
     subgroups: dict[str, str] = field(default_factory=dict)
     proxies: Proxies | None = None
     follow_up: FollowUp | None = None
+    sites: SiteChoice | UnsetType = UNSET
+
+    def includes(self, site: str) -> bool:
+        if self.sites is UNSET:
+            return True
+        return site in self.sites.only if self.sites.only else site not in self.sites.exclude
 
     @property
     def described(self) -> tuple[str, ...]:

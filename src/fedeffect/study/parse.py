@@ -4,10 +4,11 @@ import math
 from collections import Counter
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedeffect.study.grammar import folded_condition
-from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, Study, StudyError
+from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, SiteChoice, Study, StudyError
 from fedeffect.study.roles import uses
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert, read_toml
@@ -34,6 +35,7 @@ def parse_study(document: object) -> Study:
     _check_follow_up(study)
     _check_roles(study)
     _check_proxies(study)
+    _check_choice(study)
     if study.coverage:
         _check_coverage(study.coverage)
     return study
@@ -63,7 +65,12 @@ def folded(study: Study) -> Study:
         modifiers=_names(study.modifiers),
         proxies=proxies and Proxies(treatment=_names(proxies.treatment), outcome=_names(proxies.outcome)),
         follow_up=follow_up,
+        sites=UNSET if study.sites is UNSET else _in_order(study.sites),
     )
+
+
+def _in_order(choice: SiteChoice) -> SiteChoice:
+    return SiteChoice(only=tuple(sorted({*choice.only})), exclude=tuple(sorted({*choice.exclude})))
 
 
 def _check_sizes(study: Study) -> None:
@@ -138,6 +145,14 @@ def _check_proxies(study: Study) -> None:
             "[proxies] cannot be used with `negative_controls`. A negative control can serve as an outcome "
             "proxy: list it in `proxies.outcome`, or check it as the outcome of a study of its own."
         )
+
+
+def _check_choice(study: Study) -> None:
+    if study.sites is not UNSET and bool(study.sites.only) == bool(study.sites.exclude):
+        raise StudyError("[sites] needs one of `only` and `exclude`, with at least one name.")
+    for site in study.coverage.required if study.coverage else ():
+        if not study.includes(site):
+            raise StudyError(f"Site {site!r} is in `coverage.required`, but [sites] leaves it out.")
 
 
 def _check_coverage(coverage: Coverage) -> None:

@@ -7,6 +7,9 @@ study, so that a site which is missing from one round does not change the reques
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
+from cachetools import LRUCache
+from msgspec import UNSET
+
 from fedeffect.estimation.cohort import consensus
 from fedeffect.estimation.cohort.bound import bounding_columns, conjuncts, least_share
 from fedeffect.estimation.cohort.description import Description, Kind
@@ -15,7 +18,7 @@ from fedeffect.estimation.cohort.standing import ColumnProfile, descriptions, st
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.study.conditions import All, Condition
 from fedeffect.study.grammar import parse_condition
-from fedeffect.study.model import Question
+from fedeffect.study.model import Question, SiteChoice
 from fedeffect.study.roles import uses
 from fedeffect.study.table import Table
 
@@ -24,6 +27,7 @@ LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
 it only a part of their codes. See journal/standing-encoding.md."""
 
 _MOST_BOUNDED = 16  # sites, from which that share is judged
+_CHOICES_KEPT = 8
 
 
 @dataclass(frozen=True)
@@ -53,9 +57,18 @@ class Registered:
 
     sites: Mapping[str, Standing] = field(default_factory=dict)
     _agreed: dict[tuple[str, bool], consensus.Agreed | None] = field(default_factory=dict)
+    _chosen: "LRUCache[SiteChoice, Registered]" = field(default_factory=lambda: LRUCache(_CHOICES_KEPT))
 
     def __post_init__(self) -> None:
         self.sites = dict(sorted(self.sites.items(), key=lambda entry: (-entry[1].rows, entry[0])))
+
+    def chosen_by(self, question: Question) -> "Registered":
+        """A site that the study leaves out has no vote on its units, codes or encoding."""
+        if (choice := question.sites) is UNSET:
+            return self
+        if choice not in self._chosen:
+            self._chosen[choice] = Registered({n: s for n, s in self.sites.items() if question.includes(n)})
+        return self._chosen[choice]
 
     def descriptions(self, column: str) -> dict[str, Description]:
         """By site, with the largest first."""

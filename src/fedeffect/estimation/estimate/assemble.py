@@ -102,6 +102,7 @@ def combine(
         sites=sites,
         transfer=published(network.names, weights),
         omissions=left_out,
+        site_choice=network.request.question.sites,
     )
 
 

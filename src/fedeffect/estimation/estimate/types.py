@@ -15,6 +15,7 @@ from msgspec import UNSET, UnsetType
 from fedeffect.caching import cached_property
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.study.model import SiteChoice
 
 Status = Literal["included", "discordant", "absent", "declined", "not_estimable"]
 Verdict = Literal["pass", "fail", "not_evaluated"]
@@ -269,6 +270,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     sites: tuple[Site, ...]
     transfer: Transfer
     omissions: tuple[Omission, ...] | UnsetType = UNSET
+    site_choice: SiteChoice | UnsetType = UNSET
 
     def encode(self) -> bytes:
         """The canonical bytes, which are JSON."""

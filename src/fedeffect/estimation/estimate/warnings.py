@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
+from msgspec import UNSET
 
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.omissions import holds_much
@@ -26,6 +27,7 @@ def warnings(
 ) -> tuple[str, ...]:
     """`spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
     return (
+        *_chosen(network),
         *_missing(network, sites),
         *_disagreement(network, sites),
         *(check.sentence for check in checks if check.verdict == "fail"),
@@ -34,6 +36,12 @@ def warnings(
         *_withheld(network, subgroups),
         *_partial(network, omissions),
     )
+
+
+def _chosen(network: Network) -> Iterator[str]:
+    if (choice := network.request.question.sites) is not UNSET:
+        what = f"use only {_names(choice.only)}" if choice.only else f"leave out {_names(choice.exclude)}"
+        yield f"The study chose to {what}. No figure, share or range here speaks for the sites left out."
 
 
 def _missing(network: Network, sites: Sequence[Site]) -> Iterator[str]:
