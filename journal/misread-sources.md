@@ -66,7 +66,22 @@ Four sites of 1,500 patients, a true effect of -0.1, 24 seeds each (`journal/pat
 | 1 to 60 copies, by Zipf's law | 0.1494 | 0.1002 | 23 | 0.0309 | 0.0297 | 22 |
 | Four stays in one arm, each with its own outcome | 0.0085 | 0.0078 | 22 | 0.0063 | 0.0060 | 24 |
 
-The design effect is judged on a fit's first 2,048 rows, so it is rough for a rare outcome. The neural network's turns are not tempered.
+The design effect is judged on a fit's first 2,048 rows, so it is rough for a rare outcome.
+
+### The network's turns
+
+The network's steps have a set length, so dividing its likelihood changes nothing. We looked for harm at four sites of 400,000 rows, with
+training forced on. Figures are the estimate's distance from the oracle's, in standard errors, and then its scores' spread over the oracle's.
+
+| World, copies, draws | No network | Trained | Trained, with steps shortened by the root of the design effect |
+|---|--:|--:|--:|
+| `layers`, 16, three | 2.98, 1.01 | 1.60, 1.01 | 1.55, 1.02 |
+| `products`, 16, three | -0.16, 1.04 | -0.05, 1.03 | 0.01, 1.04 |
+| `products`, 64, one | 1.74, 1.04 | 1.22, 1.00 | 1.38, 1.03 |
+
+**We expected a bias, and found none.** Shorter steps gained nothing, and were not kept. The search is tempered, so with 16 copies or more it did not
+call for a network in the first place. The one sign of learning by heart is the smaller spread with 64 copies, where a site has 6,250 patients for
+over 3,000 weights. So a trainer's rows are divided by the design effect before they are set against the weights, and such a site takes no turn.
 
 ## What the libraries let through
 

@@ -178,3 +178,11 @@ def test_a_site_with_too_few_rows_for_the_weights_sends_padding(turn, rows, reco
     site = make_site(rows, 0, layered)
     site = site.changed(known=np.arange(rows) < np.array([[rows], [recorded * rows]]))
     assert not checked_answer(turn.request, "site 0", site, limits).arrays["weights"].any()
+
+
+@pytest.mark.parametrize(("patients", "trains"), [(1250, False), (20_000, True)])
+def test_copies_of_a_few_patients_are_not_rows_enough_for_the_weights(turn, patients, trains):
+    site, who = make_site(40_000, 0, layered), np.arange(40_000) // (40_000 // patients)
+    copies = {name: part[..., who] for name, part in vars(site.all_rows).items()}
+    site = site.changed(**copies | {"first": np.diff(who, prepend=-1) > 0})
+    assert checked_answer(turn.request, "site 0", site).arrays["weights"].any() == trains

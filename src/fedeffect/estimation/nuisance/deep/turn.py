@@ -45,7 +45,9 @@ def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> D
         trainer.learn(batch, 1 - (course.done + step / steps) / course.turns)
         if step < cohort.rows // _READ_ROWS * (_READ_ROWS // BATCH_ROWS):  # rows not yet counted
             known += np.count_nonzero(batch.known, axis=1)
-    part = Part("network", len(deep.weights), int(known.min()))
+    # A patient's repeated rows count as the independent rows that they are worth, or a network trained on a
+    # few thousand patients would learn them by heart. See journal/misread-sources.md.
+    part = Part("network", len(deep.weights), int((known * sample.shares).min()))
     if part.entries * limits.rows_per_entry > part.behind:
         return blank
     return Draft(
