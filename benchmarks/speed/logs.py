@@ -20,7 +20,7 @@ import click
 from benchmarks.speed.report import spread
 
 
-def _events(logs: Iterable[Path]) -> Iterator[dict[str, Any]]:
+def events(logs: Iterable[Path]) -> Iterator[dict[str, Any]]:
     for log in logs:
         for line in log.read_text().splitlines():
             event = json.loads(line) if line.startswith("{") else {"level": "ERROR", "event": line[:80]}
@@ -46,7 +46,7 @@ def _print_rounds(stages: Iterable[list[dict[str, Any]]]) -> None:
 
 def report_rounds(logs: Iterable[Path]) -> None:
     stages, sent, sizes, complaints = defaultdict(list), Counter(), defaultdict(list), Counter()
-    for event in _events(logs):
+    for event in events(logs):
         if event["event"] == "submitted":
             stages[event["study"]].append({**event, "number": 0, "state": "pending"})
         elif event["event"] == "stage":
