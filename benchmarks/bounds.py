@@ -18,7 +18,7 @@ from fedeffect.estimation.cohort.bound import most_rows
 from fedeffect.estimation.cohort.membership import Membership
 from fedeffect.estimation.cohort.pairs import count_pairs
 from fedeffect.estimation.cohort.standing import standing_profile
-from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tables.source import Source
 from fedeffect.study.parse import parse_study
@@ -56,8 +56,8 @@ def main() -> None:
         synth.write(world, Path(folder), sites=[SITE])
         table = Snapshots(Path(folder, "kept"), Source(path=f"{folder}/{SITE}.parquet")).current()
         workspace = Workspace(Path(folder), common=Path(folder, "common"))
-        profile, began = standing_profile(table, table.kinds, 11, workspace), time.process_time()
-        pairs = count_pairs(table, profile, 11, workspace)
+        profile, began = standing_profile(table, table.kinds, Limits(), workspace), time.process_time()
+        pairs = count_pairs(table, profile, Limits(), workspace)
         sizes = [len(msgspec.json.encode(part)) for part in (profile, pairs)]
         print(f"{len(pairs.indicators)} indicators in {time.process_time() - began:.2f} s; {sizes} bytes")
 

@@ -28,7 +28,7 @@ _OTHER_SPLITS = {"ist": "HOSPNUM", "rhc": "cat1", "nhefs": "exercise"}
 _MOST_SITES = 60
 
 Count = tuple[int, list[str]]
-"""The sites that could have contributed, and the reasons of those that were refused for a column."""
+"""The sites that could have contributed, and the reasons of those that were left out for a column."""
 
 
 def _count(study: dict[str, Any], tables: Mapping[str, Table]) -> Count:
@@ -37,7 +37,10 @@ def _count(study: dict[str, Any], tables: Mapping[str, Table]) -> Count:
     except StudyError as error:
         return len(tables), [str(error)] * len(tables)
     refused = [each.reason for each in run.bystanders if "'" in each.reason]
-    return len(run.summaries) + len(refused), refused
+    aside = (
+        [site.reason for site in run.estimate.sites if site.site in run.summaries] if run.summaries else []
+    )
+    return len(run.summaries) + len(refused), refused + [each for each in aside if each and "'" in each]
 
 
 def _world(name: str, seed: int) -> Count:

@@ -21,6 +21,7 @@ from fedeffect.study.table import Table
 def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
     """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
     header = header_of(request)
+    direction.check_named(header, site)
     table = WithBlanks(table, header.question, Common.of(table, workspace))
     try:
         if header.encoding is None:

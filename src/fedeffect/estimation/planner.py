@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.consensus import Columns
 from fedeffect.estimation.cohort.conventions import Convention, agree_conventions
+from fedeffect.estimation.cohort.direction import site_mark
 from fedeffect.estimation.cohort.encoded import problem
+from fedeffect.estimation.cohort.opposition import opposed_sites
 from fedeffect.estimation.cohort.profile import read_profile
 from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.methods import METHOD
@@ -49,6 +51,8 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
         return _score(header, bridge_round.pooled(step.request, summaries))
     if header.encoding is not None:
         header = replace(header, sure=header.sure or sure_models(step.request, step.memo))
+        header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
+        summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
         return _step(header, nuisance.advance(step.request, step.memo, summaries))
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
     profiles = [read_profile(summaries[site]) for site in sorted(summaries)]

@@ -31,6 +31,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     basis: BasisPlan | None = None
     sure: tuple[int, ...] = ()
     """The shared models that predict beyond doubt."""
+    opposed: dict[str, int] = {}
+    """The marks of the sites whose own fits run against the others', each with the model that shows it."""
     features: int = 0
     bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()

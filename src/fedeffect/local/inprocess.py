@@ -54,9 +54,7 @@ def run_study(
     question, limits = question.question() if isinstance(question, Study) else question, limits or Limits()
     tables = {site: table for site, table in tables.items() if question.includes(site)}
     unshared = Workspace(Path())
-    standing = {
-        site: Standing.of(table, question, limits.min_cell, unshared) for site, table in tables.items()
-    }
+    standing = {site: Standing.of(table, question, limits, unshared) for site, table in tables.items()}
     step = estimation.first_step(question, Registered(standing))
     bystanders = {
         site: Bystander(site=site, status="absent", reason="It did not answer.", rows=rows)

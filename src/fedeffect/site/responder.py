@@ -15,7 +15,7 @@ from fedeffect import estimation
 from fedeffect.checked import Damaged
 from fedeffect.estimation.cohort.pairs import count_pairs
 from fedeffect.estimation.cohort.standing import standing_profile
-from fedeffect.estimation.protocol import NotEstimable, Workspace
+from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.estimation.request import header_of
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.site.approvals import Approvals
@@ -61,7 +61,7 @@ class Responder:
         self._site, self._events = site, events
         self._home = home
         self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
-        self._offers: dict[tuple[str, int, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
+        self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._studied: str | None = None  # the version on which a study last began
         self._pins = Pins(database, self._snapshots)
@@ -73,11 +73,12 @@ class Responder:
     def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
         table, min_cell = self._snapshots.recent(), policy.release.min_cell
+        limits = policy.release.limits(table.version, self._home.pin_secret())
         allowed = tuple(
             name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
         )
         selecting = tuple(name for name in allowed if "cohort" in policy.columns.roles(name))
-        key = (table.version, min_cell, allowed, selecting)
+        key = (table.version, limits, allowed, selecting)
         if key not in self._offers:
             offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
             columns = tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())
@@ -85,8 +86,8 @@ class Responder:
             workspace = Workspace(lent.folder, lent.threads, common=lent.common)
 
             def profiled(workspace: Workspace) -> api.Registration:
-                profile = standing_profile(table, allowed, min_cell, workspace)
-                pairs = count_pairs(table, {name: profile[name] for name in selecting}, min_cell, workspace)
+                profile = standing_profile(table, allowed, limits, workspace)
+                pairs = count_pairs(table, {name: profile[name] for name in selecting}, limits, workspace)
                 return api.Registration(rows=table.rows, columns=columns, profile=profile, pairs=pairs)
 
             try:

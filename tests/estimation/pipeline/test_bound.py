@@ -10,7 +10,7 @@ from fedeffect.estimation.cohort.bound import most_rows
 from fedeffect.estimation.cohort.pairs import Pairs, count_pairs
 from fedeffect.estimation.cohort.selection import select
 from fedeffect.estimation.cohort.standing import ColumnProfile, standing_profile
-from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import study
@@ -45,8 +45,8 @@ def hospital(rows, seed=0):
 
 
 def registered(table):
-    profile = standing_profile(table, table.kinds, 11, Workspace(Path()))
-    sent = msgspec.json.encode([profile, count_pairs(table, profile, 11, Workspace(Path()))])
+    profile = standing_profile(table, table.kinds, Limits(), Workspace(Path()))
+    sent = msgspec.json.encode([profile, count_pairs(table, profile, Limits(), Workspace(Path()))])
     return msgspec.json.decode(sent, type=tuple[dict[str, ColumnProfile], Pairs])
 
 
@@ -142,3 +142,25 @@ def test_two_conditions_together_are_bounded_closely(cohort):
 def test_a_column_with_no_profile_bounds_nothing():
     table = hospital(1000)
     assert bound_and_truth(table, ({}, None), "age > 90")[0] == 1000
+
+
+def _counts(table, limits):
+    """The registered bounds on the rows with the flag: alone, and with each payer and stage."""
+    profile = standing_profile(table, ["flag", "payer", "stage"], limits, Workspace(Path()))
+    pairs = count_pairs(table, profile, limits, Workspace(Path()))
+    cohorts = ["flag = 1", "flag = 1 AND payer = 'b'", "flag = 1 AND stage >= 2"]
+    return np.array([bound_and_truth(table, (profile, pairs), cohort)[0] for cohort in cohorts])
+
+
+def test_two_registrations_do_not_show_the_patient_in_whom_they_differ():
+    """With no noise, a count that has changed is always the patient's doing."""
+    changes = {True: [], False: []}
+    for seed in range(0, 120, 2):
+        table = hospital(3000, seed)
+        before = _counts(table, Limits(secret=f"{seed}"))
+        for has_flag, found in changes.items():
+            table.columns["flag"][np.flatnonzero(table.columns["flag"] == 0)[0]] = has_flag
+            found.append((_counts(table, Limits(secret=f"{seed} {has_flag}")) - before).sum())
+            table = hospital(3000, seed)
+    assert np.mean(np.array(changes[False]) != 0) > 0.6
+    assert abs(np.mean(changes[True]) - np.mean(changes[False])) < 0.6 * np.std(changes[False])

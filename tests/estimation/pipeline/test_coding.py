@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.study.model import StudyError
-from tests.estimation.pipeline.wards import BINARY, EXACT, covers, entry, run, wards
+from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, covers, entry, run, wards
 
 SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 90}}
 
@@ -29,6 +29,8 @@ def network(count=4, rows=1500):
             "sex": words(random.integers(0, 2, rows), "male", "female"),
             "rare": (random.random(rows) < 0.08) * 1.0,
             "hospice": (random.random(rows) < 0.1) * 1.0,
+            "scarce": (np.arange(rows) % 50 == 0) * 1.0,
+            "nights": np.ceil(event / 40),
             "time": np.minimum(event, ended),
             "event": (event <= ended) * 1.0,
         }
@@ -70,6 +72,16 @@ MISCODED = {
     "arms coded 1 and 2": ("treated", lambda x: x + 1, {"treatment": "treated = 1"}),
     "events coded 1 and 2": ("died", lambda x: x + 1, BINARY | {"outcome": "died = 1"}),
     "a cohort coded 1 and 2": ("hospice", lambda x: x + 1, {"cohort": "hospice = 1"}),
+    "an outcome filled with zeros": ("died", lambda x: 0 * x, BINARY),
+    "an outcome that is one word": (
+        "status",
+        renamed("dead", "alive"),
+        BINARY | {"outcome": "status = 'dead'"},
+    ),
+    "an exclusion filled with zeros": ("hospice", lambda x: 0 * x, {"cohort": "hospice = 0"}),
+    "0 for an unknown outcome": ("weight", lambda x: x * (np.arange(1500) % 50 > 0), {"outcome": "weight"}),
+    "0 for unknown in a cohort": ("urea", lambda x: x * (np.arange(1500) % 9 > 0), {"cohort": "urea < 4"}),
+    "a small factor in a tight measure": ("fever", lambda x: x * 1.2, {"cohort": "fever > 37"}),
     "arms swapped": ("treated", lambda x: 1 - x, {}),
     "a rare event reversed": ("rare", lambda x: 1 - x, BINARY | {"outcome": "rare"}),
     "a common event reversed": ("died", lambda x: 1 - x, BINARY),
@@ -123,11 +135,13 @@ def draw(chance):
 DIFFERENT = {
     "children": ("age", lambda c: np.random.default_rng(1).integers(0, 18, 1500), {"cohort": "age >= 2"}),
     "five times the risk": ("rare", lambda c: draw(np.full(1500, 0.45)), BINARY | {"outcome": "rare"}),
-    "no events": (
+    "a hundredth of the events": (
         "status",
-        lambda c: np.full(1500, "alive", object),
+        lambda c: words(np.arange(1500) < 4, "alive", "dead"),
         BINARY | {"outcome": "status = 'dead'"},
     ),
+    "no events where few are expected": ("scarce", lambda c: 0 * c["rare"], BINARY | {"outcome": "scarce"}),
+    "day cases": ("nights", lambda c: c["nights"] - 1, {"outcome": "nights"}),
     "harm": ("died", lambda c: draw(expit(c["risk"] - 1 + 3 * c["treated"])), BINARY),
     "stays twice as long": ("days", lambda c: c["days"] + 11, {}),
     "follow-up three times as long": ("time", lambda c: 3 * c["time"], SURVIVAL),
@@ -315,6 +329,43 @@ def test_a_measurement_that_is_one_value_at_a_site_counts_as_blank_there(filler,
     filled, blank = estimate(filler), estimate(np.nan)
     assert [site.status for site in filled.sites] == [site.status for site in blank.sites]
     assert filled.effect.estimate == pytest.approx(blank.effect.estimate, abs=0.03)
+
+
+@pytest.mark.parametrize("nothing", [0.0, "No"])
+def test_a_flag_that_says_no_for_everyone_at_a_site_is_lacking_there(nothing):
+    sites = wards(*[6000] * 4)
+    for columns in sites.values():
+        columns["diabetes"] = 1.0 * (columns["risk"] > 0.5)
+        if nothing:
+            columns["diabetes"] = words(columns["diabetes"], "No", "Yes")
+    sites["site_1"]["diabetes"][:] = nothing
+    estimate = run(sites, covariates=["diabetes"]).estimate
+    assert [site.site for site in estimate.sites if site.status != "included"] == ["site_1"]
+    assert "'diabetes'" in entry(estimate, "site_1").reason
+
+
+def test_a_harmless_flag_of_zeros_costs_a_site_only_the_subgroup_on_it():
+    sites = network()
+    sites["site_1"]["hospice"][:] = 0
+    estimate = run(sites, covariates=[*COVARIATES, "hospice"], subgroups={"well": "hospice = 0"}).estimate
+    assert {site.status for site in estimate.sites} == {"included"}
+    assert estimate.subgroups["well"].omitted == ("site_1",)
+
+
+@pytest.mark.parametrize("code", [0, 999])
+def test_a_code_for_unknown_in_a_covariate_is_not_taken_for_other_units(code):
+    sites = network()
+    sites["site_1"]["lab"][::8] = code
+    assert not any("'lab'" in warning for warning in run(sites).estimate.warnings)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(("column", "sizes"), [("died", [700] * 3), ("treated", [600] * 6)])
+def test_a_reversed_flag_is_found_among_a_few_thousand_patients(column, sizes, seed):
+    sites = wards(*sizes, seed=seed)
+    sites["site_1"][column] = 1 - sites["site_1"][column]
+    reasons = refused(run(sites, **(BINARY if column == "died" else {})).estimate)
+    assert list(reasons) == ["site_1"] and repr(column) in reasons["site_1"]
 
 
 def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():

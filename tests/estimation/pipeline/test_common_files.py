@@ -83,11 +83,11 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
 
 def test_the_standing_profile_is_the_same_from_the_common_files(tmp_path, monkeypatch):
     table = hospital(0)
-    afresh = standing_profile(table, table.kinds, 11, Workspace(tmp_path))
-    pairs = count_pairs(table, afresh, 11, Workspace(tmp_path))
+    afresh = standing_profile(table, table.kinds, Limits(), Workspace(tmp_path))
+    pairs = count_pairs(table, afresh, Limits(), Workspace(tmp_path))
     monkeypatch.setattr(common, "LEAST_ROWS", 0)
-    assert count_pairs(table, afresh, 11, Workspace(tmp_path, 2, common=tmp_path)) == pairs
-    assert standing_profile(table, table.kinds, 11, Workspace(tmp_path, 2, common=tmp_path)) == afresh
+    assert count_pairs(table, afresh, Limits(), Workspace(tmp_path, 2, common=tmp_path)) == pairs
+    assert standing_profile(table, table.kinds, Limits(), Workspace(tmp_path, 2, common=tmp_path)) == afresh
     assert any(tmp_path.glob("places-*"))
 
 

@@ -176,3 +176,13 @@ def test_a_manifest_that_is_damaged_as_it_is_written_is_built_again(tmp_path, mo
         patch.setattr(Path, "write_bytes", lambda path, text: write(path, text and damage(text)))
         snapshots.current()
     assert list(snapshots.current().kinds) == ["age"]
+
+
+def test_no_flipped_bit_in_a_manifest_changes_what_it_says(tmp_path):
+    source = Source(path=str(write_parquet(tmp_path / "t.parquet", {"age": [1, 2]})))
+    sound = Snapshots(tmp_path / "s", source).current()
+    text = (path := sound.folder / "manifest.json").read_bytes()
+    for at, byte in enumerate(text):
+        path.write_bytes(text[:at] + bytes([byte ^ 1]) + text[at + 1 :])
+        found = Snapshots(tmp_path / "s", source).open(sound.version)
+        assert found is None or found.manifest == sound.manifest

@@ -200,10 +200,10 @@ def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
         tally.cuts, values[:-1], "right"
     )
     truth = condition.evaluate({column: values})
-    least_before = [0, *(steps * tally.step for steps in tally.running)]
+    least_before = [0, *(tally.least(steps) for steps in tally.running)]
     most_through = [
         *(_up(tally, steps) for steps in tally.running),
-        _up(tally, tally.rows) - tally.blank * tally.step,
+        _up(tally, tally.rows) - tally.least(tally.blank),
     ]
 
     def most(marked: Mask) -> int:
@@ -224,8 +224,8 @@ def _of_text(condition: Condition, column: str, tally: Tally) -> _Most:
         inside = dict(zip(levels, marked.tolist(), strict=False))
         rows = [tally.levels.get(level, tally.rarer) for level in levels if inside[level]]
         rows += [tally.blank] * bool(marked[-1])
-        outside = sum(steps for level, steps in tally.levels.items() if not inside[level])
-        rest = _up(tally, tally.rows) - (outside + tally.blank * (not marked[-1])) * tally.step
+        outside = sum(tally.least(steps) for level, steps in tally.levels.items() if not inside[level])
+        rest = _up(tally, tally.rows) - outside - tally.least(tally.blank) * (not marked[-1])
         return (
             max(rest, 0) if not by_name or marked[-2] else min(rest, sum(_up(tally, steps) for steps in rows))
         )

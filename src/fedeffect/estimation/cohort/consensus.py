@@ -18,6 +18,7 @@ from fedeffect.estimation.cohort.description import (
     Kind,
 )
 from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome, Typical
+from fedeffect.estimation.cohort.fillers import Recorded
 from fedeffect.estimation.cohort.profile import Profile
 from fedeffect.estimation.gaps import Gap, gaps_to_measure
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
@@ -51,6 +52,10 @@ class Agreed:
             _column(name, sites, measured),
             [1 - site.blanks / max(site.patients, 1) for site in sites],
         )
+        if recorded := Recorded.among(name, sites):
+            filled = [
+                share * (not recorded.is_doubted(site)) for share, site in zip(filled, sites, strict=True)
+            ]
         return cls(column, isinstance(column, Category) and _is_crowded(column, sites), filled)
 
 

@@ -15,12 +15,13 @@ from msgspec import Struct
 from fedeffect.estimation.cohort.consensus import typical_of
 from fedeffect.estimation.cohort.description import FEW_VALUES, Description, Kind, level_of
 from fedeffect.estimation.cohort.encoding import Typical
+from fedeffect.estimation.cohort.fillers import Positive, Recorded
 from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.disclosure import coarse
 from fedeffect.study.conditions import Test
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, StudyError
-from fedeffect.study.roles import Role, conditions, measures
+from fedeffect.study.roles import Role, conditions, measures, uses
 from fedeffect.study.spelling import some_of
 
 Voters = Mapping[str, Description]
@@ -29,6 +30,7 @@ Voters = Mapping[str, Description]
 _MOST_VOTERS = 101
 _LEAST_PATIENTS = 20
 _LEAST_TIME_FACTOR = 5.0  # weeks are 7 days, and one site may well follow its patients for 4 times as long
+_LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5  # journal/miscodings.md
 _TOO_FEW_FOR_DISCORD = (3, 4)
 _NAMEABLE = 33  # a level that so many patients are expected to have is named, under the usual limits
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
@@ -58,6 +60,11 @@ class Units(Struct, frozen=True, tag=True):
         narrow, wide = sorted((low_spread, high_spread))
         if low < low_spread / 2 and high < high_spread / 2:  # a change from baseline has no level to go by
             return own.cuts[8] < 0 < own.cuts[-9] and wide > 12 * narrow
+        if low and self.least_factor < _LEAST_TIME_FACTOR and high - low > 6 * self.typical.between:
+            # Patients are all much alike in such a measurement, so even a small factor leaves no overlap.
+            is_apart = high > _LEAST_TIGHT_FACTOR * low and high - low > _TIGHT_SPREADS * wide
+            if is_apart and narrow and 0.75 < (high_spread / low_spread) / (high / low) < 1.33:
+                return True
         if low == 0 or high / low < max(
             self.least_factor, 1 + 6 * self.typical.between / abs(self.typical.centre)
         ):
@@ -131,7 +138,7 @@ class Prescribing(Struct, frozen=True, tag=True):
         """Only the shared models can tell, so `direction` checks it."""
 
 
-Convention = Units | Codes | Majority | Prescribing
+Convention = Units | Codes | Majority | Prescribing | Recorded | Positive
 
 
 def reversed_flag(column: str) -> str:
@@ -156,6 +163,9 @@ def agree_conventions(question: Question, registered: Registered) -> tuple[Conve
         found += _numbered(column, voters, tests[column])
         if any(role in _EVENTS for role, _ in tests[column]):
             found += _majority(column, voters)
+        if measured.get(column) == "outcome" or any(test.operator[0] in "<>" for _, test in tests[column]):
+            found += filter(None, [Positive.among(column, [*voters.values()])])
+    found += filter(None, map(registered.recorded, sorted({column for _, column in uses(question)})))
     if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
         found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)
@@ -265,7 +275,7 @@ def _codes(
     return Codes(column, usual, tuple(sorted(known)), float(coarse(covered, 8)), text)
 
 
-def _upheld(convention: Convention, voters: Voters) -> Convention:
+def _upheld(convention: Units | Majority, voters: Voters) -> Convention:
     dissenters = [name for name, site in voters.items() if convention.fault(site)]
     if 2 * len(dissenters) >= len(voters):
         raise _split(convention.column, voters, dissenters)

@@ -13,16 +13,32 @@ from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Linear
 from fedeffect.estimation.nuisance.sample import with_arm
 from fedeffect.estimation.protocol import NotEstimable
-from fedeffect.estimation.request import header_of
+from fedeffect.estimation.request import Header, header_of
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 from fedeffect.study.conditions import Mask
 from fedeffect.study.roles import uses
 
 _ROWS = 8192
 _LEAST_Z = 3.5  # a label that nothing predicts then fails at 1 site in 4,000, and others far less often
 _LEAST_CORRELATION = 0.05
-_TREATMENT, _OUTCOME = 0, 1  # their places among the models
+TREATMENT, OUTCOME = 0, 1  # their places among the models
+
+
+def site_mark(site: str) -> str:
+    """Stands for a site in a request, which everyone may read."""
+    return sha256(site.encode())[:16]
+
+
+def check_named(header: Header, site: str) -> None:
+    """Against what `opposition` found."""
+    if (model := header.opposed.get(site_mark(site))) is not None:
+        raise _refusal(header, model)
+
+
+def _refusal(header: Header, model: int) -> NotEstimable:
+    wanted = "outcome" if model == OUTCOME else "treatment"
+    return NotEstimable(reversed_flag(next(name for role, name in uses(header.question) if role == wanted)))
 
 
 def check(request: Message, cohort: Cohort) -> None:
@@ -32,22 +48,20 @@ def check(request: Message, cohort: Cohort) -> None:
     rows = cohort.read(0, min(_ROWS, cohort.rows))
     used = [at for at, term in enumerate(design.terms[: design.width]) if design.columns.arm not in term]
     fmap = design.columns.compile([design.terms[at] for at in used])
-    models = Linear(design.spread(design.candidates[0, 0])[: _OUTCOME + 1, used])
+    models = Linear(design.spread(design.candidates[0, 0])[: OUTCOME + 1, used])
     expected = models.of_codes(fmap, with_arm(rows, np.arange(len(rows.first)), True))
-    counted = rows.first & rows.known[_OUTCOME]
-    if _OUTCOME in header.sure and _runs_against(
-        expected[_OUTCOME], rows.labels[_OUTCOME], counted & rows.treated, counted & ~rows.treated
+    counted = rows.first & rows.known[OUTCOME]
+    if OUTCOME in header.sure and _runs_against(
+        expected[OUTCOME], rows.labels[OUTCOME], counted & rows.treated, counted & ~rows.treated
     ):
-        raise NotEstimable(
-            reversed_flag(next(name for role, name in uses(header.question) if role == "outcome"))
-        )
+        raise _refusal(header, OUTCOME)
     for each in header.conventions:
         if (
             isinstance(each, Prescribing)
-            and _TREATMENT in header.sure
-            and _runs_against(expected[_TREATMENT], rows.labels[_TREATMENT], rows.first)
+            and TREATMENT in header.sure
+            and _runs_against(expected[TREATMENT], rows.labels[TREATMENT], rows.first)
         ):
-            raise NotEstimable(reversed_flag(each.column))
+            raise _refusal(header, TREATMENT)
 
 
 def _runs_against(expected: Floats, found: Floats, *groups: Mask) -> bool:

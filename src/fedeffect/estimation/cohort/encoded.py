@@ -245,12 +245,12 @@ def encoded_cohort(
     path = workspace.folder / f"cohort-{name[:32]}"
     columns = None
     if not path.exists():
-        miscoded = vet(header, table, limits, workspace.memo)
+        vetted = vet(header, table, limits, workspace.memo)
         members = Membership(question, table)
         (census := members.census()).check(limits)
         sample = Sample.of(question, table, CHECKED_PATIENTS)
         fence = cohort_fence(question, sample, limits, workspace)
-        encoder = Encoder.of(question, encoding, sample, fence, miscoded, limits, workspace)
+        encoder = Encoder.of(question, encoding, sample, fence, vetted, limits, workspace)
         columns = Columns(coders(encoder), table, workspace)
         packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
         chunks = blocks.each_block(packer.chunk, packer.spans(), workspace)

@@ -6,7 +6,9 @@ import numpy as np
 
 from fedeffect.estimation.cohort import numerals
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number, Typical
+from fedeffect.estimation.cohort.fillers import has_pile_of_zeros
 from fedeffect.estimation.cohort.leaks import Leaks
+from fedeffect.estimation.cohort.missing_codes import codes_among
 from fedeffect.estimation.cohort.rates import Rates
 from fedeffect.estimation.cohort.sample import PATIENTS, Sample, in_order, rough_spread
 from fedeffect.estimation.extremes import Fence
@@ -25,6 +27,14 @@ _NUMBERS_ELSEWHERE = (
     "numbers at other sites. Recode it here; or if they are codes, list it under `text` there"
 )
 _UNSEEN = "no site that answered in time had any. Submit the study again"
+
+
+@dataclass(frozen=True)
+class Vetted:
+    miscoded: frozenset[str]
+    """Covariates that the site can still adjust for, though it can form no subgroup on them."""
+    unrecorded: frozenset[str]
+    """Columns that say no for everyone. The site counts as lacking them."""
 
 
 @dataclass(frozen=True)
@@ -49,7 +59,7 @@ class Encoder:
         encoding: Encoding,
         sample: Sample,
         fence: Fence,
-        miscoded: frozenset[str],
+        vetted: Vetted,
         limits: Limits,
         workspace: Workspace,
     ) -> "Encoder":
@@ -60,7 +70,7 @@ class Encoder:
                 values, kind, moves[index] = np.full(len(values), np.nan), "blank", (np.nan, 0.0)
             filled[column.name] = _filled(values, kind, limits)
             leaks.check(column.name, values)
-            strange = column.name in miscoded
+            strange = column.name in vetted.miscoded
             if isinstance(column, Category):
                 is_flag = "1" in column.levels and sample.table.flag(column.name, 0, 0) is not None
                 if index not in encoding.crowded and not is_flag:
@@ -81,9 +91,12 @@ class Encoder:
         for role, name in uses(question):
             if role in ("subgroup", "negative_control") and name not in filled:
                 filled[name] = _filled(sample.read(name), sample.table.kinds[name], limits)
+        filled |= dict.fromkeys(sorted(vetted.unrecorded), FEW)
         crowded = (encoding.columns[index].name for index in encoding.crowded)
         rates = tuple(Rates.of(name, question, sample.table, workspace) for name in crowded)
-        return cls(encoding, moves, tuple(sorted(odd)), fence, filled, miscoded, rates)
+        return cls(
+            encoding, moves, tuple(sorted(odd)), fence, filled, vetted.miscoded | vetted.unrecorded, rates
+        )
 
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]
@@ -124,6 +137,14 @@ def _check_named(column: Category, values: Values) -> None:
 
 
 def _move(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
+    """Codes for unknown, such as 999 or a pile of zeros, must not pass for a wider scale."""
+    if not _move_of_all(typical, values, limits):
+        return None
+    codes = [*codes_among(values), *[0.0] * has_pile_of_zeros(values)]
+    return _move_of_all(typical, values[~np.isin(values, codes)], limits)
+
+
+def _move_of_all(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
     ordered = in_order(values)
     if len(ordered) < 2 * limits.min_cell:
         return None

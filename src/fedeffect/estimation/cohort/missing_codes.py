@@ -1,9 +1,10 @@
 """Finds numbers such as 999 that stand for "unknown", where a study would take them for measurements."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
+from fedeffect.estimation.cohort.fillers import has_pile_of_zeros
 from fedeffect.estimation.cohort.sample import CHECKED_PATIENTS, in_order
 from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME, numbers, truth
 from fedeffect.estimation.protocol import NotEstimable
@@ -26,13 +27,18 @@ _MOST_UNANSWERED = 0.01
 _MOST_MISREAD = 0.005  # of the rows for which a condition holds; fewer cannot move an estimate noticeably
 
 
-def check(question: Question, table: Table) -> None:
-    """Rows outside the cohort do not count, so an analyst can leave the codes out with a condition."""
+def check(question: Question, table: Table, positive: Collection[str]) -> None:
+    """Rows outside the cohort do not count, so an analyst can leave the codes out with a condition.
+
+    In the `positive` columns, 0 may be such a code too.
+    """
     stop = min(CHECKED_PATIENTS, table.rows)
+    numeric = (column for column in positive if table.kinds[column] == "number")
+    zeroed = {column for column in numeric if has_pile_of_zeros(numbers(table, column, 0, stop))}
     for role, condition in conditions(question):
-        _check_condition(question, role, condition, table, stop)
+        _check_condition(question, role, condition, table, stop, zeroed)
     if question.outcome_type == "continuous":
-        _check_outcome(question, table, stop)
+        _check_outcome(question, table, stop, question.outcome in zeroed)
     if question.follow_up:  # for a patient with no event, a time beyond the horizon is read rightly
         times = numbers(table, question.follow_up.time, 0, stop)
         dated = _in_cohort(question, table, 0, stop) & truth(question.outcome, table, 0, stop).holds
@@ -78,7 +84,7 @@ def _in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
     )
 
 
-def _check_outcome(question: Question, table: Table, stop: int) -> None:
+def _check_outcome(question: Question, table: Table, stop: int, is_zeroed: bool) -> None:
     """A few codes are enough to move a mean, so every row is looked at. The leading ones set the range."""
     leading = numbers(table, question.outcome, 0, stop)
     leading = leading[np.abs(leading) < LARGEST_OUTCOME]
@@ -87,13 +93,15 @@ def _check_outcome(question: Question, table: Table, stop: int) -> None:
     for start, end in spans(table) if stop < table.rows else ():
         values = numbers(table, question.outcome, start, end)
         outer.append(values[((values < low) | (values > high)) & (np.abs(values) < LARGEST_OUTCOME)])
-    codes = codes_among(np.concatenate(outer))
+    codes = np.append(codes_among(np.concatenate(outer)), [0.0] * is_zeroed)
     for span in spans(table) if len(codes) else ():
         if np.isin(numbers(table, question.outcome, *span)[_in_cohort(question, table, *span)], codes).any():
             raise _refusal(question.outcome)
 
 
-def _check_condition(question: Question, role: Role, condition: Condition, table: Table, stop: int) -> None:
+def _check_condition(
+    question: Question, role: Role, condition: Condition, table: Table, stop: int, zeroed: Collection[str]
+) -> None:
     """A code matters only where a blank in its place would change the answer."""
     ordered = {test.column for test in condition.tests() if test.operator in ("<", "<=", ">", ">=")}
     tested = ordered if role in ("cohort", "subgroup") else set(condition.columns())
@@ -105,6 +113,7 @@ def _check_condition(question: Question, role: Role, condition: Condition, table
         if not named:  # a bare flag with other values is refused where it is read
             continue
         codes = np.union1d(codes_among(values) if column in ordered else [], _third_answer(values, named))
+        codes = np.append(codes, [0.0] * (column in zeroed and column in ordered))
         if not len(codes):
             continue
         columns = read_columns(table, condition.columns(), 0, stop)
@@ -118,6 +127,6 @@ def _check_condition(question: Question, role: Role, condition: Condition, table
 
 def _refusal(column: str) -> NotEstimable:
     return NotEstimable(
-        f"Column {column!r} seems to hold a code for 'unknown', such as a run of nines, that would be read "
+        f"Column {column!r} seems to hold a code for 'unknown', such as nines or 0, that would be read "
         "as a measurement. List it as missing in the site's mapping, or leave those rows out of the cohort."
     )

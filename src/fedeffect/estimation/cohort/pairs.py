@@ -1,7 +1,7 @@
 """The part of a standing profile that says how columns vary together: the rows in each two of its indicators.
 
 A count travels as one byte, its ratio to what independent columns would give, in steps of 6%. It is first
-taken up to a whole number of the smallest cell, so that a few patients look the same as none.
+raised by noise and taken up to a whole number of the smallest cell, so that a few patients look like none.
 """
 
 import math
@@ -21,8 +21,8 @@ from fedeffect.estimation.cohort.common import Common, WithCommon
 from fedeffect.estimation.cohort.description import FEW_VALUES, Count
 from fedeffect.estimation.cohort.distinct import Distinct
 from fedeffect.estimation.cohort.masks import stored_flag
-from fedeffect.estimation.cohort.standing import StandingProfile, Tally, is_worth_keeping
-from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.cohort.standing import StandingProfile, Tally, is_worth_keeping, noise_room, raised
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Words, decode, pack, pair_counts
 from fedeffect.study.conditions import Mask
@@ -60,6 +60,7 @@ class Pairs(Struct, frozen=True):
     steps: Count
     indicators: Annotated[tuple[Indicator, ...], Meta(max_length=MOST_INDICATORS)]
     codes: bytes
+    noise: Count = 0
 
     def counts(self) -> "Counts":
         """Raises ValueError if it is not well formed."""
@@ -84,20 +85,22 @@ class Counts:
         if first is None or second is None:
             place = second if first is None else first
             steps = pairs.steps if place is None else pairs.indicators[place].steps
-            return steps * pairs.step, (steps + 1) * pairs.step - 1
+            return steps * pairs.step - pairs.noise * (place is not None), (steps + 1) * pairs.step - 1
         high, low = max(first, second), min(first, second)
         code = self.codes[high * (high - 1) // 2 + low]
         expected = _expected(pairs.indicators[high].steps, pairs.indicators[low].steps, pairs.steps)
         least = math.floor(expected * _RATIOS[code - 1]) if code else 0
-        return least * pairs.step, float(np.floor(expected * _RATIOS[code])) * pairs.step - 1
+        return max(least * pairs.step - pairs.noise, 0), float(
+            np.floor(expected * _RATIOS[code])
+        ) * pairs.step - 1
 
 
 def _expected(first: Floats | int, second: Floats | int, steps: int) -> Floats:
     return np.multiply(first + 1.0, second + 1.0) / (steps + 1.0)
 
 
-def count_pairs(table: Table, profile: StandingProfile, step: int, workspace: Workspace) -> Pairs:
-    """Over the columns of `profile`, which was made with the same `step`."""
+def count_pairs(table: Table, profile: StandingProfile, limits: Limits, workspace: Workspace) -> Pairs:
+    """Over the columns of `profile`, which was made with the same `limits`."""
     table = WithCommon(table, Common.of(table, workspace) if is_worth_keeping(table, profile) else None)
     room = min(MOST_INDICATORS, math.isqrt(2 * table.rows * len(profile) // _VALUES_PER_PAIR))
     indicators = _indicators({name: profile[name].tally for name in sorted(profile)}, room)
@@ -112,6 +115,8 @@ def count_pairs(table: Table, profile: StandingProfile, step: int, workspace: Wo
     ]
     for block in blocks.each_block(count, spans, workspace):
         counts += block
+    step, lower = limits.min_cell, np.tril_indices(len(indicators))
+    counts[lower] = raised(counts[lower], limits, "")
     indicators = [
         replace(each, steps=rows // step)
         for each, rows in zip(indicators, counts.diagonal().tolist(), strict=True)
@@ -124,9 +129,8 @@ def count_pairs(table: Table, profile: StandingProfile, step: int, workspace: Wo
         codes += expected * _RATIOS[codes] < needed
     columns = np.unique([each.column for each in indicators], return_inverse=True)[1]
     codes[columns[high] == columns[low]] = _NO_COUNT
-    return Pairs(
-        step, table.rows // step, tuple(indicators), zlib.compress(codes.astype(np.uint8).tobytes(), 1)
-    )
+    packed = zlib.compress(codes.astype(np.uint8).tobytes(), 1)
+    return Pairs(step, table.rows // step, tuple(indicators), packed, noise_room(limits))
 
 
 def _indicators(tallies: Mapping[str, Tally], room: int) -> list[Indicator]:
@@ -148,9 +152,10 @@ def _indicators(tallies: Mapping[str, Tally], room: int) -> list[Indicator]:
 
 def _tails(column: str, tally: Tally) -> Iterator[Indicator]:
     """Their `steps` are only near, until they are counted with the pairs."""
+    doubt = tally.noise // tally.step
     for cut, below in zip(tally.cuts, tally.running[::2], strict=True):
-        above = tally.rows - tally.blank - below
-        if min(below, above) > 0:
+        above = tally.rows - tally.blank - below + doubt
+        if min(below, above) > doubt:
             yield Indicator(column, "<", cut, below) if below < above else Indicator(column, ">=", cut, above)
 
 

@@ -13,9 +13,10 @@ from msgspec import UNSET
 from fedeffect.estimation.cohort import consensus
 from fedeffect.estimation.cohort.bound import bounding_columns, conjuncts, least_share
 from fedeffect.estimation.cohort.description import Description, Kind
+from fedeffect.estimation.cohort.fillers import Recorded
 from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME
 from fedeffect.estimation.cohort.standing import ColumnProfile, descriptions, standing_profile
-from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.study.conditions import All, Condition
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, SiteChoice
@@ -44,11 +45,11 @@ class Standing:
         return {name: found for name in columns if (found := self.profile(name))}
 
     @classmethod
-    def of(cls, table: Table, question: Question, min_cell: int, workspace: Workspace) -> "Standing":
+    def of(cls, table: Table, question: Question, limits: Limits, workspace: Workspace) -> "Standing":
         """As much as this question needs of what the table's site would register."""
-        tallied = standing_profile(table, bounding_columns(question) & {*table.kinds}, min_cell, workspace)
-        described = descriptions(table, {column for _, column in uses(question)}, min_cell)
-        return cls(table.rows - table.rows % min_cell, table.kinds, described.get, tallied.get)
+        tallied = standing_profile(table, bounding_columns(question) & {*table.kinds}, limits, workspace)
+        described = descriptions(table, {column for _, column in uses(question)}, limits)
+        return cls(table.rows - table.rows % limits.min_cell, table.kinds, described.get, tallied.get)
 
 
 @dataclass
@@ -58,6 +59,7 @@ class Registered:
     sites: Mapping[str, Standing] = field(default_factory=dict)
     _agreed: dict[tuple[str, bool], consensus.Agreed | None] = field(default_factory=dict)
     _chosen: "LRUCache[SiteChoice, Registered]" = field(default_factory=lambda: LRUCache(_CHOICES_KEPT))
+    _recorded: dict[str, Recorded | None] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.sites = dict(sorted(self.sites.items(), key=lambda entry: (-entry[1].rows, entry[0])))
@@ -73,6 +75,11 @@ class Registered:
     def descriptions(self, column: str) -> dict[str, Description]:
         """By site, with the largest first."""
         return {name: found for name, site in self.sites.items() if (found := site.description(column))}
+
+    def recorded(self, column: str) -> Recorded | None:
+        if column not in self._recorded:
+            self._recorded[column] = Recorded.among(column, [*self.descriptions(column).values()])
+        return self._recorded[column]
 
     def columns(self, question: Question) -> consensus.Columns | None:
         """None where the cohort needs an encoding of its own."""

@@ -25,6 +25,8 @@ from fedeffect.estimation.cohort.description import (
 from fedeffect.estimation.cohort.distinct import Distinct
 from fedeffect.estimation.cohort.masks import stored_flag
 from fedeffect.estimation.cohort.sample import Sample, in_order
+from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import count_bits
@@ -38,7 +40,7 @@ _MOST_KEPT = 128  # columns other than flags. Of a wider table, most would never
 
 
 class Tally(Struct, frozen=True, omit_defaults=True):
-    """Rows of the whole table, in whole `step`s. What is left over is not told."""
+    """Rows of the whole table, in whole `step`s. Each count but `rows` was first raised by up to `noise`."""
 
     step: Annotated[int, Meta(ge=1, le=1 << 20)]
     rows: Count
@@ -50,6 +52,10 @@ class Tally(Struct, frozen=True, omit_defaults=True):
     rarer: Count = 0
     """The most rows that any level has which is not named."""
     temporal: Literal["date", "time"] | None = None
+    noise: Count = 0
+
+    def least(self, steps: int) -> int:
+        return max(steps * self.step - self.noise, 0)
 
     def __post_init__(self) -> None:
         if len(self.running) != 2 * len(self.cuts) or list(self.running) != sorted(self.running):
@@ -67,10 +73,30 @@ StandingProfile = Mapping[str, ColumnProfile]
 """By column. Nothing is known of a column that is missing."""
 
 
-def descriptions(table: Table, columns: Iterable[str], min_cell: int) -> dict[str, Description]:
+def noise_room(limits: Limits) -> int:
+    """Six standard deviations of the noise, which is half of the smallest cell: journal/cohort-bounds.md."""
+    return 0 if Noise(limits).is_off else 3 * limits.min_cell
+
+
+def raised(counts: NDArray[np.int64], limits: Limits, name: str) -> NDArray[np.int64]:
+    """With noise that is never negative, so that each is still an upper bound."""
+    draws = Noise(limits, name.encode(), counts.tobytes()).normal(counts.shape)
+    return counts + np.rint(noise_room(limits) * np.clip(0.5 + draws / 6, 0, 1)).astype(np.int64)
+
+
+def _sample(table: Table, limits: Limits) -> Sample:
+    """Without a secret share of the patients, so that two extracts' descriptions differ in many."""
+    picks = tuple(
+        (start, stop, rows[is_kept(start + rows, IN_SHAPES, limits, "registration")])
+        for start, stop, rows in Sample.of_table(table).picks
+    )
+    return Sample(table, picks, np.zeros(0), np.zeros(0, bool))
+
+
+def descriptions(table: Table, columns: Iterable[str], limits: Limits) -> dict[str, Description]:
     """That part of the standing profile which the planner reads, without a pass over all rows."""
-    sample = Sample.of_table(table)
-    return {name: _describe(sample.read(name), min_cell) for name in columns if name in table.kinds}
+    sample = _sample(table, limits)
+    return {name: _describe(sample.read(name), limits.min_cell) for name in columns if name in table.kinds}
 
 
 def _describe(values: Values, min_cell: int) -> Description:
@@ -80,15 +106,13 @@ def _describe(values: Values, min_cell: int) -> Description:
 
 
 def standing_profile(
-    table: Table, columns: Collection[str], min_cell: int, workspace: Workspace
+    table: Table, columns: Collection[str], limits: Limits, workspace: Workspace
 ) -> dict[str, ColumnProfile]:
     """Counting a column also leaves its bits or places among the common files, where studies find them."""
-    sample = Sample.of_table(
-        WithCommon(table, Common.of(table, workspace) if is_worth_keeping(table, columns) else None)
+    sample = _sample(
+        WithCommon(table, Common.of(table, workspace) if is_worth_keeping(table, columns) else None), limits
     )
-    profiles = blocks.each(
-        lambda column: _column_profile(sample, column, min_cell), sorted(columns), workspace
-    )
+    profiles = blocks.each(lambda column: _column_profile(sample, column, limits), sorted(columns), workspace)
     return dict(zip(sorted(columns), profiles, strict=True))
 
 
@@ -96,18 +120,18 @@ def is_worth_keeping(table: Table, columns: Iterable[str]) -> bool:
     return sum(table.flag(column, 0, 0) is None for column in columns) <= _MOST_KEPT
 
 
-def _column_profile(sample: Sample, column: str, min_cell: int) -> ColumnProfile:
+def _column_profile(sample: Sample, column: str, limits: Limits) -> ColumnProfile:
     table, values = sample.table, sample.read(column)
-    description = _describe(values, min_cell)
+    description = _describe(values, limits.min_cell)
     if isinstance(values, Labels):
-        return ColumnProfile(description, _tally_text(table, column, values.levels, description, min_cell))
+        return ColumnProfile(description, _tally_text(table, column, values.levels, description, limits))
     cuts = {float(level) for level in description.levels}
     if description.kind == Kind.NUMBER and not cuts:
-        cuts = _round_cuts(in_order(values), max(min_cell, 3))
+        cuts = _round_cuts(in_order(values), max(limits.min_cell, 3))
     held = np.array(sorted(cuts), float)
     if table.kinds[column] == "number":
         held = np.unique(to_precision(held)).astype(np.float64)
-    return ColumnProfile(description, _tally_numbers(table, column, held, min_cell))
+    return ColumnProfile(description, _tally_numbers(table, column, held, limits))
 
 
 def _round_cuts(ordered: Floats, least: int) -> set[float]:
@@ -148,7 +172,7 @@ def _plain(values: Values) -> Floats:
     return floats(values.codes) if isinstance(values, Labels) else values
 
 
-def _tally_numbers(table: Table, column: str, cuts: Floats, step: int) -> Tally:
+def _tally_numbers(table: Table, column: str, cuts: Floats, limits: Limits) -> Tally:
     running, blank = np.zeros((len(cuts), 2), np.int64), 0
     for values, counts in _counted(table, column):
         before = np.r_[0, np.cumsum(counts)]
@@ -157,17 +181,35 @@ def _tally_numbers(table: Table, column: str, cuts: Floats, step: int) -> Tally:
             np.stack([values.searchsorted(cuts, "left"), values.searchsorted(cuts, "right")], 1)
         ]
     temporal = kind if (kind := table.kinds[column]) in ("date", "time") else None
-    steps = tuple((running.ravel() // step).tolist())
-    return Tally(step, table.rows // step, blank // step, tuple(cuts.tolist()), steps, temporal=temporal)
+    step = limits.min_cell
+    noisy = raised(np.append(blank, running), limits, column) // step
+    steps = tuple(np.maximum.accumulate(noisy[1:]).tolist())
+    return Tally(
+        step,
+        table.rows // step,
+        int(noisy[0]),
+        tuple(cuts.tolist()),
+        steps,
+        temporal=temporal,
+        noise=noise_room(limits),
+    )
 
 
 def _tally_text(
-    table: Table, column: str, levels: tuple[str, ...], described: Description, step: int
+    table: Table, column: str, levels: tuple[str, ...], described: Description, limits: Limits
 ) -> Tally:
     counts = np.zeros(len(levels) + 1, np.int64)
     for codes, some in _counted(table, column):
         np.add.at(counts, codes.astype(np.intp) + 1, some)
-    blank, *steps = (counts // step).tolist()
+    step = limits.min_cell
+    blank, *steps = (raised(counts, limits, column) // step).tolist()
     rows = dict(zip(levels, steps, strict=True))
     named = {level: rows.pop(level) for level in described.levels}
-    return Tally(step, table.rows // step, blank, levels=named, rarer=max(rows.values(), default=0))
+    return Tally(
+        step,
+        table.rows // step,
+        blank,
+        levels=named,
+        rarer=max(rows.values(), default=0),
+        noise=noise_room(limits),
+    )

@@ -10,6 +10,8 @@ import numpy as np
 from fedeffect.estimation.cohort import missing_codes
 from fedeffect.estimation.cohort.conventions import Convention
 from fedeffect.estimation.cohort.description import describe
+from fedeffect.estimation.cohort.encoder import Vetted
+from fedeffect.estimation.cohort.fillers import LEAST_EXPECTED, Positive, Recorded
 from fedeffect.estimation.cohort.sample import CHECKED_PATIENTS, Sample
 from fedeffect.estimation.cohort.selection import numbers, truth
 from fedeffect.estimation.protocol import Limits, NotEstimable
@@ -23,24 +25,21 @@ from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Table, is_blank, read_columns
 
 _EXACT = Limits(min_cell=1, rows_per_entry=1.0)
+_SURELY_EXPECTED, _COMMON_EXCLUSION = 50, 0.05  # journal/miscodings.md
 _ADAPTABLE = {"covariate", "modifier", "subgroup"}
 
 
-def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> frozenset[str]:
-    """Raises NotEstimable, or returns the covariates that are miscoded but spoil only subgroups.
-
-    The site can still adjust for those, so it stays in the study, and is left out of those subgroups.
-    """
+def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
+    """Raises NotEstimable, or returns the faults with which the site can stay in the study."""
     key = "vetted", sha256(canonical_json([header.question, header.conventions])), limits.min_cell
     return memo.recall(key, lambda: _vet(header.question, header.conventions, table, limits))
 
 
-def _vet(
-    question: Question, conventions: Sequence[Convention], table: Table, limits: Limits
-) -> frozenset[str]:
+def _vet(question: Question, conventions: Sequence[Convention], table: Table, limits: Limits) -> Vetted:
     sample, miscoded = Sample.of_table(table, CHECKED_PATIENTS), set()
-    own = {name: describe(sample.read(name), _EXACT)[0] for name in {each.column for each in conventions}}
-    for convention in conventions:
+    described = [each for each in conventions if not isinstance(each, Recorded | Positive)]
+    own = {name: describe(sample.read(name), _EXACT)[0] for name in {each.column for each in described}}
+    for convention in described:
         if fault := convention.fault(own[convention.column]):
             roles = {role for role, column in uses(question) if column == convention.column}
             if "covariate" not in roles or not roles <= _ADAPTABLE:
@@ -52,10 +51,30 @@ def _vet(
             _check_filled(table, column)
     for role, condition in conditions(question):
         _check_condition(role, condition, table, stop, limits)
-    missing_codes.check(question, table)
+    missing_codes.check(question, table, {each.column for each in conventions if isinstance(each, Positive)})
     if question.follow_up:
         _check_follow_up(question, question.follow_up, table, stop, limits)
-    return frozenset(miscoded)
+    flags = (each for each in conventions if isinstance(each, Recorded))
+    unrecorded = frozenset(each.column for each in flags if _is_unrecorded(each, question, table, stop))
+    return Vetted(frozenset(miscoded), unrecorded)
+
+
+def _is_unrecorded(recorded: Recorded, question: Question, table: Table, stop: int) -> bool:
+    """A site may truly have no such patients. So a refusal takes more evidence than a gap does."""
+    roles = {role for role, column in uses(question) if column == recorded.column}
+    is_event = not roles.isdisjoint(("outcome", "follow_up"))
+    excludes = "cohort" in roles and recorded.least_share >= _COMMON_EXCLUSION
+    if (
+        recorded.is_usual
+        and (is_event or excludes)
+        and recorded.is_broken(table, _SURELY_EXPECTED, any_word=is_event)
+        and (not question.cohort or truth(question.cohort, table, 0, stop).holds.any())
+    ):
+        raise NotEstimable(
+            f"Column {recorded.column!r} is the same for every patient here, though not at other sites, so "
+            "it seems not to be recorded. Check the site's extract and mapping."
+        )
+    return recorded.is_broken(table, LEAST_EXPECTED, any_word=False)
 
 
 def _check_filled(table: Table, column: str) -> None:

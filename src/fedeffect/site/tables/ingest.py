@@ -39,6 +39,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """A hash of the source's settings."""
     blanks: tuple[str, ...] = ()
     """The text that was read as a blank."""
+    seal: str = ""
+    """From layout 3, a hash of all the rest. The snapshot's version covers only what describes its rows."""
+
+    def sealed(self) -> "Manifest":
+        return structs.replace(self, seal=sha256(canonical_json(structs.replace(self, seal=""))))
 
 
 def ingest(source: Source, scratch: Scratch, pool: Executor) -> Manifest:

@@ -42,9 +42,12 @@ def _read_manifest(folder: Path) -> Manifest:
     path = folder / _MANIFEST
     sums = Checksums.of(path)  # so that a missing file or a bad sector is `Damaged` too
     try:
-        return msgspec.json.decode(sums.read(path, 0, sums.size).data, type=Manifest)
+        manifest = msgspec.json.decode(sums.read(path, 0, sums.size).data, type=Manifest)
     except (msgspec.DecodeError, UnicodeDecodeError):
         raise Damaged(path) from None
+    if (manifest.seal or manifest.layout == LAYOUT) and manifest != manifest.sealed():
+        raise Damaged(path)
+    return manifest
 
 
 class Snapshot:
@@ -195,7 +198,7 @@ class Snapshots:
     def _keep(self, scratch: Scratch, manifest: Manifest, pool: Executor) -> Snapshot:
         folder = scratch.folder
         version, sums = measure(folder, manifest, pool.map, scratch.checksums)
-        manifest = redated(manifest, version, dict(self._manifests()), self._source)
+        manifest = redated(manifest, version, dict(self._manifests()), self._source).sealed()
         (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
         list(pool.map(sync_path, [*folder.iterdir(), folder]))
         target = self._folder / version
