@@ -44,9 +44,10 @@ def hospital(rows, seed=0):
     )
 
 
-def registered(table):
-    profile = standing_profile(table, table.kinds, Limits(), Workspace(Path()))
-    sent = msgspec.json.encode([profile, count_pairs(table, profile, Limits(), Workspace(Path()))])
+def registered(table, limits=None):
+    limits = limits or Limits()
+    profile = standing_profile(table, table.kinds, limits, Workspace(Path()))
+    sent = msgspec.json.encode([profile, count_pairs(table, profile, limits, Workspace(Path()))])
     return msgspec.json.decode(sent, type=tuple[dict[str, ColumnProfile], Pairs])
 
 
@@ -119,6 +120,8 @@ def test_a_condition_on_one_column_is_bounded_closely(cohort, slack):
     table = hospital(100_000)
     table.columns["treated"][:] = 1
     bound, truth = bound_and_truth(table, registered(table), cohort)
+    assert 0 <= bound - truth <= slack + 4 * 33  # the noise on up to four counts
+    bound, truth = bound_and_truth(table, registered(table, Limits(mu=np.inf)), cohort)
     assert 0 <= bound - truth <= slack
 
 

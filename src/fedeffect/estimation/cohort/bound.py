@@ -64,7 +64,8 @@ def most_rows(
 
 
 def least_share(condition: Condition, profile: StandingProfile) -> float:
-    """Of the table's rows, for which it holds."""
+    """Of the table's rows, for which it holds, give or take the noise."""
+    profile = {name: ColumnProfile(each.description, each.tally.likely()) for name, each in profile.items()}
     rows = max((each.tally.rows * each.tally.step for each in profile.values()), default=0)
     return max(1 - _most(condition, profile).not_holds / max(rows, 1), 0.0)
 

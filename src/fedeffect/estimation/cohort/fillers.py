@@ -39,7 +39,7 @@ class Recorded(Struct, frozen=True, tag=True):
         return cls(column, float(coarse(min(varied), 4)), 2 * len(varied) >= len(sites))
 
     def is_doubted(self, site: Description) -> bool:
-        is_plain = site.kind == Kind.TEXT or site.levels.get("0", 0) > 0
+        is_plain = site.kind == Kind.TEXT or site.share("0") > 0.5
         return is_plain and not _varied_share(site) and self.least_share * site.filled >= LEAST_EXPECTED
 
     def is_broken(self, table: Table, least_expected: float, any_word: bool) -> bool:
@@ -77,9 +77,9 @@ def has_pile_of_zeros(values: Floats) -> bool:
 
 
 def _varied_share(site: Description) -> float:
-    """0 for a measurement. A flag that is 1 for everyone was not filled with zeros, so it is recorded."""
+    """0 for a measurement, and for a fact about the hospital, which is the same for all of its patients."""
     if site.kind == Kind.FLAG:
-        return site.share("1")
+        return site.share("1") * (site.share("0") > 0.02)
     counts = sorted(site.levels.values())
     return sum(counts[:-1]) / site.filled
 

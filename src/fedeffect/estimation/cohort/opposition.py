@@ -6,6 +6,7 @@ compared with the sum of the others, and only where those agree among themselves
 
 import math
 from collections.abc import Mapping
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -46,8 +47,8 @@ def opposed_sites(request: Message, summaries: Mapping[str, Message]) -> dict[st
     is_enough = any(isinstance(each, Prescribing) for each in header_of(request).conventions)
     for site in _opposed(_fits(design, summaries, TREATMENT)):
         # An opposite policy leaves the effect as it is, and swapped arms mirror that too.
-        others = total(np.array([0.0, *(fit.effect for name, fit in outcomes.items() if name != site)]))
-        if is_enough or (site in outcomes and outcomes[site].effect * others < 0):
+        usual = median_low([fit.effect for name, fit in outcomes.items() if name != site] or [0.0])
+        if is_enough or (site in outcomes and 2 * outcomes[site].effect * usual < -usual * usual):
             found.setdefault(site, TREATMENT)
     return {site_mark(site): model for site, model in sorted(found.items())}
 

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
@@ -56,6 +57,16 @@ class Tally(Struct, frozen=True, omit_defaults=True):
 
     def least(self, steps: int) -> int:
         return max(steps * self.step - self.noise, 0)
+
+    def likely(self) -> "Tally":
+        """Less the noise's mean, for a reader who needs no sure bound."""
+
+        def less(steps: int) -> int:
+            return max(steps - -(-self.noise // (2 * self.step)), 0)
+
+        levels = {level: less(steps) for level, steps in self.levels.items()}
+        running = tuple(map(less, self.running))
+        return replace(self, blank=less(self.blank), running=running, levels=levels, noise=0)
 
     def __post_init__(self) -> None:
         if len(self.running) != 2 * len(self.cuts) or list(self.running) != sorted(self.running):
