@@ -1,6 +1,6 @@
 # Judging a site's coding, and not its effect
 
-Supersedes "A site in other units" in [the encoding's entry](encoding.md), for every role but a covariate's.
+Supersedes "A site in other units" in [the encoding's entry](encoding.md), for every role but a covariate's. [Subtler miscodings](miscodings.md) have an entry of their own.
 
 ## The problem
 

@@ -47,3 +47,20 @@ the first cache made it no quicker (1.8 s against 1.3), and nor did three-input 
 version of a table, and again at each start.
 
 At a coordinator, a new cohort's bound takes 0.4 ms a site, or about 2 with pairs, and is then kept.
+
+## Noise
+
+Counts were only rounded down to a multiple of 11, so any count that changed between two extracts was a patient's doing. With 3,000 rows, a reader
+who knew of one changed patient guessed right 72% of the time whether they had gained a rare flag, from the pairs. From the tally, they told an age of 82 from 42 in 97% of 200 draws.
+
+Each count is now raised by keyed noise between 0 and 33, with a deviation of 5.5, before it is rounded. It is never negative, so a count is still an upper bound, and a reader who needs a lower one subtracts 33.
+The same guesses are right 54% and 67% of the time. The second is higher because a patient is in every running count above their value. Descriptions are not sums, so they
+leave out a secret 5% of patients, as a study's Profile does.
+
+| Option not taken | Why |
+|---|---|
+| Noise on each cell, then summed | It hides better, but a running count would carry the slack of up to 90 cells |
+| One draw for equal counts | Two counts that stay equal would show that nobody lies between their cuts |
+| Keep the last registration while it is still a bound | The encoding, and so the digest, would depend on a site's history |
+
+A bound is looser by up to 33 rows for each count that it reads. That slack made a cohort of small sites seem too narrow for the standing encoding, so that choice takes the noise's mean off first.
