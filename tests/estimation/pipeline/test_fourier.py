@@ -123,12 +123,20 @@ def ripple(a, b):
     return 0.5 + np.sin(3 * a) * np.cos(2 * b)
 
 
+def corner(a, b):
+    return 1.5 * (a > 0.4) * (b < 0.2)
+
+
 @pytest.fixture(scope="module")
 def run():
+    return study(ripple)
+
+
+def study(effect):
     random, sites = np.random.default_rng(0), {}
     for name, rows in {"large": 90_000, "middle": 40_000, "other": 30_000, "small": 400}.items():
         a, b, treated = random.normal(size=rows), random.normal(size=rows), random.integers(2, size=rows)
-        outcome = a + treated * ripple(a, b) + random.normal(size=rows)
+        outcome = a + treated * effect(a, b) + random.normal(size=rows)
         sites[name] = MemoryTable.of(
             {"a": a, "b": b, "t": treated, "y": outcome, "f": random.random(rows) < 0.5}
         )
@@ -161,3 +169,13 @@ def test_a_site_too_small_to_send_the_sums_borrows_the_ripple(run):
 
 def test_a_profile_that_names_a_further_subgroup_is_answered_by_the_small_basis(run):
     assert judged(run, f=np.ones(500))[0] > 0.4
+
+
+def test_intervals_widen_at_a_jump_and_so_cover_beside_it():
+    a, b = np.random.default_rng(1).normal(size=(2, 4000)).clip(-2.5, 2.5)
+    profiles = MemoryTable.of({"a": a, "b": b})
+    a, b = (profiles.read(name, 0, 4000) for name in "ab")
+    low, high = np.array([(each.low, each.high) for each in study(corner).predict(profiles)]).T
+    covered, beside = (low <= corner(a, b)) & (corner(a, b) <= high), (np.abs(a - 0.4) < 0.2) & (b < 0)
+    assert covered.mean() > 0.93 and covered[beside].mean() > 0.8
+    assert np.median((high - low)[beside]) > 1.3 * np.median((high - low)[a < -0.5])

@@ -15,7 +15,7 @@ from fedeffect.estimation.estimate.profiles import Profiles
 from fedeffect.estimation.estimate.types import Interval
 from fedeffect.estimation.nuisance.inputs import BLANK
 from fedeffect.estimation.score.basis import UNIT
-from fedeffect.estimation.score.fourier import REACH
+from fedeffect.estimation.score.fourier import REACH, Features
 from fedeffect.estimation.transfer.curve import fill_unknown, site_curve
 from fedeffect.estimation.transfer.population import Population, matching
 from fedeffect.estimation.transfer.spectrum import Posterior, regress
@@ -27,16 +27,18 @@ _LEAST_WORTH = 0.25
 """With noise, the sums must be worth this share of their patients, or the small basis does better."""
 _GRAM_ROWS = 200_000
 """The made-up patients' Gram matrix is about as good as one from so many real ones."""
-_ROUGHNESS = 0.03
+_ROUGHNESS = 0.02
 """Of the effect's standard deviation: what the cells and the made-up patients get wrong at any size."""
+_AT_A_JUMP = 0.4
+"""Of the fit's squared second differences: the variance of its error where it bends within a cell or two."""
 _OWN_DETAIL = 0.5
 """A site's own detail, beyond the small basis, is taken to differ from the borrowed one by this share."""
 _MOST_FAVOUR = 3.0
 """For a site's detail, no patient counts more than so many times their share of the network."""
 _CHUNK = 4096
 
-_Reading = Callable[[Floats, Floats], list[Interval]]
-"""From profiles' centred features and small basis."""
+_Reading = Callable[[Floats, Floats, Floats], list[Interval]]
+"""From profiles' centred features, their small basis, and the variance of what no feature expresses."""
 
 
 @dataclass(frozen=True)
@@ -62,13 +64,30 @@ def refined(
     if (fit := _fit(profiles, weights)) is None:
         return found
     reading = _over_network(profiles, fit) if site is None else _at_site(profiles, fit, site)
+    omitted = fit.posterior.omitted + _AT_A_JUMP * _bending(features, fit.posterior.slope, codes)
     for chunk in np.split(rows, range(_CHUNK, len(rows), _CHUNK)):
         values = features.at({source: code[chunk] for source, code in codes.items()}) - fit.population.mean
-        for row, interval in zip(
-            chunk, reading(values, fill_unknown(psi[chunk], profiles.sums.gram)), strict=True
-        ):
+        intervals = reading(values, fill_unknown(psi[chunk], profiles.sums.gram), omitted[chunk])
+        for row, interval in zip(chunk, intervals, strict=True):
             found[row] = network.possible(interval)
     return found
+
+
+def _bending(features: Features, slope: Floats, codes: Mapping[int, Codes]) -> Floats:
+    """The fit's second difference across each row's cell, squared and summed over the numbers.
+
+    Waves blur a jump over a few cells, so nearly all of their error lies where this is large.
+    """
+    cells = [axis.cells(codes[axis.source]) for axis in features.axes]
+    bends = np.zeros((len(cells), len(cells[0])))
+    for group, part in features.parts():
+        table = features.table(group) @ slope[part]
+        for place, axis in enumerate(group.numbers):
+            along, bent = np.moveaxis(table, place, 0), np.zeros_like(table)
+            # The two outermost cells have no neighbour beyond them, and the last holds the blanks.
+            np.moveaxis(bent, place, 0)[1:-2] = np.diff(along[:-1], 2, axis=0)
+            bends[axis] += bent[tuple(cells[at] for at in group.support)]
+    return np.asarray(np.square(bends).sum(axis=0))
 
 
 def _within_reach(profiles: Profiles, psi: Floats, codes: Mapping[int, Codes]) -> Mask:
@@ -139,7 +158,7 @@ def _relative_variance(profiles: Profiles, psi: Floats, population: Population) 
 
 
 def _errors(values: Floats, posterior: Posterior) -> Floats:
-    return np.asarray((values @ posterior.covariance * values).sum(axis=1) + posterior.omitted)
+    return np.asarray((values @ posterior.covariance * values).sum(axis=1))
 
 
 def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
@@ -147,10 +166,10 @@ def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
     consensus, everyone = profiles.curves[0], profiles.curves[-1]
     (level,), (error,), _ = replace(consensus, omitted=0.0).at(fit.mix[None].copy())
 
-    def reading(values: Floats, psi: Floats) -> list[Interval]:
+    def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         effect, errors = (
             level + values @ fit.posterior.slope,
-            np.sqrt(error**2 + _errors(values, fit.posterior)),
+            np.sqrt(error**2 + _errors(values, fit.posterior) + omitted),
         )
         (without, _, allowance), (with_them, _, _) = consensus.at(psi), everyone.at(psi)
         half = with_bias(Z_95, errors, allowance)
@@ -170,11 +189,11 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _Reading:
     unlike = _OWN_DETAIL**2 * float(fit.population.weights @ np.square(detail))
     subgroups = np.s_[1 : 1 + len(profiles.network.request.question.subgroups)]
 
-    def reading(values: Floats, psi: Floats) -> list[Interval]:
+    def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         psi[:, subgroups] = np.nan  # the detail holds their steps
         psi = fill_unknown(psi, profiles.sums.gram)
         (effect, error, _), values = curve.at(psi), values - psi[:, columns] @ explained
-        errors = np.sqrt(error**2 + _errors(values, fit.posterior) + unlike)
+        errors = np.sqrt(error**2 + _errors(values, fit.posterior) + omitted + unlike)
         half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2])
         return list(map(around, effect + values @ fit.posterior.slope, half))
 

@@ -17,8 +17,9 @@ _FIRST_VARIANCE = 1e-4  # of a slow feature's coefficient, over a score's
 _MOST_STEPS, _CLOSE = 30, 0.01
 _LIFT = 0.35
 """Of the doubt in each log variance, by which intervals raise it."""
-_SLOW = 0.6
-"""What no feature expresses is taken to equal what all but this share of them add."""
+_SLOW, _QUICKER, _MORE_MODIFIERS = 0.6, 0.5, 2.0
+"""What no feature expresses is judged by what the last ones add. Quicker waves are taken to add half as much
+as all but the slow share do, and four or more modifiers together twice as much as three."""
 
 
 @dataclass(frozen=True)
@@ -84,11 +85,13 @@ def _traits(features: Features) -> tuple[Floats, Floats]:
 
 
 def _omitted(features: Features, gram: Floats, squares: Floats) -> float:
-    """The expected variance of the effect that the slower features of one or two modifiers cannot express."""
-    counts = [max(_SLOW * len(group), 1) * (len(group.support) < 3) for group in features.groups]
-    slow = np.concatenate(
-        [np.arange(len(g)) < count for g, count in zip(features.groups, counts, strict=True)]
-    )
-    ridged = gram[np.ix_(slow, slow)] + 1e-6 * np.eye(int(slow.sum()))
-    left = gram - gram[:, slow] @ np.linalg.solve(ridged, gram[slow])
-    return max(float((left * squares).sum()), 0.0)
+    def beyond(share: float) -> float:
+        """The effect's expected variance off this share of the features of one or two modifiers."""
+        kept = np.concatenate(
+            [(np.arange(len(g)) < max(share * len(g), 1)) & (len(g.support) < 3) for g in features.groups]
+        )
+        ridged = gram[np.ix_(kept, kept)] + 1e-6 * np.eye(int(kept.sum()))
+        left = gram - gram[:, kept] @ np.linalg.solve(ridged, gram[kept])
+        return max(float((left * squares).sum()), 0.0)
+
+    return _QUICKER * beyond(_SLOW) + _MORE_MODIFIERS * beyond(1.0)
