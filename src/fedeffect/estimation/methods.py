@@ -51,3 +51,5 @@ FEWER_WARNINGS = Change(3)
 models' bias fails its check only where the finding hangs on it."""
 NOISE = Change(3)
 """Every number of a Score summary has keyed noise, whose variance is in every interval."""
+DESCRIPTIONS = Change(3)
+"""An estimate has a Table 1, attrition by criterion, each subgroup's arms, and crude rates."""

@@ -4,9 +4,11 @@ import math
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from fedeffect.estimation import layout
+from fedeffect.estimation.disclosure import counts
+from fedeffect.estimation.disclosure.baseline import baseline
 from fedeffect.estimation.disclosure.basis import basis
 from fedeffect.estimation.disclosure.effects import BIAS, effects
 from fedeffect.estimation.disclosure.fourier import fourier
@@ -19,7 +21,7 @@ from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import summary as at
 from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
 from fedeffect.estimation.score.leading import ROWS as LEADING_ROWS
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
 EVENTS, OFF_BASIS = Share(0.03, reads_outcome=True), Share(0.03, reads_outcome=True)
@@ -27,11 +29,10 @@ EXPLAINED, FOLLOWED = Share(0.01, reads_outcome=True), Share(0.02, reads_outcome
 LOST, SUPPORT, HISTOGRAM = Share(0.03), Share(0.02), Share(0.01)
 BALANCE, PROXIES = Share(0.02), Share(0.01)
 
-VERDICTS = ("released", "levelled", "odd", "filled")
+VERDICTS = ("released", "levelled", "odd", "filled", "comparable")
 """Arrays that hold no sum: what the rule of 11 withheld, and which columns are miscoded or mostly blank."""
 
 _BIAS_REACH = 0.15  # of an event: how far one patient moves the signs of bias, each a product of small errors
-_SURE = 2.5  # standard deviations of noise that a count must exceed to be shown
 _LEAST_EVENTS = 30  # or their worth, to measure anything off the basis
 
 
@@ -43,12 +44,14 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     headline = sent["effects"][0]
     worth = max(float(total(headline[at.EXPECTED] / site.influence)), 1.0)  # in events
 
-    sent["count_noise"] = np.zeros(2)
+    sent["count_noise"], events = np.zeros(2), None
     if request.question.outcome_type != "continuous":
         events = noise.add(EVENTS, arrays["events"], 1.0, worth / 20)
         sent["events"], sent["count_noise"][0] = np.rint(events.values), events.variance[0]
     sent["attrition"], sent["unknown"], sent["reached"] = _losses(noise, request, exact, site, limits)
-    sent["histogram"] = np.minimum(_counts(noise, HISTOGRAM, arrays["histogram"], 1.0, limits), site.total)
+    sent["histogram"] = np.minimum(
+        counts.sent(noise, HISTOGRAM, arrays["histogram"], 1.0, limits), site.total
+    )
     sent["support"] = _support(noise, exact, site, limits)
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)
@@ -64,23 +67,17 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
         sent |= fourier(noise, request.basis.fourier, exact, site, float(headline[at.SQUARES][2]))
     if "off_basis" in arrays:
         sent["off_basis"] = _off_basis(noise, arrays["off_basis"], worth * min(LEADING_ROWS / site.total, 1))
+    sent |= counts.subgroup_tallies(noise, exact, site, events, worth)
+    if request.times:
+        sent["at_risk"] = counts.at_risk(noise, exact, site, worth, limits)
+    withheld = np.array(at.parts(request))[arrays["released"] == 0]
+    if "baseline" not in withheld:
+        sent |= baseline(noise, request.encoding, exact, site, limits)
 
-    summary, withheld = layout.zeros(at.shapes(request)), np.array(at.parts(request))[arrays["released"] == 0]
+    summary = layout.zeros(at.shapes(request))
     for name in sent.keys() - set(withheld):
         summary[name][:] = sent[name]
     return Message({}, summary)
-
-
-def _counts(noise: Noise, share: Share, exact: ArrayLike, bound: float, limits: Limits) -> Floats:
-    return _shown(noise.add(share, exact, bound), exact, limits)
-
-
-def _shown(noisy: Noisy, exact: ArrayLike, limits: Limits) -> Floats:
-    """A count that noise could have made is shown as none, and none stays none."""
-    shown = (floats(exact) > 0) & (
-        noisy.values >= np.maximum(_SURE * np.sqrt(noisy.variance), limits.min_cell)
-    )
-    return np.rint(noisy.values) * shown
 
 
 def _losses(
@@ -90,12 +87,12 @@ def _losses(
     arrays = exact.arrays
     noisy = noise.add(LOST, np.r_[arrays["lost"][:-1], arrays["unknown"]], 1.0)
     values, variance = (np.r_[each, total(each[-2:])] for each in (noisy.values, noisy.variance))
-    lost = _shown(
+    lost = counts.shown(
         Noisy(values, variance), np.r_[arrays["lost"][:-1], arrays["unknown"], arrays["lost"][-1]], limits
     )
     unknown, reached = np.minimum(lost[-3:-1], site.rows), np.zeros(2)
     if request.times:
-        reached = np.minimum(_counts(noise, FOLLOWED, arrays["reached"], 1.0, limits), site.rows)
+        reached = np.minimum(counts.sent(noise, FOLLOWED, arrays["reached"], 1.0, limits), site.rows)
     return np.r_[lost[:-3], min(lost[-1], site.total)], unknown, reached
 
 
@@ -103,10 +100,10 @@ def _support(noise: Noise, exact: Message, site: Scales, limits: Limits) -> Floa
     """Patients who lack an arm are found only in numbers, so their count is never shown as none."""
     groups, barred = exact.arrays["groups"], exact.arrays["barred"]
     outside = np.r_[total(exact.arrays["rows"]) - groups[0], groups[1:], barred]
-    counts = np.minimum(_counts(noise, SUPPORT, outside, math.sqrt(2), limits), site.total)
-    barred = np.maximum(counts[4:], limits.min_cell) * (barred > 0)
+    found = np.minimum(counts.sent(noise, SUPPORT, outside, math.sqrt(2), limits), site.total)
+    barred = np.maximum(found[4:], limits.min_cell) * (barred > 0)
     effective, causes = np.rint(site.effective * site.rows), exact.arrays["barred by"] * (barred > 0)
-    return np.r_[site.total - counts[0], counts[1:4], effective, barred, causes]
+    return np.r_[site.total - found[0], found[1:4], effective, barred, causes]
 
 
 def _balance(noise: Noise, exact: Floats, site: Scales) -> tuple[NDArray[np.int16], float]:

@@ -3,11 +3,11 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
 from fedeffect.estimation.estimate import lacking
 from fedeffect.estimation.estimate.absence import whole_network
-from fedeffect.estimation.estimate.attrition import attrition
+from fedeffect.estimation.estimate.attrition import attrition, by_criterion
 from fedeffect.estimation.estimate.correction import corrected
 from fedeffect.estimation.estimate.diagnostics import network_diagnostics
 from fedeffect.estimation.estimate.estimands import arms, estimands, everyone, survival
@@ -16,15 +16,18 @@ from fedeffect.estimation.estimate.intervals import interval, spanning
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.omissions import omissions
 from fedeffect.estimation.estimate.profiles import Profiles, heterogeneity
+from fedeffect.estimation.estimate.rates import rates
 from fedeffect.estimation.estimate.sensitivity import calibrate, negative_controls, sensitivity
 from fedeffect.estimation.estimate.sites import site_entries
 from fedeffect.estimation.estimate.subgroups import contrasts, subgroups
+from fedeffect.estimation.estimate.table_one import table_one
 from fedeffect.estimation.estimate.tables import balance, overlap
 from fedeffect.estimation.estimate.types import Estimate, Interval
 from fedeffect.estimation.estimate.unseen import unseen
 from fedeffect.estimation.estimate.warnings import warnings
 from fedeffect.estimation.estimate.weights import published, weights_of
 from fedeffect.estimation.methods import (
+    DESCRIPTIONS,
     LACKING_COLUMNS,
     OMISSIONS,
     SIGNED_BIAS,
@@ -72,7 +75,7 @@ def combine(
     whole, assumption = whole_network(network, headline, profiles, bystanders)
     left_out = omissions(network) if OMISSIONS.applies(network.request.method) else UNSET
     by_subgroup, others = subgroups(network), estimands(network, headline)
-    return Estimate(
+    estimate = Estimate(
         method=network.request.method,
         round=sha256(request.encode()),
         features=network.request.features,
@@ -103,6 +106,15 @@ def combine(
         transfer=published(network.names, weights),
         omissions=left_out,
         site_choice=network.request.question.sites,
+    )
+    return _described(estimate, network) if DESCRIPTIONS.applies(network.request.method) else estimate
+
+
+def _described(estimate: Estimate, network: Network) -> Estimate:
+    request, sums = network.request, network.sums
+    criteria = by_criterion(request.question, estimate.attrition[0], [site.excluded for site in sums])
+    return structs.replace(
+        estimate, table_one=table_one(request, sums), criteria=criteria, rates=rates(network, estimate.arms)
     )
 
 

@@ -1,14 +1,20 @@
 """The rows lost at each step, from the sites' tables to the scored cohort."""
 
+import math
 from collections.abc import Sequence
 
+import numpy as np
+
+from fedeffect.estimation.cohort.criteria import criteria
 from fedeffect.estimation.cohort.selection import STEPS
-from fedeffect.estimation.estimate.types import Attrition
+from fedeffect.estimation.estimate.types import Attrition, Criterion
 from fedeffect.estimation.score.reading import lost_rows
-from fedeffect.estimation.score.view import SiteSums
+from fedeffect.estimation.score.view import Excluded, SiteSums
 from fedeffect.exact.message import Message
+from fedeffect.study.model import Question
 
 _LANDMARK = 2
+_SURE = 2.5  # standard deviations of noise
 
 
 def site_attrition(summary: Message) -> tuple[Attrition, ...]:
@@ -18,6 +24,31 @@ def site_attrition(summary: Message) -> tuple[Attrition, ...]:
 
 def attrition(sites: Sequence[SiteSums]) -> tuple[Attrition, ...]:
     return _steps(sum(site.rows for site in sites), [site.checks.lost for site in sites])
+
+
+def by_criterion(
+    question: Question, outside: Attrition, sites: Sequence[Excluded | None]
+) -> tuple[Criterion, ...]:
+    """Splits the first step, so that the counts add up to it.
+
+    They have noise of their own. What they miss of the step is given apart if it is more than that noise, and
+    otherwise goes to the largest count.
+    """
+    conditions, sent = criteria(question), [site for site in sites if site is not None]
+    if not conditions or not sent:
+        return ()
+    counts, lost = np.sum([site.rows for site in sent], axis=0).ravel(), outside.lost or 0
+    noise = math.fsum(site.noise * (np.count_nonzero(site.rows) + 1) for site in sent)
+    unplaced = lost - int(counts.sum())
+    for at in np.argsort(-counts, kind="stable") if unplaced <= _SURE * math.sqrt(noise) else ():
+        moved = max(unplaced, -int(counts[at])) if counts[at] else 0
+        counts[at] += moved
+        unplaced -= moved
+    found, left = [], (outside.remaining or 0) + lost
+    for condition, (failed, blank) in zip(conditions, counts.reshape(-1, 2).tolist(), strict=True):
+        left -= failed + blank
+        found.append(Criterion(condition, failed, blank, left))
+    return (*found, *[Criterion(None, unplaced, 0, left - unplaced)] * (unplaced > 0))
 
 
 def _steps(rows: int, sites: Sequence[Sequence[int | None]]) -> tuple[Attrition, ...]:

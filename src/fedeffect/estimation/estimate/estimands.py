@@ -35,12 +35,20 @@ def arms(network: Network) -> Arms:
     def describe(arm: int) -> Arm:
         rows = sum(site.arm_rows[arm] for site in network.sums)
         counts = [site.events[arm] for site in network.sums if site.events is not None]
-        events = sum(counts)
-        least = SMALLEST_COUNT + _SURE * math.sqrt(sum(site.checks.event_noise for site in network.sums))
-        shown = len(counts) == len(network.sums) and min(events, rows - events) >= least
-        return Arm(_outcome(network, everyone, arm), rows, events if shown else None)
+        noise = sum(site.checks.event_noise for site in network.sums)
+        events = shown_events(sum(counts), rows, noise) if len(counts) == len(network.sums) else None
+        return Arm(arm_outcome(network, everyone, arm), rows, events)
 
     return Arms(treated=describe(TREATED), control=describe(CONTROL))
+
+
+def least_shown(noise: float) -> float:
+    """The smallest count that a result gives, where the noise in it has this variance."""
+    return SMALLEST_COUNT + _SURE * math.sqrt(noise)
+
+
+def shown_events(events: int, rows: int, noise: float) -> int | None:
+    return events if min(events, rows - events) >= least_shown(noise) else None
 
 
 def estimands(network: Network, headline: Interval) -> Estimands:
@@ -50,7 +58,7 @@ def estimands(network: Network, headline: Interval) -> Estimands:
 
     risk = network.is_risk
     return Estimands(
-        risk_ratio=network.state(everyone, _risk_ratio) if risk else None,
+        risk_ratio=network.state(everyone, risk_ratio) if risk else None,
         odds_ratio=network.state(everyone, _odds_ratio) if risk else None,
         number_needed_to_treat=_number_needed(headline) if risk else None,
         treated=difference(lambda site: site.treated),
@@ -67,7 +75,7 @@ def survival(network: Network) -> Survival | None:
         def pick(site: SiteSums) -> Effect | None:
             return None if site.curve is None else site.curve[index]
 
-        by_arm = _outcome(network, pick, TREATED), _outcome(network, pick, CONTROL)
+        by_arm = arm_outcome(network, pick, TREATED), arm_outcome(network, pick, CONTROL)
         return SurvivalPoint(float(time), *by_arm, network.state(pick))
 
     curve = tuple(point(index, time) for index, time in enumerate(network.request.times))
@@ -80,7 +88,7 @@ def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:
     return _linked(effect, log, lambda risk: 1 / risk)
 
 
-def _outcome(network: Network, pick: Pick, arm: int) -> Interval | None:
+def arm_outcome(network: Network, pick: Pick, arm: int) -> Interval | None:
     found = network.state(pick, partial(arm_interval, arm=arm))
     return within(found, 0.0, 1.0) if found is not None and network.is_risk else found
 
@@ -108,7 +116,7 @@ def _ratio(effect: Effect, linked: tuple[float, float] | None) -> Interval | Non
     return Interval(*exp([found.estimate, found.low, found.high]).tolist())
 
 
-def _risk_ratio(effect: Effect) -> Interval | None:
+def risk_ratio(effect: Effect) -> Interval | None:
     return _ratio(effect, log_risk_ratio(effect))
 
 

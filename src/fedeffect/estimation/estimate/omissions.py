@@ -41,6 +41,15 @@ def _parts(request: ScoreRequest) -> Iterator[tuple[str, Has]]:
         yield "survival.time_lost", lambda site: site.time_lost is not None
     yield "balance", lambda site: site.checks.balance is not None and site.checks.support is not None
     yield "overlap", lambda site: site.checks.histogram is not None
+    if question.covariates:
+        yield "table_one", lambda site: site.baseline is not None
+    for index, name in enumerate(question.covariates):
+        yield f"table_one.{name}", _is_comparable(index)
+
+
+def _is_comparable(index: int) -> Has:
+    """A site that is in no line of the table is listed once, for the whole of it."""
+    return lambda site: site.baseline is None or bool(site.baseline.comparable[index])
 
 
 def _in_subgroup(name: str) -> Has:

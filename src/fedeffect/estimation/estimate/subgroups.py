@@ -6,13 +6,21 @@ from itertools import combinations
 
 import numpy as np
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
-from fedeffect.estimation.estimate.estimands import everyone
+from fedeffect.estimation.estimate.estimands import (
+    CONTROL,
+    TREATED,
+    arm_outcome,
+    everyone,
+    risk_ratio,
+    shown_events,
+)
 from fedeffect.estimation.estimate.intervals import around, critical, spanning
 from fedeffect.estimation.estimate.network import Network, Part, Pick
 from fedeffect.estimation.estimate.profiles import Profiles
-from fedeffect.estimation.estimate.types import Contrast, Interval, Range, Subgroup
-from fedeffect.estimation.methods import OMISSIONS
+from fedeffect.estimation.estimate.types import Arm, Arms, Contrast, Interval, Range, Subgroup
+from fedeffect.estimation.methods import DESCRIPTIONS, OMISSIONS
 from fedeffect.estimation.score.moments import ROWS, Effect, without
 from fedeffect.exact.maths import Floats, exp, log, total
 
@@ -33,7 +41,26 @@ def subgroups(network: Network) -> dict[str, Subgroup]:
             found[name] = Subgroup(
                 one.estimate, one.low, one.high, rows, omitted, Range(joint.low, joint.high)
             )
+        if DESCRIPTIONS.applies(network.request.method):
+            ratio = network.state(_inside(name), risk_ratio) if network.is_risk else None
+            found[name] = replace(found[name], arms=_arms(network, name, part), risk_ratio=ratio)
     return found
+
+
+def _arms(network: Network, name: str, part: Part) -> Arms | None:
+    """Over the sites that released the subgroup, as its effect is."""
+    index = sorted(network.request.question.subgroups).index(name)
+    sites = [site for site, rows in zip(network.sums, part.figures[:, ROWS], strict=True) if rows]
+    if not (tallies := [site.tallies[index] for site in sites if site.tallies is not None]):
+        return None
+    (*events, treated), rows = np.sum(tallies, axis=0).tolist(), int(total(part.figures[:, ROWS]))
+    treated, noise = min(max(treated, 0), rows), math.fsum(site.tally_noise for site in sites)
+
+    def describe(arm: int, size: int) -> Arm:
+        counted = shown_events(events[arm], size, noise) if network.is_risk else None
+        return Arm(arm_outcome(network, _inside(name), arm), size, counted)
+
+    return Arms(treated=describe(TREATED, treated), control=describe(CONTROL, rows - treated))
 
 
 def contrasts(network: Network, profiles: Profiles | None) -> tuple[Contrast, ...]:

@@ -34,6 +34,19 @@ class Interval(msgspec.Struct, frozen=True):
     high: float
 
 
+class Arm(msgspec.Struct, frozen=True):
+    """`outcome` is adjusted: the mean had everyone been in this arm. `events` is `None` under 11."""
+
+    outcome: Interval | None
+    rows: int
+    events: int | None
+
+
+class Arms(msgspec.Struct, frozen=True):
+    treated: Arm
+    control: Arm
+
+
 class Subgroup(msgspec.Struct, frozen=True):
     """The interval's three numbers are `None` if no site could release its part."""
 
@@ -43,6 +56,8 @@ class Subgroup(msgspec.Struct, frozen=True):
     rows: int
     omitted: tuple[str, ...]
     simultaneous: Range | None = None
+    arms: Arms | UnsetType | None = UNSET
+    risk_ratio: Interval | UnsetType | None = UNSET
 
 
 class Contrast(msgspec.Struct, frozen=True):
@@ -61,25 +76,71 @@ class Omission(msgspec.Struct, frozen=True):
     sites: tuple[str, ...]
 
 
-class Arm(msgspec.Struct, frozen=True):
-    """`outcome` is adjusted: the mean had everyone been in this arm. `events` is `None` under 11."""
-
-    outcome: Interval | None
-    rows: int
-    events: int | None
-
-
-class Arms(msgspec.Struct, frozen=True):
-    treated: Arm
-    control: Arm
-
-
 class Attrition(msgspec.Struct, frozen=True):
     """One step on the way from the tables to the scored rows. `None` is a count too small to release."""
 
     step: str
     lost: int | None
     remaining: int | None
+
+
+class Criterion(msgspec.Struct, frozen=True):
+    """Of the rows that the criteria before it kept, those that `failed` it, and those lost to a `blank`.
+
+    With no `condition`, it stands for rows that sites lost in numbers too small to give by criterion.
+    """
+
+    condition: str | None
+    failed: int
+    blank: int
+    remaining: int
+
+
+class ArmFigure(msgspec.Struct, frozen=True):
+    """A mean or a share in one arm. `margin` is how far noise and sampling may have moved it, at 95%.
+
+    Before weighting, `rows` counts those with a number, or with the level. A share of too few patients, or
+    of all but a few, has no `value` and lies `within` a range.
+    """
+
+    value: float | None
+    sd: float | None
+    rows: int | None
+    margin: float | None
+    within: Range | None
+
+
+class Comparison(msgspec.Struct, frozen=True):
+    """`difference` is standardised, and `margin` is as in `ArmFigure`."""
+
+    treated: ArmFigure
+    control: ArmFigure
+    difference: float | None
+    margin: float | None
+
+
+class Characteristic(msgspec.Struct, frozen=True):
+    """One line of Table 1. Means and levels' shares are of the rows that have a value.
+
+    A number beyond its `limits` counts as the nearer one.
+    """
+
+    covariate: str
+    statistic: Literal["mean", "share", "blank"]
+    level: str | None
+    before: Comparison
+    after: Comparison
+    limits: Range | None
+
+
+class TableOne(msgspec.Struct, frozen=True):
+    """The covariates by arm, before and after weighting. `sentence` says whom it describes."""
+
+    treated_rows: int
+    control_rows: int
+    sampled_rows: int
+    sentence: str
+    lines: tuple[Characteristic, ...]
 
 
 class Diagnostic(msgspec.Struct, frozen=True):
@@ -227,6 +288,20 @@ class SurvivalPoint(msgspec.Struct, frozen=True):
     difference: Interval | None
 
 
+class ArmRate(msgspec.Struct, frozen=True):
+    """Crude: events for each unit of time at risk. `events` is `None` under 11."""
+
+    person_time: float
+    events: int | None
+    rate: Interval | None
+
+
+class Rates(msgspec.Struct, frozen=True):
+    treated: ArmRate
+    control: ArmRate
+    ratio: Interval | None
+
+
 class Survival(msgspec.Struct, frozen=True):
     """Differences, up to the horizon, in time free of any event and in time lost to the outcome."""
 
@@ -270,6 +345,9 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     sites: tuple[Site, ...]
     transfer: Transfer
     omissions: tuple[Omission, ...] | UnsetType = UNSET
+    table_one: TableOne | UnsetType | None = UNSET
+    criteria: tuple[Criterion, ...] | UnsetType = UNSET
+    rates: Rates | UnsetType | None = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
 
     def encode(self) -> bytes:

@@ -8,9 +8,10 @@ import numpy as np
 
 from fedeffect.estimation.cohort.encoded import Block
 from fedeffect.estimation.cohort.encoding import Category, Encoding
-from fedeffect.estimation.cohort.selection import Census, Ending
+from fedeffect.estimation.cohort.selection import Census
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT
 from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.score import tallies
 from fedeffect.estimation.score.estimands import ByPatient
 from fedeffect.estimation.score.fixed import Integers, product
 from fedeffect.estimation.score.scores import Scores, in_own_arm, least_propensities
@@ -71,7 +72,6 @@ def support_terms(
         (1 - e < least[0]) | (e < least[1]),
     ]
     arms = np.stack([~treated, treated])
-    events = block.ending == Ending.EVENT if survival else block.outcome == 1
     weight, outcome = in_own_arm(scores.inverse, treated), scores.regression or scores.outcome
     mean = in_own_arm(outcome.means, treated)
     terms = [weight, weight * weight, (treated - e) * (treated - e), outcome.squared, mean + outcome.residual]
@@ -83,7 +83,7 @@ def support_terms(
     squares = np.square(by_patient(arms * (weight * scores.standing)))
     return {
         "groups": np.stack(groups),
-        "events": by_patient(arms * events) > 0,
+        **tallies.terms(block, by_patient, survival=survival),
         "arms": arms[:, None] * np.stack(terms),
         "patients' weights": np.stack([squares, np.square(squares * (1 / _FOURTH_SCALE))]),
     }

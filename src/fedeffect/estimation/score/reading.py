@@ -14,7 +14,7 @@ from fedeffect.estimation.score import leading, legacy, moments
 from fedeffect.estimation.score import summary as at
 from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
 from fedeffect.estimation.score.moments import Effect, Moments
-from fedeffect.estimation.score.view import BasisSums, Checks, SiteSums, Support, WaveSums
+from fedeffect.estimation.score.view import Baseline, BasisSums, Checks, Excluded, SiteSums, Support, WaveSums
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
@@ -96,12 +96,28 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         knockouts=arrays["knockouts"] * [outcome.scale, 1, outcome.scale]
         if released.get("knockouts")
         else None,
+        baseline=_baseline(summary) if released.get("baseline") else None,
+        excluded=excluded_rows(summary),
+        tallies=arrays.get("tallies"),
+        tally_noise=float(arrays.get("tally_noise", [0.0])[0]),
+        at_risk=arrays.get("at_risk"),
     )
     if not released["sensitivity"]:
         return sums
     if not noisy:
         return replace(sums, sensitivity=legacy.sensitivity(arrays["sensitivity"], outcome.scale))
     return replace(sums, sensitivity=_sensitivity(arrays["sensitivity"], everyone, outcome.scale))
+
+
+def _baseline(summary: Message) -> Baseline:
+    arrays = summary.arrays
+    return Baseline(arrays["baseline"], arrays["baseline_noise"], arrays["comparable"] > 0)
+
+
+def excluded_rows(summary: Message) -> Excluded | None:
+    """From a dry run's summary or a Score summary."""
+    arrays = summary.arrays
+    return Excluded(arrays["excluded"], float(arrays["excluded_noise"][0])) if "excluded" in arrays else None
 
 
 def _waves(summary: Message, scale: float) -> WaveSums | None:

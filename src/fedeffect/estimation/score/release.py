@@ -14,7 +14,8 @@ from fedeffect.estimation.disclosure import fits
 from fedeffect.estimation.gaps import halvings
 from fedeffect.estimation.protocol import Draft, Limits, Part
 from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import checks, knockout, off_basis, summary
+from fedeffect.estimation.score import baseline, checks, knockout, off_basis, summary, tallies
+from fedeffect.estimation.score.baseline_terms import term_count
 from fedeffect.estimation.score.basis import UNIT
 from fedeffect.estimation.score.estimands import BIAS, EXPECTED, PRODUCTS, ROWS, TOTALS
 from fedeffect.estimation.score.moments import Moments
@@ -39,6 +40,9 @@ _AS_SUMMED = (
     "proxies",
     "knockouts",
     "bias",
+    "baseline",
+    "event rows",
+    "time at risk",
 )
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
 """An effect is a vector of totals, and a matrix of their products and expected products."""
@@ -97,6 +101,8 @@ def _offers(
     yield effects("curve", [name for name in request.effects if name.startswith("curve")])
     terms = len(checks.balance_terms(request.encoding))
     yield ["balance"], [Part(f"balance {when} weighting", terms, rows) for when in ("before", "after")]
+    described = 4 * term_count(request.encoding)
+    yield ["baseline"], [Part("Table 1", described, rows * len(question.covariates))]
     yield ["histogram"], [Part("propensity histogram", 2 * checks.BINS, rows)]
 
 
@@ -141,7 +147,9 @@ def draft(
         "levelled": levelled,
         "odd": odd,
         "filled": halvings([cohort.filled[name] for name in request.question.covariates]),
+        "comparable": np.array(baseline.comparable(request.encoding, cohort), np.uint8),
         "effects": effects,
+        "tallies": tallies.by_subgroup(sums, len(survey.subgroups), released),
         "weights": checks.weights(sums, census),
         "gram": sums["gram"] / (UNIT * UNIT),
         "explained": checks.explained(sums, census),

@@ -10,7 +10,7 @@ from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
 from fedeffect.estimation.proximal.score import ProximalScorer
 from fedeffect.estimation.request import ScoreRequest, core_of
-from fedeffect.estimation.score import barred, checks, knockout, leading, release
+from fedeffect.estimation.score import barred, baseline, checks, knockout, leading, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.fourier_sums import FourierSums
 from fedeffect.estimation.score.kept_predictions import KeptPredictions
@@ -64,6 +64,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
     sums["barred by"] = causes
     sums["bias"] = recall("bias", lambda: np.array(nuisance.remaining_bias(cohort, predictor)))
     sums["knockouts"] = recall(f"gaps {request.gaps}", lambda: knockout.measure(request, cohort, predictor))
+    sums["baseline"] = recall("baseline", lambda: baseline.measure(request.encoding, cohort, predictor))
     if proximal:
         sums["proxies"] = proximal.evidence
     draft = release.draft(request, cohort, survey, sums, limits)

@@ -4,14 +4,17 @@ Sums are in the outcome's standardised units. A withheld part is zeros, with a 0
 """
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from fedeffect.estimation import layout
+from fedeffect.estimation.cohort.criteria import criteria
 from fedeffect.estimation.cohort.selection import STEPS
 from fedeffect.estimation.disclosure import MASKED
-from fedeffect.estimation.methods import LACKING_COLUMNS, NOISE
+from fedeffect.estimation.methods import DESCRIPTIONS, LACKING_COLUMNS, NOISE
 from fedeffect.estimation.nuisance.bias import Signs
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import knockout, legacy, off_basis
+from fedeffect.estimation.score.baseline_terms import term_count
 from fedeffect.estimation.score.checks import BINS, PROXY_FIGURES, THOUSAND, balance_terms
 from fedeffect.estimation.score.fourier import Features
 from fedeffect.estimation.score.scores import BIAS_TERMS
@@ -38,11 +41,20 @@ OTHER_PARTS = (
     "balance",
 )
 _LARGEST = 1e100
+_DESCRIPTION_RANGES: dict[str, tuple[ArrayLike, ArrayLike]] = {
+    "baseline": (-1e30, 1e30),
+    "comparable": (0, 1),
+    "excluded": (0, layout.MOST_ROWS),
+    "tallies": (-layout.MOST_ROWS, layout.MOST_ROWS),
+    "at_risk": ([[-layout.MOST_ROWS], [0], [0]], layout.MOST_ROWS),
+    **dict.fromkeys(("baseline_noise", "excluded_noise", "tally_noise"), (0, layout.MOST_ROWS)),
+}
 
 
 def parts(request: ScoreRequest) -> tuple[str, ...]:
     """What each entry of `released` stands for."""
-    return (*request.effects, *OTHER_PARTS, *["knockouts"] * LACKING_COLUMNS.applies(request.method))
+    later = {"knockouts": LACKING_COLUMNS, "baseline": DESCRIPTIONS}
+    return (*request.effects, *OTHER_PARTS, *(name for name in later if later[name].applies(request.method)))
 
 
 def shapes(request: ScoreRequest) -> layout.Shapes:
@@ -63,6 +75,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     return {
         **(lacking if LACKING_COLUMNS.applies(request.method) else {}),
         **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects), size)),
+        **(_description_shapes(request) if DESCRIPTIONS.applies(request.method) else {}),
         **({"off_basis": ("float64", (grids, 2))} if grids else {}),
         **(_fourier_shapes(request.basis.fourier) if request.basis.fourier.size else {}),
         "released": ("uint8", (len(parts(request)),)),
@@ -80,6 +93,21 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "support": ("int64", (10,)),
         "histogram": ("int64", (2, BINS)),
         "balance": ("int16", (2, len(balance_terms(request.encoding)))),
+    }
+
+
+def _description_shapes(request: ScoreRequest) -> layout.Shapes:
+    """As in `SiteSums`. Each array that ends in `noise` holds variances."""
+    question = request.question
+    return {
+        "baseline": ("float64", (2, 2, term_count(request.encoding))),
+        "baseline_noise": ("float64", (2, 2)),
+        "comparable": ("uint8", (len(question.covariates),)),
+        "excluded": ("int64", (len(criteria(question)), 2)),
+        "excluded_noise": ("float64", (1,)),
+        "tallies": ("int64", (len(question.subgroups), 3)),
+        "tally_noise": ("float64", (1,)),
+        **({"at_risk": ("float64", (3, 2))} if request.times else {}),
     }
 
 
@@ -113,6 +141,9 @@ def check(request: ScoreRequest, summary: Message) -> None:
     if "knockouts" in arrays:
         layout.check_range(summary, "knockouts", -1e6, 1e6)
         layout.check_range(summary, "bias", -1e6, 1e6)
+    for name, bounds in _DESCRIPTION_RANGES.items():
+        if name in arrays:
+            layout.check_range(summary, name, *bounds)
     if "fourier" in arrays:
         layout.check_range(
             summary, "fourier", [[-2.0 * rows - 1e6], [-_LARGEST]], [[2.0 * rows + 1e6], [_LARGEST]]

@@ -79,6 +79,23 @@ class Checks:
 
 
 @dataclass(frozen=True)
+class Baseline:
+    """A site's part of Table 1, as `baseline_terms` lays it out."""
+
+    means: Floats  # (before and after weighting, arms, terms)
+    noise: Floats  # its variance in a flag's mean; (before and after weighting, arms)
+    comparable: NDArray[np.bool_]  # the covariates that it describes
+
+
+@dataclass(frozen=True)
+class Excluded:
+    """The rows that each of the cohort's criteria excludes. A count that noise could have made is zero."""
+
+    rows: NDArray[np.int64]  # those that fail it, and those with a blank; (criteria, 2)
+    noise: float  # its variance in each count
+
+
+@dataclass(frozen=True)
 class Lack:
     """Covariates that a site lacks, and the bias of leaving them out, as other sites measure it."""
 
@@ -109,4 +126,9 @@ class SiteSums:
     bias: Signs = field(default_factory=Signs)
     filled: Floats | None = None  # the rough share of patients who have each covariate
     knockouts: Floats | None = None  # see `knockout.measure`
+    baseline: Baseline | None = None
+    excluded: Excluded | None = None
+    tallies: NDArray[np.int64] | None = None  # each subgroup's events by arm, and its treated rows
+    tally_noise: float = 0.0  # its variance in each of those events
+    at_risk: Floats | None = None  # see `disclosure.counts.at_risk`
     lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

@@ -1,0 +1,48 @@
+"""The rows that each of the cohort's criteria excludes, of those that the ones before it kept."""
+
+import numpy as np
+
+from fedeffect.estimation.cohort.selection import condition_masks
+from fedeffect.estimation.protocol import Limits
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.rows import pack, unpack
+from fedeffect.study.grammar import and_terms
+from fedeffect.study.model import Question
+from fedeffect.study.table import Table
+
+MOST_CRITERIA = 32
+"""A site keeps two bits a row for each. Any further ones are counted together with the last."""
+
+_ROWS = 1 << 19  # at a time; a whole number of words
+
+
+def criteria(question: Question) -> tuple[str, ...]:
+    """The cohort's top-level AND terms, as the analyst wrote them."""
+    terms = and_terms(question.cohort) if question.cohort else ()
+    if len(terms) <= MOST_CRITERIA:
+        return terms
+    return (*terms[: MOST_CRITERIA - 1], " AND ".join(terms[MOST_CRITERIA - 1 :]))
+
+
+def excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
+    """For each criterion: the rows that fail it, and those for which a blank leaves it unknown.
+
+    A count that covers fewer patients than the smallest cell is given as none, however many rows they have.
+    """
+    masks = [condition_masks(text, table) for text in criteria(question)]
+    rows, patients = np.zeros((len(masks), 2)), [[set[int](), set[int]()] for _ in masks]
+    for start in range(0, table.rows if masks else 0, _ROWS):
+        stop = min(start + _ROWS, table.rows)
+        left = pack(np.ones(stop - start, bool))
+        for index, mask in enumerate(masks):
+            holds, known = mask.read(start, stop)
+            for kind, lost in enumerate((left & known & ~holds, left & ~known)):
+                rows[index, kind] += np.bitwise_count(lost).sum(dtype=np.int64)
+                seen = patients[index][kind]
+                for word in map(int, np.flatnonzero(lost) if len(seen) < limits.min_cell else ()):
+                    keys = table.keys(start + 64 * word, min(start + 64 * word + 64, stop))
+                    seen.update(keys[unpack(lost[word : word + 1], 0, len(keys))].tolist())
+                    if len(seen) >= limits.min_cell:
+                        break
+            left &= holds
+    return rows * np.reshape([[len(seen) >= limits.min_cell for seen in pair] for pair in patients], (-1, 2))

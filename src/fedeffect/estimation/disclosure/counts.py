@@ -1,0 +1,66 @@
+"""Noise on counts of patients, and on the crude tallies that a paper reports."""
+
+import math
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
+from fedeffect.estimation.disclosure.scales import Scales
+from fedeffect.estimation.protocol import Limits
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.message import Message
+
+CRITERIA = Share(0.02)
+"""A patient is excluded by one criterion at most, so all of their counts share this."""
+SUBGROUP_EVENTS, SUBGROUP_ARMS = Share(0.02, reads_outcome=True), Share(0.01)
+TIME_AT_RISK, FURTHER_EVENTS = Share(0.01, reads_outcome=True), Share(0.01, reads_outcome=True)
+
+_SURE = 2.5  # standard deviations of noise that a count must exceed to be shown
+
+
+def sent(noise: Noise, share: Share, exact: ArrayLike, bound: float, limits: Limits) -> Floats:
+    return shown(noise.add(share, exact, bound), exact, limits)
+
+
+def shown(noisy: Noisy, exact: ArrayLike, limits: Limits) -> Floats:
+    """A count that noise could have made is shown as none, and none stays none."""
+    least = np.maximum(_SURE * np.sqrt(noisy.variance), limits.min_cell)
+    return np.rint(noisy.values) * ((floats(exact) > 0) & (noisy.values >= least))
+
+
+def excluded(noise: Noise, exact: Message, limits: Limits) -> dict[str, Floats]:
+    """The rows that each criterion excludes, and the variance of the noise in each count."""
+    return {
+        "excluded": sent(noise, CRITERIA, exact.arrays["excluded"], 1.0, limits),
+        "excluded_noise": noise.variance(CRITERIA, [1.0]),
+    }
+
+
+def subgroup_tallies(
+    noise: Noise, exact: Message, site: Scales, events: Noisy | None, worth: float
+) -> dict[str, Floats]:
+    """Each subgroup's events by arm, and its treated rows, as departures from half of the site's.
+
+    A patient adds a half to each departure or takes a half from it, which is the least there is to hide.
+    """
+    arrays, tallies = exact.arrays, np.zeros_like(exact.arrays["tallies"])
+    held, variance = arrays["tallies"][:, 2] > 0, 0.0
+    inside, bound = arrays["tallies"][held], math.sqrt(np.count_nonzero(held)) / 2
+    tallies[held, 2] = noise.add(SUBGROUP_ARMS, inside[:, 2] - arrays["rows"][1] / 2, bound).values
+    tallies[held, 2] += site.rows[1] / 2
+    if events is not None and held.any():
+        departures = noise.add(SUBGROUP_EVENTS, inside[:, :2] - arrays["events"] / 2, bound, worth / 20)
+        tallies[held, :2] = departures.values + events.values / 2
+        variance = float(departures.variance[0, 0] + events.variance[0] / 4)
+    return {"tallies": np.rint(tallies), "tally_noise": np.array([variance])}
+
+
+def at_risk(noise: Noise, exact: Message, site: Scales, worth: float, limits: Limits) -> Floats:
+    """By arm: the time at risk, in follow-up periods; its noise's variance; and patients' further events."""
+    arrays, rows_a_patient = exact.arrays, site.total / float(total(site.patients))
+    time = noise.add(
+        TIME_AT_RISK, arrays["time at risk"] / arrays["rows"] * site.rows, rows_a_patient, worth / 20
+    )
+    further = sent(noise, FURTHER_EVENTS, arrays["event rows"] - arrays["events"], 1.0, limits)
+    return np.array([time.values, time.variance, further])

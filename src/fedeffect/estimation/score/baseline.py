@@ -1,0 +1,89 @@
+"""A site's exact part of Table 1. It is taken on each arm's leading rows, which are a random sample."""
+
+from collections.abc import Iterator
+from dataclasses import fields
+
+import numpy as np
+
+from fedeffect.estimation import blocks
+from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
+from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number
+from fedeffect.estimation.nuisance import Predictor
+from fedeffect.estimation.nuisance.inputs import CODE_LIMIT
+from fedeffect.estimation.score.baseline_terms import ColumnTerms, column_terms, sampled_rows, term_count
+from fedeffect.estimation.score.scores import in_own_arm, inverse_propensities
+from fedeffect.exact.maths import Floats, floats, total
+
+_WEIGHT_UNIT = 256  # weights are whole multiples of one part in this, so that their sums are exact
+_LEAST_FILLED = 0.99
+
+
+def measure(encoding: Encoding, cohort: EncodedCohort, predictor: Predictor) -> Floats:
+    """Each term's mean: (before and after weighting, arms, terms)."""
+    columns = column_terms(encoding)
+    counts = [np.zeros((2, 2, _bins(terms.column))) for terms in columns]
+    for block in _sample(cohort, blocks.block_rows(len(columns))) if columns else ():
+        propensity = predictor.predict(block.labelled(cohort.models)).means["treatment"]
+        inverse = inverse_propensities(propensity, cohort.census)
+        weights = np.rint(_WEIGHT_UNIT * in_own_arm(inverse, block.treated))
+        for terms, codes, histograms in zip(columns, block.codes, counts, strict=True):
+            size = histograms.shape[-1]
+            cells = (_bin_of(terms.column, codes) + block.treated * np.int16(size)).astype(np.intp)
+            histograms[0] += np.bincount(cells, None, 2 * size).reshape(2, size)
+            histograms[1] += np.bincount(cells, weights, 2 * size).reshape(2, size)
+    means = np.zeros((2, 2, term_count(encoding)))
+    for terms, histograms in zip(columns, counts, strict=True):
+        means[..., terms.whole] = (
+            total(histograms[:, :, None] * _values(terms)) / total(histograms)[..., None]
+        )
+    return means
+
+
+def comparable(encoding: Encoding, cohort: EncodedCohort) -> list[bool]:
+    """For each covariate, whether this site's codes stand for the values that the network's do.
+
+    They don't where it has other units or codes, or many blanks for which the encoding has no place.
+    """
+    return [
+        index not in cohort.odd_columns
+        and (isinstance(column, Category) or column.typical is not None)
+        and (column.blanks or cohort.filled[column.name] >= _LEAST_FILLED)
+        for index, column in enumerate(encoding.columns)
+    ]
+
+
+def _sample(cohort: EncodedCohort, length: int) -> Iterator[Block]:
+    wanted = sampled_rows(floats(cohort.census.rows)).astype(int)
+    start = 0
+    while wanted.any():
+        cohort.checkpoint()
+        # After the full blocks, little more than is likely to be needed.
+        needed = int(1.1 * max(wanted * cohort.rows / floats(cohort.census.rows))) + 256
+        block = cohort.block(start, start + min(length, needed))
+        start += len(block.treated)
+        picked = [np.flatnonzero(block.treated == arm)[: wanted[arm]] for arm in (0, 1)]
+        wanted -= [len(rows) for rows in picked]
+        if len(rows := np.concatenate(picked)) == len(block.treated):
+            yield block
+        elif len(rows):
+            yield Block(*(getattr(block, field.name).take(rows, -1) for field in fields(block)))
+
+
+def _bins(column: Number | Category) -> int:
+    return column.size if isinstance(column, Category) else 2 * CODE_LIMIT + 2
+
+
+def _bin_of(column: Number | Category, codes: Codes) -> Codes:
+    """A number's first bin is for a blank."""
+    return codes if isinstance(column, Category) else np.maximum(codes, -CODE_LIMIT - 1) + (CODE_LIMIT + 1)
+
+
+def _values(terms: ColumnTerms) -> Floats:
+    """Each term's value in each bin."""
+    column, bins = terms.column, np.arange(_bins(terms.column))
+    if isinstance(column, Number):
+        standard = np.r_[0.0, column.standard_values()]
+        return np.array([standard, standard * standard, *[bins == 0] * column.blanks])
+    blank = (bins == len(column.labels) - 1) & column.blanks
+    places = np.where(blank, len(terms.levels), np.minimum(bins, len(terms.levels) - 1))
+    return floats(places == np.arange(len(terms.levels) + column.blanks)[:, None])

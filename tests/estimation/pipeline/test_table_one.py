@@ -1,0 +1,167 @@
+"""Table 1, subgroups' arms and crude rates, against pandas on the pooled rows."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.special import expit
+
+from fedeffect.estimation.protocol import Limits
+from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, joined, run, ward, wards
+
+ARMS = (("control", 0), ("treated", 1))
+
+
+def lines(estimate):
+    return {(line.covariate, line.level or line.statistic): line for line in estimate.table_one.lines}
+
+
+def pooled(sites):
+    return pd.DataFrame(joined(sites))
+
+
+def with_blanks(sites):
+    for at, columns in enumerate(sites.values()):
+        random, rows = np.random.default_rng(at), len(columns["age"])
+        columns["lab"][random.random(rows) < 0.1 + 0.2 * columns["treated"]] = np.nan
+        columns["payer"][random.random(rows) < 0.1 * at] = None
+        columns["stay"] = random.lognormal(1 + 0.3 * columns["treated"], 0.7)
+    return sites
+
+
+def expected(rows, column, key):
+    values = rows[column]
+    if key in ("mean", "blank"):
+        return values.mean() if key == "mean" else values.isna().mean()
+    return (values.dropna() == (1.0 if key == "1" else key)).mean()
+
+
+def test_without_noise_it_is_what_pandas_gives():
+    sites = with_blanks(wards(9000, 2500, 700))
+    estimate, rows = run(sites, EXACT, covariates=[*COVARIATES, "stay"]).estimate, pooled(sites)
+    table = lines(estimate)
+    assert list(table) == [
+        *[("age", "mean"), ("lab", "mean"), ("lab", "blank"), ("diabetes", "1")],
+        *[("payer", "a"), ("payer", "b"), ("payer", "c"), ("payer", "blank"), ("stay", "mean")],
+    ]
+    assert "whole cohort" in estimate.table_one.sentence and "sample" not in estimate.table_one.sentence
+    for (column, key), line in table.items():
+        variances = []
+        for name, arm in ARMS:
+            figure, own = getattr(line.before, name), rows[rows.treated == arm]
+            share = expected(own, column, key)
+            assert figure.value == pytest.approx(share, rel=0.002)
+            variances.append(own[column].var() if key == "mean" else share * (1 - share))
+            if key == "mean":
+                assert figure.sd == pytest.approx(own[column].std(), rel=0.02)
+                assert figure.rows == own[column].count()
+        gap = line.before.treated.value - line.before.control.value
+        assert line.before.difference == pytest.approx(gap / np.sqrt(np.mean(variances)), abs=0.005)
+    assert table["payer", "b"].before.treated.rows == ((rows.payer == "b") & (rows.treated == 1)).sum()
+
+
+def test_weighting_gives_what_the_true_propensities_give():
+    sites = wards(30_000, 4000)
+    table, rows = lines(run(sites, EXACT).estimate), pooled(sites)
+    chance = expit(0.8 * rows.risk - 0.3)
+    weight = 1 / np.where(rows.treated, chance, 1 - chance)
+    for name, arm in ARMS:
+        own = (rows.treated == arm).to_numpy()
+        figure = getattr(table["age", "mean"].after, name)
+        assert figure.value == pytest.approx(np.average(rows.age[own], weights=weight[own]), abs=0.25)
+        assert figure.sd == pytest.approx(rows.age.std(), rel=0.02)
+    assert table["age", "mean"].before.difference > 0.4
+    assert max(abs(line.after.difference) for line in table.values()) < 0.03
+
+
+def test_a_large_sites_sample_counts_for_all_of_its_patients_even_in_a_rare_arm():
+    sites = {"site_0": ward(400_000, 0, age=72.0), "site_1": ward(30_000, 1, age=55.0)}
+    large = sites["site_0"]
+    large["treated"] *= np.random.default_rng(0).random(400_000) < 0.04
+    estimate, rows = run(sites).estimate, pooled(sites)
+    assert (
+        95_000 < estimate.table_one.sampled_rows < 101_000 and "random sample" in estimate.table_one.sentence
+    )
+    for name, arm in ARMS:
+        figure = getattr(lines(estimate)["age", "mean"].before, name)
+        assert abs(figure.value - rows.age[rows.treated == arm].mean()) < 1.5 * figure.margin < 0.3
+
+
+def test_the_margins_hold_the_exact_figures_and_no_more():
+    sites = with_blanks(wards(1500, 900, 300))
+    exact, errors = lines(run(sites, EXACT).estimate), []
+    for secret in range(12):
+        for key, line in lines(run(sites, {"limits": Limits(secret=str(secret))}).estimate).items():
+            for when in ("before", "after"):
+                noisy, true = getattr(line, when), getattr(exact[key], when)
+                errors += [(noisy.treated.value - true.treated.value) / noisy.treated.margin]
+                errors += [(noisy.difference - true.difference) / noisy.margin]
+    assert (np.mean(errors), 1.96 * np.std(errors)) == pytest.approx((0, 1), abs=0.2)
+
+
+@pytest.mark.parametrize("mu", [1, 100])
+def test_a_level_of_few_patients_is_given_only_as_a_range(mu):
+    sites = wards(2000, 2000)
+    for columns in sites.values():
+        columns["payer"][np.flatnonzero(columns["treated"] == 0)[:200]] = "rare"
+    sites["site_0"]["payer"][np.flatnonzero(sites["site_0"]["treated"])[:3]] = "rare"
+    line = lines(run(sites, {"limits": Limits(mu=mu)}).estimate)["payer", "rare"]
+    assert (line.before.treated.value, line.before.treated.rows, line.after.treated.value) == (None,) * 3
+    assert line.before.treated.within.low == 0 and 0.011 < line.before.treated.within.high < 0.03
+    assert line.before.control.rows == pytest.approx(400, abs=25)
+
+
+def test_a_site_in_other_units_or_without_the_column_does_not_move_a_mean():
+    sites = wards(3000, 3000, 3000, 3000, 1000)
+    sound = pooled(sites).iloc[:12_000]
+    sites["site_4"]["age"] *= 12
+    del sites["site_4"]["lab"]
+    estimate = run(sites, EXACT | {"absent": {"away": 5000}}).estimate
+    table, treated = lines(estimate), sound[sound.treated == 1]
+    assert table["age", "mean"].before.treated.value == pytest.approx(treated.age.mean(), abs=0.02)
+    assert table["lab", "mean"].before.treated.value == pytest.approx(treated.lab.mean(), abs=0.02)
+    assert table["lab", "blank"].before.treated.rows == sites["site_4"]["treated"].sum()
+    assert {each.part: each.sites for each in estimate.omissions}["table_one.age"] == ("site_4",)
+
+
+@pytest.mark.parametrize(("options", "slack"), [(EXACT, 0), ({}, 25)])
+def test_each_subgroup_has_its_arms_events_risks_and_ratio(options, slack):
+    sites, subgroups = wards(6000, 3000), {"old": "age >= 70", "nobody": "age > 200"}
+    estimate, rows = run(sites, options, **BINARY, subgroups=subgroups).estimate, pooled(sites)
+    old, found = rows[rows.age >= 70], estimate.subgroups["old"]
+    for name, arm in ARMS:
+        figures, own = getattr(found.arms, name), old[old.treated == arm]
+        assert (figures.rows, figures.events) == pytest.approx((len(own), own.died.sum()), abs=slack)
+        assert figures.outcome.estimate == pytest.approx(expit(old.risk - 1 - 0.8 * arm).mean(), abs=0.04)
+    risks = found.arms.treated.outcome.estimate, found.arms.control.outcome.estimate
+    assert (found.estimate, found.risk_ratio.estimate) == pytest.approx(
+        (risks[0] - risks[1], risks[0] / risks[1])
+    )
+    assert (
+        found.risk_ratio.low
+        < expit(old.risk - 1.8).mean() / expit(old.risk - 1).mean()
+        < found.risk_ratio.high
+    )
+    assert found.arms.treated.rows + found.arms.control.rows == found.rows
+    assert (estimate.subgroups["nobody"].arms, estimate.subgroups["nobody"].risk_ratio) == (None, None)
+
+
+@pytest.mark.parametrize(("options", "slack"), [(EXACT, 1e-4), ({}, 0.04)])
+def test_person_time_and_rates_count_every_admission_from_the_landmark_to_the_horizon(options, slack):
+    sites = wards(5000, 3000)
+    for at, columns in enumerate(sites.values()):
+        random, size = np.random.default_rng(at), len(columns["age"])
+        event, lost = (
+            random.exponential(100 * np.exp(0.5 * columns["treated"])),
+            random.exponential(200, size),
+        )
+        columns |= {"time": np.minimum(event, lost), "died": (event < lost) * 1.0, "start": np.zeros(size)}
+        columns["patient_id"] = np.arange(size) // (1 + at)
+    plan = {"time": "time", "horizon": 90, "treatment_time": "start", "landmark": 10}
+    rates = run(sites, options, outcome="died", outcome_type="survival", follow_up=plan).estimate.rates
+    rows = pooled(sites).query("time > 10")
+    for name, arm in ARMS:
+        figures, own = getattr(rates, name), rows[rows.treated == arm]
+        time, events = (own.time.clip(upper=90) - 10).sum(), (own.died * (own.time <= 90)).sum()
+        assert (figures.person_time, figures.events) == pytest.approx((time, events), rel=slack)
+        assert figures.rate.low < events / time < figures.rate.high < 1.15 * events / time
+    assert rates.ratio.low < np.exp(-0.5) < rates.ratio.high
