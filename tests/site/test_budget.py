@@ -57,6 +57,14 @@ CAMPAIGNS = {
     "in unlike cohorts": ([FOR_ONE | {"cohort": f"n < {100 + 30 * k}"} for k in range(30)], 4),
     "a control for one patient": (in_turn({"negative_controls": ("hiv AND n = 17",)}), 4),
     "a trait in the cohort": (in_turn({"cohort": "n > 500 OR (n = 17 AND hiv)"}), 8),
+    "a formula for one patient": (in_turn({"outcome": "died * (n = 17) > 0"}), 4),
+    "a named condition": (in_turn({"outcome": "x", "derived": {"x": "hiv AND n = 17"}}), 4),
+    "a measure for one patient": (
+        in_turn(COST | {"outcome": "x", "derived": {"x": "age + hiv / (1 + 1e6 * ABS(n - 17))"}}),
+        4,
+    ),
+    "a derived cohort": (in_turn({}, {"cohort": "ABS(n - 17) > 0"}), 20),
+    "a covariate for one patient": (in_turn({"covariates": ("x",), "derived": {"x": "hiv * (n = 17)"}}), 33),
     "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 20),
     "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 40),
 }
@@ -82,6 +90,12 @@ def test_ordinary_studies_are_never_held():
     }
     week = [{key: among[random.integers(len(among))] for key, among in choices.items()} for _ in range(200)]
     assert answered([study | {"seed": seed} for seed, study in enumerate(week)]) == 200
+
+
+def test_ordinary_formulas_are_never_held():
+    derived = {"rate": "cost / age", "frail": "age >= 75 AND fell", "score": "fell + hiv + (age > 65)"}
+    study = COST | {"outcome": "rate", "covariates": ("frail", "score"), "cohort": "age + 10 * hiv > 30"}
+    assert answered(in_turn(study | {"derived": derived})[:60]) == 60
 
 
 def test_exposure_is_the_squared_z_score_of_the_best_guess():

@@ -60,7 +60,7 @@ def test_conditions_mean_what_they_mean_in_sql(text):
     [
         ("age > 1; DROP TABLE t", "unexpected at character 8"),
         ("age >", "ends too soon"),
-        ("age > creatinine", "'creatinine' is unexpected"),
+        ("age > 3 creatinine", "'creatinine' is unexpected"),
         ("age > 1e999", "too large"),
         ("NOT " * 4000 + "age", "nest at most"),
         ("(a AND " * 40 + "b" + ")" * 40, "nest at most"),

@@ -8,10 +8,14 @@ import pyarrow as pa
 
 from fedeffect.estimation.bundle import Bundle
 from fedeffect.estimation.estimate import Interval, PredictionError, effects_or_causes, intervals_of
+from fedeffect.estimation.request import question_of
 from fedeffect.site.tables.mapping import AS_IDENTIFIER, Columns, MappedSource
 from fedeffect.site.tables.source import Source
+from fedeffect.study.computing import WithDerived
 from fedeffect.study.memory import MemoryTable
+from fedeffect.study.roles import formulas
 from fedeffect.study.spelling import some_of
+from fedeffect.study.table import Table
 
 _POSITION = "\0position"
 
@@ -49,8 +53,16 @@ def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interv
         name: _cells(column) for name, column in zip(profiles.column_names, profiles.columns, strict=True)
     }
     table = MemoryTable.of(columns | {_POSITION: np.arange(profiles.num_rows)})
-    intervals = effects_or_causes(bundle.request, bundle.summaries, table, site, bundle.estimate.method)
+    intervals = effects_or_causes(
+        bundle.request, bundle.summaries, _completed(bundle, table), site, bundle.estimate.method
+    )
     return [intervals[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
+
+
+def _completed(bundle: Bundle, profiles: Table) -> Table:
+    """With the study's derived columns that they do not give themselves."""
+    derived = formulas(question_of(bundle.request))
+    return WithDerived(profiles, {name: each for name, each in derived.items() if name not in profiles.kinds})
 
 
 def _cells(column: pa.ChunkedArray) -> np.ndarray:

@@ -48,6 +48,9 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
             if study.sites.only
             else f"We chose to leave out {some_of(study.sites.exclude, 20)}."
         )
+    if study.derived:
+        defined = (f"{name} as {formula}" for name, formula in study.derived.items())
+        yield f"Each hospital derived {some_of(defined, 20, '; ')}."
     yield "No record left its hospital: each released only summaries of a fixed size."
     if study.follow_up:
         yield "Censored records were kept, and weighted by their probability of remaining under observation."

@@ -1,7 +1,7 @@
 """The network's members as the ledger has them: each site's latest registration, and revocations."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from contextlib import suppress
 from functools import cache, partial
 
@@ -95,6 +95,11 @@ def _standing(member: Membership) -> Standing:
     return Standing(member.rows, member.profile.keys() or None, description, profile)
 
 
+def _bounded(question: Question) -> Hashable:
+    """All of a question that its bounds depend on."""
+    return question.cohort, question.treatment, *(question.derived or {}).items()
+
+
 class Roster:
     def __init__(self) -> None:
         self.sites: dict[str, Membership] = {}
@@ -106,7 +111,7 @@ class Roster:
         self._columns: Columns | None = None
         self._standing: dict[str, Standing] = {}
         self._registered: Registered | None = None
-        self._bounds: dict[str, LRUCache[tuple[str | None, str], int]] = {}
+        self._bounds: dict[str, LRUCache[Hashable, int]] = {}
 
     def apply(self, key: str, value: bytes) -> None:
         """Take in a record. They may come in any order, and more than once."""
@@ -141,7 +146,7 @@ class Roster:
 
         Cohorts recur, so the bounds are kept. A new one takes a millisecond a site, so other calls go on.
         """
-        seats, key, columns = {}, (question.cohort, question.treatment), bounding_columns(question)
+        seats, key, columns = {}, _bounded(question), bounding_columns(question)
         members = [
             (site, each, self._standing[site], self._bounds[site])
             for site, each in self.members().items()

@@ -15,6 +15,7 @@ from fedeffect.estimation.cohort.selection import first_rows, select
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.maths import Floats, exp, log, total
 from fedeffect.study.model import Question
+from fedeffect.study.roles import formulas
 from fedeffect.study.table import spans
 
 _TAIL = 22  # patients whose values say how heavy the tail is
@@ -41,6 +42,14 @@ class Fence:
             gap = max(float(exp(min(_SURPRISE * index, 100.0))), _LEAST_GAP)
         return cls(median, float(largest[1])) if largest[0] > gap * largest[1] else cls()
 
+    @classmethod
+    def of_a_formula(cls, median: float, distances: Floats, min_cell: int) -> "Fence":
+        """A formula can be made extreme for any few patients, so fewer than a cell count as one."""
+        if len(largest := _largest(distances, min_cell)) < min_cell:
+            return cls(median, 0.0)
+        fences = (cls.of(median, largest[others:]) for others in reversed(range(min_cell - 1)))
+        return next((fence for fence in fences if fence != cls()), cls())
+
     def top_coded(self, values: Floats) -> Floats:
         return np.clip(values, self.median - self.reach, self.median + self.reach)
 
@@ -57,13 +66,15 @@ def cohort_fence(question: Question, sample: Sample, limits: Limits, workspace: 
         distances = np.abs(selection.outcome[selection.kept] - median)
         if not (first := first_rows(table.keys(start, stop)[selection.kept])).all():
             distances = np.fmax.reduceat(distances, np.flatnonzero(first))
-        return _largest(distances)
+        return _largest(distances, limits.min_cell)
 
     distances = np.concatenate(list(blocks.each_block(furthest, spans(table), workspace)))
+    if question.outcome in formulas(question):
+        return Fence.of_a_formula(median, distances, limits.min_cell)
     return Fence.of(median, distances)
 
 
-def _largest(distances: Floats) -> Floats:
+def _largest(distances: Floats, more: int = 0) -> Floats:
     """Largest first, and only as many as can decide the reach."""
-    off = distances[distances > 0]
-    return np.sort(np.partition(off, -_TAIL)[-_TAIL:] if len(off) > _TAIL else off)[::-1]
+    off, most = distances[distances > 0], _TAIL + more
+    return np.sort(np.partition(off, -most)[-most:] if len(off) > most else off)[::-1]

@@ -10,19 +10,20 @@ Nothing here reaches a summary, so it may use floating-point BLAS.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
-from functools import cache
-from typing import NamedTuple
+from functools import cache, partial
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.selection import first_rows
-from fedeffect.study.conditions import All, ColumnMismatch, Condition, Mask, Not
-from fedeffect.study.grammar import parse_condition
+from fedeffect.site.sway import Sway
+from fedeffect.study.conditions import Condition, Not
+from fedeffect.study.derived import sources
+from fedeffect.study.formulas import Column, Formula, names
 from fedeffect.study.model import Question
-from fedeffect.study.roles import measures
-from fedeffect.study.table import Table, read_columns, spans
+from fedeffect.study.roles import condition_of, formulas, measures
+from fedeffect.study.table import Table, spans
 
 _OTHERS_VARIANCE = 0.16
 """Of another patient's unknown value: that of an outcome which one patient in five has."""
@@ -39,8 +40,9 @@ _BLOCK_ROWS = 16_384
 class _Group(NamedTuple):
     """The patients whose value in some column can move one sum."""
 
-    within: tuple[str, ...]  # conditions that all hold
-    reader: str | None  # the condition through which the column is read, or None if it is summed as it is
+    within: tuple[Condition, ...]  # all of them hold
+    reader: Condition | Column | None  # through which the column is read, or None if it is summed as it is
+    derived: tuple[tuple[str, Formula], ...]
 
 
 def exposure(
@@ -62,7 +64,7 @@ def exposure(
             yield np.array(list(map(_members(table, column, *span), groups)), np.float32)
 
     sizes = np.zeros(len(spent))
-    for inside in blocks([_Group(group.within, None) for group in spent]):
+    for inside in blocks([group._replace(reader=None) for group in spent]):
         if ((sizes := sizes + inside.sum(axis=-1)) >= min_cell).all():
             break
     if not (released := [group for group, size in zip(spent, sizes, strict=True) if size >= min_cell]):
@@ -83,59 +85,50 @@ def columns_read(question: Question) -> frozenset[str]:
 
 def _groups(question: Question) -> dict[str, dict[_Group, float]]:
     """For each column, the groups that sum it, each with the share of the study's cost that it carries."""
-    cohort = (question.cohort,) if question.cohort else ()
-    arms = [((*cohort, arm), 1.0) for arm in (question.treatment, f"NOT ({question.treatment})")]
-    cells = arms + [((*cohort, text), _SUBGROUP_SHARE) for text in question.subgroups.values()]
+    derived = formulas(question)
+    parsed = partial(condition_of, question)
+    cohort = (parsed(question.cohort),) if question.cohort else ()
+    treated, subgroups = parsed(question.treatment), [*map(parsed, question.subgroups.values())]
+    arms = [((*cohort, arm), 1.0) for arm in (treated, Not(treated))]
+    cells = arms + [((*cohort, subgroup), _SUBGROUP_SHARE) for subgroup in subgroups]
     outcomes = [question.outcome] * (question.outcome_type != "continuous")
     outcomes += [question.follow_up.competing] if question.follow_up and question.follow_up.competing else []
-    read = [(text, *cell) for text in outcomes for cell in cells]
-    read += [(text, *arm) for text in question.negative_controls for arm in arms]
-    read += [(text, cohort, _MEMBER_SHARE * _SUBGROUP_SHARE) for text in question.subgroups.values()]
-    read += [(text, (), _MEMBER_SHARE) for text in cohort] + [(question.treatment, cohort, _MEMBER_SHARE)]
-    found = [
-        (column, _Group(within, None), share) for _, column in measures(question) for within, share in cells
+    read: list[tuple[Condition | Column, tuple[Condition, ...], float]] = []
+    read += [(parsed(text), *cell) for text in outcomes for cell in cells]
+    read += [(Column(name), *cell) for _, name in measures(question) for cell in cells]
+    read += [(parsed(text), *arm) for text in question.negative_controls for arm in arms]
+    read += [(each, (), _MEMBER_SHARE) for each in cohort] + [(treated, cohort, _MEMBER_SHARE)]
+    # A derived covariate can be written for one patient, as a subgroup can.
+    marks: list[Condition | Column] = [
+        *subgroups,
+        *(Column(name) for name in question.described if name in derived),
     ]
-    for text, within, share in read:
-        columns = parse_condition(text).columns()
-        found += [(column, _Group(within, text if len(columns) > 1 else None), share) for column in columns]
+    read += [(each, cohort, _MEMBER_SHARE * _SUBGROUP_SHARE) for each in marks]
     groups: dict[str, dict[_Group, float]] = defaultdict(dict)
-    for column, group, share in found:
-        share *= 1.0 if group.reader else _SUBTRACTED_SHARE
-        groups[column][group] = max(groups[column].get(group, 0.0), share)
+    for reader, within, share in read:
+        columns = sources(names(reader), derived)
+        is_plain = len(columns) == 1 and derived.keys().isdisjoint(names(reader))
+        group = _Group(within, None if is_plain else reader, tuple(derived.items()))
+        share *= _SUBTRACTED_SHARE if is_plain else 1.0
+        for column in columns:
+            groups[column][group] = max(groups[column].get(group, 0.0), share)
     return groups
 
 
-def _members(table: Table, column: str, start: int, stop: int) -> Callable[[_Group], Mask]:
-    """For one block of rows, which patients a group holds."""
+def _members(table: Table, column: str, start: int, stop: int) -> Callable[[_Group], NDArray[Any]]:
+    """For one block of rows, how far each patient can move a group's sum, from 0 to 1."""
     firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
-    nobody = np.zeros(stop - start, bool)
 
     @cache
-    def holds(condition: Condition) -> Mask:
-        if table.kinds.keys() >= set(condition.columns()):
-            with suppress(ColumnMismatch):  # the column may have changed since an earlier study
-                return condition.evaluate(read_columns(table, condition.columns(), start, stop)).holds
-        return nobody
+    def sway(derived: tuple[tuple[str, Formula], ...]) -> Sway:
+        return Sway(table, dict(derived), column, start, stop)
 
-    def bounds(condition: Condition) -> tuple[Mask, Mask]:
-        """Where the condition holds whatever the column's value, and where it may hold."""
-        if column not in condition.columns():
-            return holds(condition), holds(condition)
-        if isinstance(condition, Not):
-            surely, perhaps = bounds(condition.operand)
-            return ~perhaps, ~surely
-        if isinstance(condition, All):
-            surely, perhaps = np.all([bounds(operand) for operand in condition.operands], axis=0)
-            return surely, perhaps
-        return nobody, ~nobody
-
-    def members(group: _Group) -> Mask:
-        rows = ~nobody
-        for text in group.within:
-            rows = rows & holds(parse_condition(text))
+    def members(group: _Group) -> NDArray[Any]:
+        rows, block = np.ones(stop - start, bool), sway(group.derived)
+        for condition in group.within:
+            rows = rows & block.holds(condition)
         if group.reader:
-            surely, perhaps = bounds(parse_condition(group.reader))
-            rows = rows & perhaps & ~surely
-        return rows if len(firsts) == len(rows) else np.logical_or.reduceat(rows, firsts)
+            rows = block.over(group.reader, rows)
+        return rows if len(firsts) == len(rows) else np.maximum.reduceat(rows, firsts)
 
     return members

@@ -4,11 +4,12 @@ from collections.abc import Collection, Iterator, Mapping
 
 from msgspec import UNSET, Struct
 
-from fedeffect.study.conditions import ColumnMismatch, Constant, Test
+from fedeffect.study.computing import derived_kinds
+from fedeffect.study.conditions import ColumnMismatch, Condition, Constant, Test
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import Question, Study, StudyError
-from fedeffect.study.roles import conditions, measures, uses
-from fedeffect.study.spelling import unknown
+from fedeffect.study.roles import conditions, every_test, formulas, measures, operands, uses
+from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.table import USUAL_BLANKS, Kind, fold
 
 
@@ -30,29 +31,56 @@ _READ_AS_BLANK = "That value is read as a blank: test for it with IS NULL, or ha
 
 
 def check_columns(question: Question, catalog: Catalog) -> None:
+    derived = formulas(question)
+    if taken := derived.keys() & catalog.keys():
+        raise StudyError(f"Sites have a column {min(taken)!r}, so a derived one needs another name.")
     for _, column in uses(question):
         if column not in catalog:
-            raise StudyError(f"{unknown('column', column, catalog)} {_HIDDEN}")
+            choices = [*catalog, *(question.derived or ())]
+            raise StudyError(f"{unknown('column', column, choices)} {_advice(question, column)}")
+    if derived:
+        catalog = {**catalog, **_derived_offers(question, catalog)}
     for role, column in measures(question):
         _check_measure(role, column, _kinds(catalog[column]))
-    for _, condition in conditions(question):
-        for test in condition.tests():
-            _check_test(test, catalog[test.column])
+    for _, test in every_test(question):
+        _check_test(test, catalog[test.column])
+
+
+def _advice(question: Question, column: str) -> str:
+    if any(name == column for _, name in operands(question)):
+        return f"Text goes in 'single quotes'. {_HIDDEN}"
+    return "Name a formula in [derived], and use that name." if {*"<>=*/+'"} & {*column} else _HIDDEN
+
+
+def _derived_offers(question: Question, catalog: Catalog) -> Catalog:
+    """Where sites differ in a column's kind, only each of them can tell whether a formula suits it."""
+    kinds: dict[str, Kind] = {}
+    for _, column in uses(question):
+        found = _kinds(catalog[column])
+        kinds[column] = found.pop() if len(found) == 1 else "blank"
+    derived = formulas(question)
+    typed = derived_kinds(derived, kinds)
+    return {name: [Offer(typed[name].kind)] for name in typed}
 
 
 def check_at_site(question: Question, kinds: Mapping[str, Kind], blanks: Collection[str]) -> None:
     """What only a site can tell. `blanks` is the text that it reads as a blank."""
-    for role, column in measures(question):
-        if kinds.get(column) in TEMPORAL:
-            _check_measure(role, column, {kinds[column]})
+    check_measures(question, kinds)
     for column, value in _sought(question):
         if value in blanks and column in kinds:
             raise ColumnMismatch(f"Column {column!r} cannot match {value!r}. {_READ_AS_BLANK}")
 
 
+def check_measures(question: Question, kinds: Mapping[str, Kind]) -> None:
+    for role, column in measures(question):
+        if kinds.get(column) in TEMPORAL:
+            _check_measure(role, column, {kinds[column]})
+
+
 def _sought(question: Question) -> Iterator[tuple[str, Constant]]:
     """The values that a condition looks for, each with its column."""
-    for _, condition in conditions(question):
+    named = [each for each in formulas(question).values() if isinstance(each, Condition)]
+    for condition in (*named, *(condition for _, condition in conditions(question))):
         for test, sign in condition.signed_tests():
             if sign and test.operator in ("=", "in"):
                 yield from ((test.column, constant) for constant in test.constants)
@@ -89,11 +117,15 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
         return
     levels = {level for offer in offers for level in offer.levels}
     test.check_kind(kinds.pop(), levels)
+    complete = all(offer.complete or offer.kind == "blank" for offer in offers)
+    if test.operator == "like" and levels and complete and not any(map(test.matches, levels)):
+        raise StudyError(
+            f"No value of {test.column!r} matches its LIKE. It holds {some_of(sorted(levels), 12)}."
+        )
     if test.operator not in ("=", "in") or not levels or not test.is_of_text:
         return
     # A value too rare to be named is still a fair member of a list, so there one known value is enough.
     strangers = [str(constant) for constant in test.constants if constant not in levels]
-    complete = all(offer.complete or offer.kind == "blank" for offer in offers)
     if strangers and (complete or len(strangers) == len(test.constants)):
         if strangers[0] in map(fold, USUAL_BLANKS):
             raise StudyError(f"Column {test.column!r} never holds {strangers[0]!r}. {_READ_AS_BLANK}")

@@ -4,6 +4,7 @@ A bare column is a flag, true at 1 and false at 0. Names and text compare withou
 case or outer spaces.
 """
 
+import fnmatch
 import operator
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -29,6 +30,7 @@ COMPARISONS: Mapping[str, Callable[[Any, Any], Any]] = {
 }
 _NUMERAL = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)")
 _LETTERED_CODE = re.compile(r"[a-z]\d")
+_NUMERIC_CODE = re.compile(r"[\d*?]*(\.[\d?]*[1-9]\*)?")  # a number keeps no zeros or point at its end
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 
 
@@ -63,7 +65,10 @@ class Condition:
 
 @dataclass(frozen=True)
 class Test(Condition):
-    """One column against constants. The operator is a comparison, `in`, `flag` or `blank`."""
+    """One column against constants. The operator is a comparison, `in`, `like`, `flag` or `blank`.
+
+    The constant of `like` is a pattern for `fnmatch`, which always has a wildcard.
+    """
 
     __test__ = False
 
@@ -87,7 +92,9 @@ class Test(Condition):
                 values = to_precision([*map(float, values.levels), np.nan]).astype(np.float64)[values.codes]
         else:
             self.check_kind(kind_of(values) if isinstance(values, Temporal) else "number")
-        if isinstance(values, Labels):
+        if self.operator == "like":
+            holds = self._resembles(values)
+        elif isinstance(values, Labels):
             self._check_dates(values.levels)
             self._check_order(values.levels)
             holds = self._compare(np.array(values.levels, dtype=object), self.constants)[values.codes]
@@ -102,6 +109,19 @@ class Test(Condition):
         else:
             holds = self._compare(values, tuple(to_precision([float(c) for c in self.constants]).tolist()))
         return Truth(holds & known, known)
+
+    def matches(self, code: str) -> bool:
+        """For `like`."""
+        return fnmatch.fnmatchcase(code, str(self.constants[0]))
+
+    def _resembles(self, values: Values) -> Mask:
+        if isinstance(values, Labels):
+            return np.array([*map(self.matches, values.levels), False])[values.codes]
+        numbers, places = np.unique(to_precision(values), return_inverse=True)
+        codes = (
+            np.format_float_positional(np.float32(x) if np.float32(x) == x else x, trim="-") for x in numbers
+        )
+        return np.array([*map(self.matches, codes)])[places]
 
     @property
     def is_of_text(self) -> bool:
@@ -127,7 +147,13 @@ class Test(Condition):
                     temporal.parse(str(constant))
             except ValueError:
                 raise self._mismatch(f"{kind}s. Compare it with {temporal.form}") from None
-        if kind == "number":
+        if kind == "number" and self.operator == "like":
+            if not _NUMERIC_CODE.fullmatch(str(self.constants[0])):
+                raise self._mismatch(
+                    "numbers, which cannot be matched with that pattern. If they are codes, list it under "
+                    "`text` in the site's mapping"
+                )
+        elif kind == "number":
             try:  # '250' is text at a site that also has 'V70', and a number at one that does not
                 tuple(map(float, self.constants))
             except ValueError:

@@ -1,31 +1,41 @@
-"""Reads the text of a condition."""
+"""Reads the text of a condition, or of a derived column's formula."""
 
 import functools
+import glob
 import math
+import operator
 from typing import Any
 
 from lark import Lark, Token, Transformer, UnexpectedInput, v_args
 
 from fedeffect.study.conditions import All, Condition, Constant, Not, Test
+from fedeffect.study.formulas import FUNCTIONS, Column, Computed, Formula, Operation, parts, spelt
 from fedeffect.study.model import StudyError
+from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 
 MAX_CONDITION_LENGTH = 20_000
 MAX_CONDITION_DEPTH = 32
 MAX_CONDITION_TESTS = 500
+MAX_FORMULA_DEPTH = 64
 
 _GRAMMAR = r"""
 ?any_of: all_of (_OR all_of)*
 ?all_of: term (_AND term)*
 ?term: _NOT term -> negation
+    | sum
+    | sum COMPARISON sum -> comparison
+    | sum [NOT] _IN "(" signed ("," signed)* ")" -> membership
+    | sum [NOT] _BETWEEN sum _AND sum -> between
+    | sum [NOT] _LIKE TEXT -> like
+    | sum _IS [NOT] _NULL -> blank
+?sum: product | sum SIGN product -> arithmetic
+?product: signed | product TIMES signed -> arithmetic
+?signed: SIGN signed -> sign
+    | (NAME | QUOTED_NAME) -> column
+    | (NUMBER | TEXT | BOOLEAN) -> constant
+    | NAME "(" any_of ("," any_of)* ")" -> call
     | "(" any_of ")"
-    | column -> flag
-    | column COMPARISON constant -> comparison
-    | column [NOT] _IN "(" constant ("," constant)* ")" -> membership
-    | column [NOT] _BETWEEN constant _AND constant -> between
-    | column _IS [NOT] _NULL -> blank
-column: NAME | QUOTED_NAME
-constant: NUMBER | TEXT | BOOLEAN
 
 _OR.2: /or\b/i
 _AND.2: /and\b/i
@@ -33,17 +43,23 @@ _NOT.2: /not\b(?![.])/i
 NOT.2: /not\b/i
 _IN.2: /in\b/i
 _BETWEEN.2: /between\b/i
+_LIKE.2: /like\b/i
 _IS.2: /is\b/i
 _NULL.2: /null\b/i
-BOOLEAN: /(true|false)\b/i
+BOOLEAN.2: /(true|false)\b(?![.])/i
 COMPARISON: "<=" | ">=" | "<>" | "!=" | "=" | "<" | ">"
+SIGN: /[+]|-(?!-)/
+TIMES: "*" | "/"
 NAME: /[^\W\d][\w.]*/
 QUOTED_NAME: /"([^"]|"")+"/
 TEXT: /'([^']|'')*'/
-%import common.SIGNED_NUMBER -> NUMBER
+%import common.NUMBER
 %import common.WS
 %ignore WS
 """
+
+_ARITHMETIC = {"+": operator.add, "-": operator.sub, "*": operator.mul, "/": operator.truediv}
+_MIRRORED = {"=": "=", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
 
 
 def _unquote(token: Token) -> str:
@@ -55,43 +71,97 @@ def _negated_if(negated: object, condition: Condition) -> Condition:
     return Not(condition) if negated else condition
 
 
+def _finite(number: float, written: str) -> float:
+    if not math.isfinite(number):
+        raise StudyError(f"The number {written} in a condition is too large.")
+    return number
+
+
+def _test(subject: Formula, operator: str, constants: tuple[Constant, ...] = ()) -> Test:
+    if isinstance(subject, Column):
+        return Test(subject.name, operator, constants)
+    if isinstance(subject, Constant):
+        raise StudyError(f"A condition tests a column, and {spelt(subject)} is not one.")
+    _check_size(subject)
+    return Computed(spelt(subject), operator, constants, formula=subject)
+
+
+def _condition(formula: Formula) -> Condition:
+    return formula if isinstance(formula, Condition) else _test(formula, "flag")
+
+
+def _comparison(left: Formula, sign: str, right: Formula) -> Condition:
+    if Column("null") == right:
+        raise StudyError("Nothing compares with NULL. Write IS NULL or IS NOT NULL.")
+    if isinstance(right, Constant):
+        return _test(left, sign, (right,))
+    if isinstance(left, Constant):
+        return _test(right, _MIRRORED[sign], (left,))
+    return _test(Operation(sign, (left, right)), "flag")
+
+
 @v_args(inline=True)
 class _Builder(Transformer[Token, Any]):
-    def column(self, token: Token) -> str:
-        return _unquote(token) if token.type == "QUOTED_NAME" else fold(token)
+    def column(self, token: Token) -> Formula:
+        return Column(_unquote(token) if token.type == "QUOTED_NAME" else fold(token))
 
     def constant(self, token: Token) -> Constant:
         if token.type == "TEXT":
             return _unquote(token)
-        number = float(fold(token) == "true" if token.type == "BOOLEAN" else token)
-        if not math.isfinite(number):
-            raise StudyError(f"The number {token} in a condition is too large.")
-        return number
+        return _finite(float(fold(token) == "true" if token.type == "BOOLEAN" else token), token)
 
-    def flag(self, column: str) -> Condition:
-        return Test(column, "flag")
+    def sign(self, sign: Token, operand: Formula) -> Formula:
+        return self.arithmetic(0.0, sign, operand)
 
-    def comparison(self, column: str, sign: Token, constant: Constant) -> Condition:
+    def arithmetic(self, left: Formula, sign: Token, right: Formula) -> Formula:
+        operation = Operation(str(sign), (left, right))
+        if sign == "/" and right == 0:
+            raise StudyError("A formula divides by the number 0.")
+        if isinstance(left, float) and isinstance(right, float):
+            return _finite(_ARITHMETIC[sign](left, right), spelt(operation))
+        return operation
+
+    def call(self, token: Token, *arguments: Formula) -> Formula:
+        if (name := fold(token)) not in FUNCTIONS:
+            raise StudyError(unknown("function", name, FUNCTIONS))
+        if (len(arguments) == 1) != (FUNCTIONS[name] == 1):
+            raise StudyError(
+                f"{name.upper()} takes {'one value' if FUNCTIONS[name] else 'two or more values'}."
+            )
+        return Operation(name, arguments)
+
+    def comparison(self, left: Formula, sign: Token, right: Formula) -> Condition:
         unequal = sign in ("<>", "!=")
-        return _negated_if(unequal, Test(column, "=" if unequal else str(sign), (constant,)))
+        return _negated_if(unequal, _comparison(left, "=" if unequal else str(sign), right))
 
-    def membership(self, column: str, negated: Token | None, *constants: Constant) -> Condition:
-        return _negated_if(negated, Test(column, "in", constants))
+    def membership(self, subject: Formula, negated: Token | None, *listed: Formula) -> Condition:
+        constants = tuple(each for each in listed if isinstance(each, Constant))
+        if len(constants) < len(listed):
+            raise StudyError("IN takes a list of numbers or of 'quoted text'.")
+        return _negated_if(negated, _test(subject, "in", constants))
 
-    def between(self, column: str, negated: Token | None, low: Constant, high: Constant) -> Condition:
-        return _negated_if(negated, All((Test(column, ">=", (low,)), Test(column, "<=", (high,)))))
+    def between(self, subject: Formula, negated: Token | None, low: Formula, high: Formula) -> Condition:
+        return _negated_if(negated, All((_comparison(subject, ">=", low), _comparison(subject, "<=", high))))
 
-    def blank(self, column: str, negated: Token | None) -> Condition:
-        return _negated_if(negated, Test(column, "blank"))
+    def like(self, subject: Formula, negated: Token | None, token: Token) -> Condition:
+        if not isinstance(subject, Column):
+            raise StudyError("LIKE tests a column of codes, and not a formula.")
+        if not {"%", "_"} & set(text := _unquote(token)):
+            return _negated_if(negated, Test(subject.name, "=", (text,)))
+        pattern = glob.escape(text).replace("%", "*").replace("_", "?")
+        return _negated_if(negated, Test(subject.name, "like", (pattern,)))
 
-    def negation(self, operand: Condition) -> Condition:
-        return Not(operand)
+    def blank(self, subject: Formula, negated: Token | None) -> Condition:
+        return _negated_if(negated, _test(subject, "blank"))
 
-    def all_of(self, *operands: Condition) -> Condition:
-        return All(operands)
+    def negation(self, operand: Formula) -> Condition:
+        return Not(_condition(operand))
 
-    def any_of(self, *operands: Condition) -> Condition:
-        return Not(All(tuple(map(Not, operands))))
+    def all_of(self, *operands: Formula) -> Condition:
+        return All(tuple(map(_condition, operands)))
+
+    def any_of(self, *operands: Formula) -> Condition:
+        return Not(All(tuple(Not(_condition(operand)) for operand in operands)))
 
 
 @functools.cache
@@ -100,20 +170,25 @@ def _parser() -> Lark:
 
 
 @functools.lru_cache(maxsize=1024)
-def parse_condition(text: str) -> Condition:
+def parse_formula(text: str) -> Formula:
     if len(text) > MAX_CONDITION_LENGTH:
         raise StudyError(f"A condition may have at most {MAX_CONDITION_LENGTH:,} characters.")
     try:
-        condition: Any = _parser().parse(text)
+        formula: Any = _parser().parse(text)
     except UnexpectedInput as error:
         raise StudyError(_explain(text, error)) from None
-    _check_size(condition)
-    return condition
+    _check_size(formula)
+    return formula
+
+
+@functools.lru_cache(maxsize=1024)
+def parse_condition(text: str) -> Condition:
+    return _condition(parse_formula(text))
 
 
 def folded_condition(text: str) -> str:
-    """The same condition with its words in capitals, and its names and text as tables hold them."""
-    parse_condition(text)
+    """The same condition or formula, with words in capitals and its names and text as tables hold them."""
+    parse_formula(text)
     pieces, end = [], 0
     for token in _parser().parse_interactive(text).exhaust_lexer():
         if token.type in ("TEXT", "QUOTED_NAME"):
@@ -149,23 +224,22 @@ def _explain(text: str, error: UnexpectedInput) -> str:
     at = error.pos_in_stream or 0
     where = "it ends too soon" if ended else f"{text[at : at + 20]!r} is unexpected at character {at + 1}"
     return (
-        f"Cannot read the condition {text[:200]!r}: {where}. A condition compares columns with numbers or "
-        "'quoted text', using = <> < <= > >= IN BETWEEN IS NULL AND OR NOT. "
+        f"Cannot read the condition {text[:200]!r}: {where}. A condition compares columns, numbers and "
+        "'quoted text', using = <> < <= > >= IN BETWEEN LIKE IS NULL AND OR NOT + - * /. "
         'Put a name that has spaces in "double quotes".'
     )
 
 
-def _check_size(condition: Condition) -> None:
-    pending, tests = [(condition, 0)], 0
+def _check_size(formula: Formula) -> None:
+    pending, tests = [(formula, 0, 0)], 0
     while pending:
-        node, depth = pending.pop()
+        node, depth, operations = pending.pop()
         if depth > MAX_CONDITION_DEPTH:
             raise StudyError(f"A condition may nest at most {MAX_CONDITION_DEPTH} deep.")
-        if isinstance(node, All):
-            pending += [(operand, depth + 1) for operand in node.operands]
-        elif isinstance(node, Not):  # the negations that spell OR are not the analyst's nesting
-            pending.append((node.operand, depth + isinstance(node.operand, Not)))
-        else:
-            tests += 1
-    if tests > MAX_CONDITION_TESTS:
-        raise StudyError(f"A condition may hold at most {MAX_CONDITION_TESTS} comparisons.")
+        if operations > MAX_FORMULA_DEPTH:
+            raise StudyError(f"A formula may chain at most {MAX_FORMULA_DEPTH} operations.")
+        if (tests := tests + isinstance(node, Test)) > MAX_CONDITION_TESTS:
+            raise StudyError(f"A condition may hold at most {MAX_CONDITION_TESTS} comparisons.")
+        # The negations that spell OR are not the analyst's nesting.
+        depth += isinstance(node, All | Computed) or (isinstance(node, Not) and isinstance(node.operand, Not))
+        pending += [(part, depth, operations + isinstance(node, Operation)) for part in parts(node)]

@@ -68,6 +68,7 @@ class Question(_Section, frozen=True, kw_only=True):
     subgroups: dict[str, str] = field(default_factory=dict)
     proxies: Proxies | None = None
     follow_up: FollowUp | None = None
+    derived: dict[str, str] | UnsetType = UNSET
     sites: SiteChoice | UnsetType = UNSET
 
     def includes(self, site: str) -> bool:

@@ -7,9 +7,10 @@ from pathlib import Path
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from fedeffect.study.derived import check_derived, sources
 from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, SiteChoice, Study, StudyError
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import conditions, formulas, measures, named, reads, uses
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert, read_toml
 from fedeffect.study.table import fold
@@ -33,6 +34,8 @@ def parse_study(document: object) -> Study:
     study = folded(convert(document, Study, StudyError))
     _check_sizes(study)
     _check_follow_up(study)
+    check_derived(study.derived or {}, formulas(study))
+    study = _without_unused(study)
     _check_roles(study)
     _check_proxies(study)
     _check_choice(study)
@@ -65,7 +68,28 @@ def folded(study: Study) -> Study:
         modifiers=_names(study.modifiers),
         proxies=proxies and Proxies(treatment=_names(proxies.treatment), outcome=_names(proxies.outcome)),
         follow_up=follow_up,
+        derived=_folded_formulas(study.derived or {}) or UNSET,
         sites=UNSET if study.sites is UNSET else _in_order(study.sites),
+    )
+
+
+def _folded_formulas(derived: dict[str, str]) -> dict[str, str]:
+    found = {}
+    for name, text in derived.items():
+        if fold(name) in found:
+            raise StudyError(f"[derived] defines {fold(name)!r} twice.")
+        try:
+            found[fold(name)] = folded_condition(text)
+        except StudyError as error:
+            raise StudyError(f"In the derived column {name[:100]!r}: {error}") from None
+    return found
+
+
+def _without_unused(study: Study) -> Study:
+    """A derived column that only another variant reads must not change a digest."""
+    read = {column for _, column in reads(study)}
+    return replace(
+        study, derived={n: text for n, text in (study.derived or {}).items() if n in read} or UNSET
     )
 
 
@@ -121,16 +145,26 @@ def _check_roles(study: Study) -> None:
             )
     if study.proxies and (both := set(study.proxies.treatment) & set(study.proxies.outcome)):
         raise StudyError(f"Column {min(both)!r} cannot be both a treatment proxy and an outcome proxy.")
-    used = uses(study)
-    adjusted_for = {column: role for role, column in used if role in ("proxy", "covariate")}
-    for role, column in used:
-        if column == IDENTIFIER:
-            raise StudyError(f"{IDENTIFIER!r} identifies patients, and no study may use it.")
-        if role == "covariate" and adjusted_for[column] == "proxy":
+    if any(column == IDENTIFIER for _, column in uses(study)):
+        raise StudyError(f"{IDENTIFIER!r} identifies patients, and no study may use it.")
+    _check_adjustment(study)
+
+
+def _check_adjustment(study: Study) -> None:
+    """A formula may share some columns with the covariates, as a change from baseline does, but not all."""
+    derived, used = formulas(study), uses(study)
+    covariates = sources(study.covariates, derived)
+    for role, column in named(study):
+        if role == "proxy" and sources([column], derived) <= covariates:
             raise StudyError(f"Column {column!r} cannot be both a proxy and a covariate.")
-        if role in ("treatment", "outcome") and column in adjusted_for:
+    adjusted_for = {column: role for role, column in used if role in ("proxy", "covariate")}
+    tested = [(role, column) for role, condition in conditions(study) for column in condition.columns()]
+    for role, column in (*tested, *measures(study)):
+        if role in ("treatment", "outcome") and (own := sources([column], derived)) <= adjusted_for.keys():
+            name = min(own)
+            within = "" if name in study.described else ", nor part of one"
             raise StudyError(
-                f"Column {column!r} defines the {role}, so it cannot be a {adjusted_for[column]}."
+                f"Column {name!r} defines the {role}, so it cannot be a {adjusted_for[name]}{within}."
             )
 
 

@@ -1,11 +1,15 @@
 """Which columns a study uses, and for what."""
 
 from collections.abc import Iterator
-from typing import Literal
+from typing import Literal, TypeVar
 
-from fedeffect.study.conditions import Condition
+from fedeffect.study.conditions import Condition, Test
+from fedeffect.study.derived import Formulas, behind, gather, written_out
+from fedeffect.study.formulas import Column, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
+
+T = TypeVar("T")
 
 Role = Literal[
     "treatment",
@@ -20,8 +24,23 @@ Role = Literal[
 ]
 
 
+def formulas(question: Question) -> Formulas:
+    """Of its derived columns."""
+    return gather(question.derived or {}, [condition for _, condition in _as_written(question)])
+
+
+def condition_of(question: Question, text: str) -> Condition:
+    """One of its conditions, with those that it names written out."""
+    return written_out(parse_condition(text), formulas(question) if question.derived else {})
+
+
 def conditions(question: Question) -> Iterator[tuple[Role, Condition]]:
-    """Every part of the question that is true or false of a row."""
+    """Every part of the question that is true or false of a row, with named conditions written out."""
+    derived = formulas(question) if question.derived else {}
+    return ((role, written_out(condition, derived)) for role, condition in _as_written(question))
+
+
+def _as_written(question: Question) -> Iterator[tuple[Role, Condition]]:
     texts: list[tuple[Role, str | None]] = [
         ("cohort", question.cohort),
         ("treatment", question.treatment),
@@ -42,12 +61,50 @@ def measures(question: Question) -> Iterator[tuple[Role, str]]:
         yield from (("follow_up", column) for column in times if column is not None)
 
 
-def uses(question: Question) -> list[tuple[Role, str]]:
-    """Each role and column pair, once."""
-    found = [(role, column) for role, condition in conditions(question) for column in condition.columns()]
+def named(question: Question) -> list[tuple[Role, str]]:
+    """Each role and column pair that the question names outside [derived], once."""
+    found = [(role, column) for role, condition in _as_written(question) for column in condition.columns()]
     found += measures(question)
     found += [("covariate", column) for column in question.covariates]
     found += [("modifier", column) for column in question.modifiers]
     if question.proxies:
         found += [("proxy", column) for column in (*question.proxies.treatment, *question.proxies.outcome)]
     return list(dict.fromkeys(found))
+
+
+def reads(question: Question) -> list[tuple[Role, str]]:
+    """Those pairs, and each column behind a derived one in that one's role."""
+    if not (derived := formulas(question)):
+        return named(question)
+    found = ((role, name) for role, column in named(question) for name in behind(column, derived))
+    return list(dict.fromkeys(found))
+
+
+def uses(question: Question) -> list[tuple[Role, str]]:
+    """Those of them that are a table's own columns, which a site's policy must allow."""
+    derived = formulas(question)
+    return [(role, column) for role, column in reads(question) if column not in derived]
+
+
+def every_test(question: Question) -> Iterator[tuple[Role, Test]]:
+    """Every test of a column, in a condition or within a derived column."""
+    yield from ((role, test) for role, condition in _as_written(question) for test in condition.tests())
+    yield from _within_formulas(question, Test)
+
+
+def operands(question: Question) -> list[tuple[Role, str]]:
+    """The table's columns whose values enter arithmetic, or a comparison with another column."""
+    derived = formulas(question)
+    found = ((role, column.name) for role, column in _within_formulas(question, Column))
+    return [(role, name) for role, name in dict.fromkeys(found) if name not in derived]
+
+
+def feeds_a_formula(question: Question, column: str) -> bool:
+    return any(column in names(formula) for formula in formulas(question).values())
+
+
+def _within_formulas(question: Question, kind: type[T]) -> Iterator[tuple[Role, T]]:
+    derived = formulas(question)
+    for role, column in reads(question) if derived else ():
+        if column in derived:
+            yield from ((role, node) for node in nodes(derived[column]) if isinstance(node, kind))

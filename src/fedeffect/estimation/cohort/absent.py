@@ -1,12 +1,18 @@
 """A site that does not record a covariate, or a subgroup's or a control's column, has it blank throughout."""
 
+from dataclasses import replace
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.common import Common, WithCommon
 from fedeffect.estimation.protocol import NotEstimable
+from fedeffect.study.check import check_measures
+from fedeffect.study.computing import WithDerived
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import formulas, reads
 from fedeffect.study.table import Table, Values
 
 _OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
@@ -14,10 +20,19 @@ _OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
 
 class WithBlanks(WithCommon):
     def __init__(self, table: Table, question: Question, common: Common | None = None) -> None:
+        if derived := formulas(question):
+            try:
+                table = WithDerived(table, derived)
+                check_measures(question, table.kinds)
+            except ColumnMismatch as error:
+                raise NotEstimable(str(error)) from error
+            common = common and replace(
+                common, derived=tuple((n, spelt(f)) for n, f in sorted(derived.items()))
+            )
         super().__init__(table, common)
         self._present = table.kinds
-        self.kinds = {column: self._present.get(column, "blank") for _, column in uses(question)}
-        for role, column in uses(question):
+        self.kinds = {column: self._present.get(column, "blank") for _, column in reads(question)}
+        for role, column in reads(question):
             if role not in _OPTIONAL and column not in self._present:
                 raise NotEstimable(
                     f"It has no column {column!r}, which the study's {role.replace('_', '-')} needs."

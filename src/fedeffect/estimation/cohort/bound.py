@@ -17,8 +17,8 @@ from fedeffect.estimation.cohort.standing import ColumnProfile, StandingProfile,
 from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import All, Condition, Mask, Not, Truth
 from fedeffect.study.dates import TEMPORAL
-from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
+from fedeffect.study.roles import condition_of
 from fedeffect.study.table import Labels, Values, to_precision
 
 _ANY = 2**62
@@ -55,12 +55,12 @@ def most_rows(
         (_up(each.tally, each.tally.rows) for each in profile.values()), default=table_rows
     )
     if question.cohort:
-        most = _most(cohort := parse_condition(question.cohort), profile)
+        most = _most(cohort := condition_of(question, question.cohort), profile)
         is_loose = len(cohort.columns()) > 1 and most.holds > 1.06 * (whole - most.not_holds)
         eligible = (
             _most(cohort, profile, found.counts()).holds if is_loose and (found := pairs()) else most.holds
         )
-    return max(0, min(whole, eligible, sum(_most(parse_condition(question.treatment), profile)[:2])))
+    return max(0, min(whole, eligible, sum(_most(condition_of(question, question.treatment), profile)[:2])))
 
 
 def least_share(condition: Condition, profile: StandingProfile) -> float:
@@ -76,7 +76,7 @@ def bounding_columns(question: Question) -> set[str]:
         name
         for text in (question.cohort, question.treatment)
         if text
-        for name in parse_condition(text).columns()
+        for name in condition_of(question, text).columns()
     }
 
 

@@ -27,6 +27,8 @@ _ROWS = 131_072  # at a time; a whole number of bytes of bits
 class Common:
     folder: Path
     rows: int
+    derived: tuple[tuple[str, str], ...] = ()
+    """A study's derived columns. Another study may give the same names to other formulas."""
 
     @classmethod
     def of(cls, table: Table, workspace: Workspace) -> "Common | None":
@@ -40,7 +42,10 @@ class Common:
         return table.common if isinstance(table, WithCommon) else None
 
     def path(self, kind: str, key: object) -> Path:
-        return self.folder / f"{kind}-{sha256(canonical_json(key))[:32]}"
+        named = canonical_json(key)
+        if any(canonical_json(name)[1:-1] in named for name, _ in self.derived):
+            named += canonical_json(self.derived)
+        return self.folder / f"{kind}-{sha256(named)[:32]}"
 
     def write(self, path: Path, piece: Callable[[int, int], NDArray[Any]]) -> None:
         """The pieces for consecutive ranges of rows. Two studies may write at once, so it is named last."""

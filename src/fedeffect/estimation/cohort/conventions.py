@@ -5,9 +5,10 @@ its whole table against them, so the verdict depends on neither the cohort nor t
 the mark of another coding, and not merely for other patients. Its limits come from journal/coding.md.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from statistics import median_low
 
 from msgspec import Struct
@@ -21,7 +22,7 @@ from fedeffect.estimation.disclosure import coarse
 from fedeffect.study.conditions import Test
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, StudyError
-from fedeffect.study.roles import Role, conditions, measures, uses
+from fedeffect.study.roles import Role, every_test, measures, operands, uses
 from fedeffect.study.spelling import some_of
 
 Voters = Mapping[str, Description]
@@ -113,6 +114,18 @@ class Codes(Struct, frozen=True, tag=True):
         return share < usual / 2 and (usual - share) / 2 <= strange <= 3 * usual and strange * own.filled >= 2
 
 
+class Prefix(Struct, frozen=True, tag=True):
+    """A site has no code that a pattern matches, and has codes of another system, as ICD-9 is to ICD-10."""
+
+    column: str
+    patterns: tuple[str, ...]
+    codes: Codes
+
+    def fault(self, own: Description) -> str | None:
+        matched = any(fnmatchcase(level, pattern) for level in own.levels for pattern in self.patterns)
+        return None if matched else self.codes.fault(own)
+
+
 class Majority(Struct, frozen=True, tag=True):
     """An outcome has two values, and one of them is by far the commoner. A reversed flag mirrors that."""
 
@@ -138,7 +151,7 @@ class Prescribing(Struct, frozen=True, tag=True):
         """Only the shared models can tell, so `direction` checks it."""
 
 
-Convention = Units | Codes | Majority | Prescribing | Recorded | Positive
+Convention = Units | Codes | Prefix | Majority | Prescribing | Recorded | Positive
 
 
 def reversed_flag(column: str) -> str:
@@ -151,19 +164,22 @@ def reversed_flag(column: str) -> str:
 def agree_conventions(question: Question, registered: Registered) -> tuple[Convention, ...]:
     """Sites vote, not rows. Raises StudyError where they split evenly, since neither side can be trusted."""
     tests: dict[str, list[tuple[Role, Test]]] = defaultdict(list)
-    for role, condition in conditions(question):
-        for test in condition.tests():
-            tests[test.column] += [(role, test)] * (test.operator != "blank")
-    measured = {column: role for role, column in measures(question)}
+    for role, test in every_test(question):
+        tests[test.column] += [(role, test)] * (test.operator != "blank")
+    computed = {column: role for role, column in operands(question)}
+    measured = computed | {column: role for role, column in measures(question)}
     found: list[Convention] = []
     for column in sorted({*tests, *measured}):
         voters = dict([*registered.descriptions(column).items()][:_MOST_VOTERS])
         found += _units(column, voters, tests[column], measured.get(column))
         found += _words(column, voters, tests[column])
-        found += _numbered(column, voters, tests[column])
+        found += _prefixes(column, voters, tests[column])
+        as_flag = [(computed[column], Test(column, "=", (1.0,)))] if column in computed else []
+        found += _numbered(column, voters, tests[column] or as_flag)
         if any(role in _EVENTS for role, _ in tests[column]):
             found += _majority(column, voters)
-        if measured.get(column) == "outcome" or any(test.operator[0] in "<>" for _, test in tests[column]):
+        is_ordered = any(test.operator[0] in "<>" for _, test in tests[column])
+        if measured.get(column) == "outcome" or is_ordered or column in computed:
             found += filter(None, [Positive.among(column, [*voters.values()])])
     found += filter(None, map(registered.recorded, sorted({column for _, column in uses(question)})))
     if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
@@ -205,6 +221,21 @@ def _words(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> It
         local = len(known) < 2 or len(known) > (FEW_VALUES if 2 * len(users) >= len(sites) else 3)
         if not (local and roles[word] <= {*_SELECTING}):
             yield _codes(column, users, [word], known | listed, text=True)
+
+
+def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
+    """The commonest code that any of the column's patterns matches stands for them all."""
+    likes = [(role, test) for role, test in tests if test.operator == "like"]
+    matched: Counter[str] = Counter()
+    for site in sites.values() if likes else ():
+        matched.update(
+            {level: n for level, n in site.levels.items() if any(t.matches(level) for _, t in likes)}
+        )
+    patterns = tuple(sorted({str(test.constants[0]) for _, test in likes}))
+    for level, _ in matched.most_common(1):
+        for codes in _words(column, sites, [(role, Test(column, "=", (level,))) for role, _ in likes]):
+            if isinstance(codes, Codes):
+                yield Prefix(column, patterns, codes)
 
 
 def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:

@@ -15,7 +15,7 @@ from fedeffect.estimation.extremes import Fence
 from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.study.model import Question
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import reads
 from fedeffect.study.table import Kind, Labels, Values, is_blank
 
 FEW = 1e-9
@@ -88,7 +88,7 @@ class Encoder:
             if isinstance(column, Number) and isinstance(values, np.ndarray) and kind == "number":
                 numerals.check(column.name, values, sample)
             odd |= {index} if strange else set()
-        for role, name in uses(question):
+        for role, name in reads(question):
             if role in ("subgroup", "negative_control") and name not in filled:
                 filled[name] = _filled(sample.read(name), sample.table.kinds[name], limits)
         filled |= dict.fromkeys(sorted(vetted.unrecorded), FEW)

@@ -11,7 +11,7 @@ from fedeffect.estimation.protocol import NotEstimable
 from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import Condition, Constant, Mask
 from fedeffect.study.model import Question
-from fedeffect.study.roles import Role, conditions
+from fedeffect.study.roles import Role, conditions, operands
 from fedeffect.study.table import Table, read_columns, spans, to_precision
 
 _NINES = [10**digits - 1 for digits in range(2, 10)]
@@ -37,6 +37,9 @@ def check(question: Question, table: Table, positive: Collection[str]) -> None:
     zeroed = {column for column in numeric if has_pile_of_zeros(numbers(table, column, 0, stop))}
     for role, condition in conditions(question):
         _check_condition(question, role, condition, table, stop, zeroed)
+    for role, column in operands(question):
+        if role not in ("covariate", "modifier", "proxy") and table.kinds[column] == "number":
+            _check_operand(question, role, column, table, stop, column in zeroed)
     if question.outcome_type == "continuous":
         _check_outcome(question, table, stop, question.outcome in zeroed)
     if question.follow_up:  # for a patient with no event, a time beyond the horizon is read rightly
@@ -84,6 +87,20 @@ def _in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
     )
 
 
+def _check_operand(
+    question: Question, role: Role, column: str, table: Table, stop: int, is_zeroed: bool
+) -> None:
+    """After arithmetic, a code no longer looks like one."""
+    values, inside = numbers(table, column, 0, stop), _in_cohort(question, table, 0, stop)
+    is_summed = role == "outcome" and question.outcome_type == "continuous"
+    allowed = 0 if is_summed else max(2, _MOST_MISREAD * np.count_nonzero(inside))
+    if (
+        np.count_nonzero(np.isin(values, np.append(codes_among(values), [0.0] * is_zeroed)) & inside)
+        > allowed
+    ):
+        raise _refusal(column)
+
+
 def _check_outcome(question: Question, table: Table, stop: int, is_zeroed: bool) -> None:
     """A few codes are enough to move a mean, so every row is looked at. The leading ones set the range."""
     leading = numbers(table, question.outcome, 0, stop)
@@ -108,7 +125,10 @@ def _check_condition(
     for column in sorted(name for name in tested if table.kinds[name] == "number"):
         values = numbers(table, column, 0, stop)
         named = [
-            constant for test in condition.tests() if test.column == column for constant in test.constants
+            constant
+            for test in condition.tests()
+            if test.column == column and test.operator != "like"
+            for constant in test.constants
         ]
         if not named:  # a bare flag with other values is refused where it is read
             continue

@@ -18,9 +18,8 @@ from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME
 from fedeffect.estimation.cohort.standing import ColumnProfile, descriptions, standing_profile
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.study.conditions import All, Condition
-from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, SiteChoice
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import condition_of, formulas, uses
 from fedeffect.study.table import Table
 
 LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
@@ -87,6 +86,8 @@ class Registered:
             return None
         names = [(name, False) for name in question.described]
         names += [(question.outcome, True)] * (question.outcome_type == "continuous")
+        if formulas(question).keys() & {name for name, _ in names}:  # no site has registered those
+            return None
         agreed = [found for name in names if (found := self.agreed(*name))]
         sizes = [site.rows for site in self.sites.values()]
         return consensus.Columns.of(question, agreed, sizes) if len(agreed) == len(names) else None
@@ -100,7 +101,7 @@ class Registered:
         """A cohort that is chosen by the outcome may leave out the very values that set its scale."""
         if not question.cohort or not self.sites:
             return bool(self.sites)
-        cohort = parse_condition(question.cohort)
+        cohort = condition_of(question, question.cohort)
         ranges = [
             part
             for part in conjuncts(cohort)

@@ -19,8 +19,9 @@ from fedeffect.estimation.request import Header
 from fedeffect.estimation.reuse import Memo
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.conditions import Condition, Mask
+from fedeffect.study.derived import sources
 from fedeffect.study.model import FollowUp, Question
-from fedeffect.study.roles import Role, conditions, measures, uses
+from fedeffect.study.roles import Role, conditions, feeds_a_formula, formulas, measures, uses
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Table, is_blank, read_columns
 
@@ -42,7 +43,11 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
     for convention in described:
         if fault := convention.fault(own[convention.column]):
             roles = {role for role, column in uses(question) if column == convention.column}
-            if "covariate" not in roles or not roles <= _ADAPTABLE:
+            if (
+                "covariate" not in roles
+                or not roles <= _ADAPTABLE
+                or feeds_a_formula(question, convention.column)
+            ):
                 raise NotEstimable(fault)
             miscoded.add(convention.column)
     stop = min(CHECKED_PATIENTS, table.rows)
@@ -56,6 +61,8 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
         _check_follow_up(question, question.follow_up, table, stop, limits)
     flags = (each for each in conventions if isinstance(each, Recorded))
     unrecorded = frozenset(each.column for each in flags if _is_unrecorded(each, question, table, stop))
+    derived = formulas(question)
+    unrecorded |= {name for name in derived if sources([name], derived) & unrecorded}
     return Vetted(frozenset(miscoded), unrecorded)
 
 

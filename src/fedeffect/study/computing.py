@@ -1,0 +1,190 @@
+"""Gives a formula its type, and its values for any rows of a table.
+
+Only IEEE operations and `exact.maths` are used, so the values have the same bits on every processor.
+"""
+
+import functools
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.exact.maths import Floats, log
+from fedeffect.exact.random import Keys
+from fedeffect.study.conditions import COMPARISONS, ColumnMismatch, Condition
+from fedeffect.study.dates import TEMPORAL
+from fedeffect.study.formulas import Column, Formula, Operation, names, spelt
+from fedeffect.study.table import Kind, Labels, Table, Values, is_blank, read_columns, to_precision
+
+_TICKS = 86_400_000  # to a day. Differences of dates are rounded to these, so that whole days stay whole
+_DECADES = np.array([float(f"1e{power}") for power in range(-15, 8)])
+_TO_SEVEN_DIGITS = np.array([*(float(10**power) for power in range(22, -1, -1)), 1.0])
+
+
+def _single(values: Any) -> Floats:
+    return to_precision(values).astype(np.float64)
+
+
+_NUMERIC: dict[str, Callable[..., Any]] = {
+    "+": np.add,
+    "-": np.subtract,
+    "*": np.multiply,
+    "/": np.divide,
+    "abs": np.abs,
+    "floor": lambda x: np.floor(_single(x)),
+    "sqrt": np.sqrt,
+    "ln": lambda x: np.where(x > 0, log(np.where(x > 0, x, 1.0)), np.nan),
+}
+_CHOOSING: dict[str, Callable[[Any, Any], Any]] = {
+    "coalesce": lambda a, b: np.where(np.isnan(a), b, a),
+    "least": np.fmin,
+    "greatest": np.fmax,
+}
+
+
+class Typed(NamedTuple):
+    """The kind is `blank` where nothing but blanks can come of it."""
+
+    kind: Kind
+    values: Callable[[Table, int, int], Any]
+
+
+def typed(formula: Formula, kind_of: Callable[[str], Kind]) -> Typed:
+    """Raises ColumnMismatch for an operation that its columns' kinds do not allow."""
+    match formula:
+        case Column(name):
+            read = _as_written if kind_of(name) == "number" else lambda values: values
+            return Typed(kind_of(name), lambda table, start, stop: read(table.read(name, start, stop)))
+        case Condition():
+            return Typed("number", functools.partial(_truth_values, formula))
+        case Operation():
+            return _operation(formula, _operands(formula, kind_of))
+        case str():
+            raise ColumnMismatch(f"The text {spelt(formula)} is neither a number nor beside a date.")
+    return Typed("number", lambda *_: np.float64(formula))
+
+
+def derived_kinds(formulas: Mapping[str, Formula], kinds: Mapping[str, Kind]) -> dict[str, Typed]:
+    """For each derived column whose sources are all there. A formula comes after those that it reads."""
+    known, found = dict(kinds), {}
+    for name, formula in formulas.items():
+        known.pop(name, None)
+        if known.keys() >= set(names(formula)):
+            found[name] = typed(formula, known.__getitem__)
+            if (kind := found[name].kind) == "text":
+                raise ColumnMismatch(f"The derived column {name!r} is text. Write a condition on that text.")
+            known[name] = kind
+    return found
+
+
+class WithDerived:
+    """A table with a study's derived columns. It lacks any of them whose sources it lacks."""
+
+    def __init__(self, table: Table, formulas: Mapping[str, Formula]) -> None:
+        self._table, self._derived, self.rows = table, derived_kinds(formulas, table.kinds), table.rows
+        self.kinds = {name: kind for name, kind in table.kinds.items() if name not in formulas}
+        self.kinds |= {name: each.kind for name, each in self._derived.items()}
+
+    def keys(self, start: int, stop: int) -> Keys:
+        return self._table.keys(start, stop)
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        if (derived := self._derived.get(column)) is None:
+            return self._table.read(column, start, stop)
+        with np.errstate(all="ignore"):
+            values = np.broadcast_to(derived.values(self, start, stop), min(stop, self.rows) - start)
+            values = _finite(values) + 0.0
+            return values if derived.kind in TEMPORAL else _single(values)
+
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        return None if column in self._derived else self._table.flag(column, start, stop)
+
+
+def _operands(operation: Operation, kind_of: Callable[[str], Kind]) -> list[Typed]:
+    """Quoted text takes the kind of the dates or times beside it."""
+    given = {
+        at: typed(each, kind_of) for at, each in enumerate(operation.operands) if not isinstance(each, str)
+    }
+    kinds = {each.kind for each in given.values()}
+
+    def constant(text: Formula) -> Typed:
+        if not (temporal := sorted(kinds & TEMPORAL.keys())):
+            return _BLANK if "blank" in kinds else typed(text, kind_of)
+        try:
+            moment = np.float64(TEMPORAL[temporal[0]].parse(str(text)))
+        except ValueError:
+            raise ColumnMismatch(f"Write {spelt(text)} as {TEMPORAL[temporal[0]].form}.") from None
+        return Typed(temporal[0], lambda *_: moment)
+
+    return [given.get(at) or constant(each) for at, each in enumerate(operation.operands)]
+
+
+def _operation(operation: Operation, operands: Sequence[Typed]) -> Typed:
+    operator, kinds = operation.operator, tuple(each.kind for each in operands)
+    if operator in _CHOOSING:
+        operands = [each for each in operands if each.kind != "blank"]
+        kinds = tuple(each.kind for each in operands)
+    if "blank" in kinds or not kinds:
+        return _BLANK
+    if (rule := _rule(operator, kinds)) is None:
+        held = (f"{spelt(each)} is {_A[kind]}" for each, kind in zip(operation.operands, kinds, strict=False))
+        raise ColumnMismatch(f"Cannot work out {spelt(operation)}: {', and '.join(held)}.")
+    kind, compute = rule
+    return Typed(kind, lambda *rows: _finite(compute(*(each.values(*rows) for each in operands))))
+
+
+def _rule(operator: str, kinds: tuple[Kind, ...]) -> tuple[Kind, Callable[..., Any]] | None:
+    """The kind of the result and how to get it, if the operator takes such operands."""
+    first, alike = kinds[0], len(set(kinds)) == 1
+    if first == "text":
+        return ("number", _same_text) if alike and operator == "=" else None
+    if alike and operator in _CHOOSING:
+        return first, lambda *values: functools.reduce(_CHOOSING[operator], values)
+    if alike and operator in COMPARISONS:
+        gap = _elapsed if first in TEMPORAL else lambda a, b: _single(a) - _single(b)
+        return "number", lambda a, b: _compared(operator, gap(a, b))
+    if alike and first == "number":
+        return first, _NUMERIC[operator]
+    if alike and operator == "-":
+        return "number", _elapsed
+    if (operator, kinds) in (("+", ("date", "number")), ("+", ("number", "date")), ("-", ("date", "number"))):
+        return "date", _NUMERIC[operator]
+    return None
+
+
+_A = {"number": "a number", "text": "text", "date": "a date", "time": "a time of day"}
+_BLANK = Typed("blank", lambda *_: np.float64(np.nan))
+
+
+def _finite(values: Any) -> Floats:
+    """Division by zero and overflow give a blank. Processors differ in the NaN that they make."""
+    return np.where(np.isfinite(values), values, np.nan)
+
+
+def _as_written(values: Any) -> Floats:
+    """A table holds 1.3 as 1.29999995. Taken so, a rise from 1.0 to 1.3 would fall short of 0.3."""
+    if not (values != np.rint(values)).any():
+        return values
+    scale = _TO_SEVEN_DIGITS[np.searchsorted(_DECADES, np.abs(values), "right")]
+    decimal = np.rint(values * scale) / scale
+    return np.where(decimal.astype(np.float32) == values, decimal, values)
+
+
+def _elapsed(later: Floats, earlier: Floats) -> Floats:
+    return np.rint((later - earlier) * _TICKS) / _TICKS
+
+
+def _compared(operator: str, gap: Floats) -> Floats:
+    return np.where(np.isnan(gap), np.nan, COMPARISONS[operator](gap, 0.0))
+
+
+def _same_text(one: Labels, other: Labels) -> Floats:
+    places = {level: code for code, level in enumerate(one.levels)}
+    recoded = np.array([*(places.get(level, -1) for level in other.levels), -1])[other.codes]
+    return np.where(is_blank(one) | is_blank(other), np.nan, one.codes == recoded)
+
+
+def _truth_values(condition: Condition, table: Table, start: int, stop: int) -> Floats:
+    holds, known = condition.evaluate(read_columns(table, condition.columns(), start, stop))
+    return np.where(known, holds, np.nan)

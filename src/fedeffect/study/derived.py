@@ -1,0 +1,86 @@
+"""A study's derived columns: those named in [derived], and those that its conditions write in place."""
+
+import graphlib
+import re
+from collections.abc import Iterable, Iterator, Mapping
+
+from fedeffect.study.conditions import All, Condition, Not, Test
+from fedeffect.study.formulas import Computed, Formula, names, nodes
+from fedeffect.study.grammar import parse_formula
+from fedeffect.study.model import IDENTIFIER, StudyError
+
+MAX_DERIVED = 100
+MAX_STEPS = 2000
+"""In one column, with those that it reads written out. It bounds the work that a study can ask for a row."""
+MAX_CHAIN = 8
+
+Formulas = Mapping[str, Formula]
+"""By the column's name. Each comes after those that it reads."""
+
+_NAME = re.compile(r"[a-z_][a-z0-9_]{0,99}")
+_WORDS = {"and", "or", "not", "in", "is", "null", "like", "between", "true", "false", IDENTIFIER}
+
+
+def gather(named: Mapping[str, str], conditions: Iterable[Condition]) -> Formulas:
+    found = {name: parse_formula(text) for name, text in sorted(named.items())}
+    inside = [node for formula in (*found.values(), *conditions) for node in nodes(formula)]
+    found |= {node.column: node.formula for node in inside if isinstance(node, Computed)}
+    reads = {name: [read for read in names(formula) if read in found] for name, formula in found.items()}
+    try:
+        return {name: found[name] for name in graphlib.TopologicalSorter(reads).static_order()}
+    except graphlib.CycleError as error:
+        looped = min(name for name in error.args[1] if name in named)
+        raise StudyError(
+            f"The derived column {looped!r} is defined in terms of itself. Give it a name that no column has."
+        ) from None
+
+
+def check_derived(named: Mapping[str, str], formulas: Formulas) -> None:
+    if len(named) > MAX_DERIVED:
+        raise StudyError(f"[derived] has {len(named):,} entries, but may have at most {MAX_DERIVED}.")
+    for name in named:
+        if not _NAME.fullmatch(name) or name in _WORDS:
+            raise StudyError(
+                f"{name[:100]!r} cannot name a derived column. Use letters, digits and underscores, and "
+                f"neither {IDENTIFIER} nor a word of SQL."
+            )
+    steps: dict[str, int] = {}
+    chain: dict[str, int] = {}
+    for name, formula in formulas.items():
+        if not (read := names(formula)):
+            raise StudyError(f"The derived column {name!r} reads no column.")
+        steps[name] = len([*nodes(formula)]) + sum(steps.get(each, 0) for each in read)
+        chain[name] = 1 + max(chain.get(each, 0) for each in read)
+        if steps[name] > MAX_STEPS or chain[name] > MAX_CHAIN:
+            raise StudyError(
+                f"The derived column {name[:100]!r} is too long. With those that it reads, it may have "
+                f"{MAX_STEPS:,} steps, and they may build on each other {MAX_CHAIN} deep."
+            )
+
+
+def behind(column: str, formulas: Formulas) -> Iterator[str]:
+    """Every column that its values come from, derived or not, and lastly itself."""
+    if column in formulas:
+        for name in dict.fromkeys(names(formulas[column])):
+            yield from behind(name, formulas)
+    yield column
+
+
+def sources(columns: Iterable[str], formulas: Formulas) -> set[str]:
+    """The table's own columns behind these."""
+    return {name for column in columns for name in behind(column, formulas) if name not in formulas}
+
+
+def written_out(condition: Condition, formulas: Formulas) -> Condition:
+    """With each named condition in place of its name, so that bounds and checks see what it tests."""
+    match condition:
+        case Not(operand) if formulas:
+            return Not(written_out(operand, formulas))
+        case All(operands) if formulas:
+            return All(tuple(written_out(operand, formulas) for operand in operands))
+        case Test(column, operator, constants) if isinstance(named := formulas.get(column), Condition):
+            if operator == "flag" or (operator, constants) == ("=", (1,)):
+                return written_out(named, formulas)
+            if (operator, constants) == ("=", (0,)):
+                return Not(written_out(named, formulas))
+    return condition

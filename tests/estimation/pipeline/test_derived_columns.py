@@ -1,0 +1,144 @@
+"""A study of derived columns is the study of an extract that has them, and gets round no check."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fedeffect import estimation
+from fedeffect.estimation.cohort.bound import bounding_columns, most_rows
+from fedeffect.estimation.cohort.standing import standing_profile
+from fedeffect.estimation.extremes import Fence
+from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.local.inprocess import run_study
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.parse import parse_study
+
+DERIVED = {
+    "bmi": "weight / (height * height)",
+    "failure": "code LIKE 'I50%'",
+    "stay": "left_on - came_on",
+    "old": "age >= 70",
+}
+STUDY = {
+    "treatment": "dose > 0.5 * weight",
+    "outcome": "stay",
+    "outcome_type": "continuous",
+    "covariates": ["age", "bmi", "failure"],
+    "modifiers": ["bmi"],
+    "cohort": "bmi < 40",
+    "subgroups": {"old": "old", "failure": "failure"},
+    "derived": DERIVED,
+}
+
+
+def columns(seed, rows=2500):
+    draw = np.random.default_rng(seed)
+    weight, height = draw.normal(80, 10, rows).round(), draw.normal(1.7, 0.08, rows).round(2)
+    code = draw.choice(["I50.1", "I50.9", "E11.9", "J44.0", "N18.3"], rows)
+    bmi, failure = weight / (height * height), np.char.startswith(code, "I50")
+    treated = draw.random(rows) < 0.25 + 0.3 * failure + 0.01 * np.clip(bmi - 27, -10, 10)
+    stay = np.rint(draw.normal(10 + 3 * failure + 0.2 * bmi - 2 * treated, 2))
+    came_on = np.datetime64("2024-01-01") + draw.integers(0, 300, rows)
+    raw = {
+        "patient_id": np.arange(rows),
+        "age": draw.integers(40, 90, rows),
+        "weight": weight,
+        "height": height,
+    }
+    raw |= {"code": code, "dose": weight * (0.25 + treated / 2), "came_on": came_on}
+    return raw | {"left_on": came_on + stay.astype(int)}, {
+        "bmi": bmi,
+        "failure": failure,
+        "stay": stay,
+        "t": treated,
+    }
+
+
+def estimate(study, change=lambda raw, made: raw, first=lambda raw: raw, **options):
+    drawn = [columns(seed) for seed in range(5)]
+    tables = {
+        f"s{k}": MemoryTable.of(change(first(raw) if k == 0 else raw, made))
+        for k, (raw, made) in enumerate(drawn)
+    }
+    return run_study(parse_study(study), tables, **options).estimate
+
+
+def test_the_estimate_is_that_of_an_extract_with_the_columns():
+    exact = {"limits": Limits(min_cell=1)}
+    derived = estimate(STUDY, **exact)
+    plain = STUDY | {"treatment": "t", "derived": {}, "subgroups": {"old": "age >= 70", "failure": "failure"}}
+    extracted = estimate(plain, lambda raw, made: raw | made, **exact)
+    assert derived.effect.low < -2 < derived.effect.high
+    assert derived.rows == extracted.rows
+    assert derived.effect.estimate == pytest.approx(extracted.effect.estimate, abs=0.01)
+    for name, subgroup in extracted.subgroups.items():
+        assert derived.subgroups[name].rows == subgroup.rows
+        assert derived.subgroups[name].estimate == pytest.approx(subgroup.estimate, abs=0.02)
+
+
+ICD9 = {"I50.1": "428.1", "I50.9": "428.9", "E11.9": "250.00", "J44.0": "496", "N18.3": "V45.1"}
+
+
+@pytest.mark.parametrize(
+    ("first", "reason"),
+    [
+        (lambda raw: raw | {"weight": raw["weight"] * 2.2}, "'weight' seems to be in other units"),
+        (lambda raw: raw | {"code": [ICD9[code] for code in raw["code"]]}, "'code' is coded differently"),
+        (lambda raw: raw | {"dose": np.where(raw["age"] < 45, 9999, raw["dose"])}, "code for 'unknown'"),
+        (lambda raw: raw | {"came_on": raw["age"]}, "'stay' holds dates"),
+        (lambda raw: {name: raw[name] for name in raw if name != "dose"}, "no column 'dose'"),
+    ],
+)
+def test_a_miscoded_source_keeps_its_site_out(first, reason):
+    site, *others = estimate(STUDY, first=first).sites
+    assert site.status == "not_estimable" and reason in site.reason
+    assert {other.status for other in others} == {"included"}
+
+
+def test_a_derived_covariate_that_gives_the_outcome_away_is_refused():
+    study = STUDY | {"covariates": ["bmi", "twice"], "derived": DERIVED | {"twice": "2 * billed"}}
+    site = estimate(
+        study,
+        lambda raw, made: raw | {"billed": made["stay"] if "leaks" in raw else raw["age"] / 4},
+        lambda raw: raw | {"leaks": raw["age"]},
+    ).sites[0]
+    assert "gives the outcome away" in site.reason
+
+
+@pytest.mark.parametrize(
+    ("cohort", "inside", "most"),
+    [
+        ("old AND bmi > 30", lambda raw, made: (raw["age"] >= 70) & (made["bmi"] > 30), 1200),
+        ("failure", lambda raw, made: made["failure"], 1200),
+        ("failure = 0 OR NOT old", lambda raw, made: ~made["failure"] | (raw["age"] < 70), 2600),
+        ("age LIKE '4%'", lambda raw, made: raw["age"] < 50, 2600),
+        ("NOT age > weight", lambda raw, made: raw["age"] <= raw["weight"], 2600),
+    ],
+)
+def test_the_bound_on_a_cohort_holds(cohort, inside, most):
+    question, (raw, made) = parse_study(STUDY | {"cohort": cohort}), columns(0)
+    table = MemoryTable.of(raw)
+    profile = standing_profile(
+        table, bounding_columns(question) & {*table.kinds}, Limits(), Workspace(Path())
+    )
+    assert inside(raw, made).sum() <= most_rows(question, profile, table.rows) <= most
+
+
+def test_two_studies_that_give_one_name_to_different_formulas_share_no_kept_file(tmp_path):
+    raw, _ = columns(0, 60_000)
+    table, workspace = MemoryTable.of(raw), Workspace(tmp_path, common=tmp_path / "common")
+    for age in (70, 80):
+        question = parse_study(
+            STUDY | {"cohort": "old", "derived": DERIVED | {"old": f"age >= {age}"}}
+        ).question()
+        draft = estimation.answer(estimation.first_step(question).request, "s", table, Limits(), workspace)
+        assert draft.summary.arrays["rows"].sum() == (raw["age"] >= age).sum()
+
+
+@pytest.mark.parametrize("patients", [1, 2, 10])
+def test_a_formula_cannot_make_a_few_patients_stand_out(patients):
+    usual, extreme = np.abs(np.random.default_rng(0).normal(size=500)), np.full(patients, 1e6)
+    assert Fence.of_a_formula(0.0, np.r_[usual, extreme], 11).reach == usual.max()
+    assert Fence.of_a_formula(0.0, np.r_[0 * usual, extreme], 11).reach == 0
+    assert Fence.of_a_formula(0.0, usual, 11) == Fence()
