@@ -6,6 +6,7 @@ python -m benchmarks.coordinator --sites 6 --studies 6 --fault STOP
 """
 
 import asyncio
+import json
 import multiprocessing
 import random
 import secrets
@@ -36,14 +37,19 @@ RESULT_BYTES = 130_000
 STUDY = toy.STUDY | {"coverage": {"min_site_share": 0.9, "wait_s": 0}}
 
 
-async def run_study(dialler: Dialler) -> float:
+async def run_study(dialler: Dialler, absent: list[str] | None = None) -> float:
+    """Adds to `absent` the sites that version 1 lacks."""
     began = time.monotonic()
     submission = api.Submission(key=secrets.token_hex(8), study=STUDY | {"seed": secrets.randbits(60)})
     status = await dialler.call(api.SUBMIT, submission)
     while status.state == "pending":
         status = await dialler.call(api.SHOW, None, {"wait_s": api.MAX_WAIT_S}, study=status.study)
     assert status.state == "published", status
-    return time.monotonic() - began
+    took_s = time.monotonic() - began
+    if absent is not None:
+        result = json.loads(await dialler.fetch(api.SHOW, None, {"version": 1}, study=status.study))
+        absent += [bystander["site"] for bystander in result["bystanders"]]
+    return took_s
 
 
 async def join(nodes: Nodes, dialler: Dialler, began: float, sites: int) -> None:
@@ -61,12 +67,15 @@ async def join(nodes: Nodes, dialler: Dialler, began: float, sites: int) -> None
     print(f"idle: {(nodes.cpu_s() - before) / IDLE_S:.2f} cores among all coordinators")
 
 
-async def load(nodes: Nodes, dialler: Dialler, studies: int, batches: int) -> None:
+async def load(nodes: Nodes, dialler: Dialler, studies: int, batches: int, habits: Habits) -> None:
     for _ in range(batches):
-        before, began = nodes.cpu_s(), time.monotonic()
-        await asyncio.gather(*(run_study(dialler) for _ in range(studies)))
-        took_s, each_s = time.monotonic() - began, (nodes.cpu_s() - before) / studies
-        print(f"{studies} at once: {took_s:.2f} s; {each_s:.2f} CPU-s a study; {nodes.memory_mib()} MiB")
+        before, absent = nodes.cpu_s(), []
+        took_s = max(await asyncio.gather(*(run_study(dialler, absent) for _ in range(studies))))
+        each_s, lost = (nodes.cpu_s() - before) / studies, sum(not habits.dies(site) for site in absent)
+        print(
+            f"{studies} at once: {took_s:.2f} s; {each_s:.2f} CPU-s a study; {nodes.memory_mib()} MiB; "
+            f"{lost} healthy sites absent from version 1"
+        )
     print(f"peak memory of a coordinator: {nodes.memory_mib('VmHWM')} MiB")
 
 
@@ -160,9 +169,9 @@ def main(
             if fault:
                 return await strike(nodes, dialler, studies, fault, ids)
             async with reading(nodes, readers, ids):
-                return await load(nodes, dialler, studies, batches)
+                return await load(nodes, dialler, studies, batches, habits)
 
-    toy.SUMMARY_BYTES = summary_bytes
+    toy.SUMMARY_BYTES, habits = summary_bytes, Habits(took_s, failing)
     with tempfile.TemporaryDirectory() as name, Ports() as ports:
         nodes = lay_out(folder := Path(name), ports, replicas)
         nodes.cores = [int(core) for core in cores.split(",") if core]
@@ -170,7 +179,7 @@ def main(
         ids = uvloop.run(history.fill(kept, past, RESULT_BYTES))
         for home in nodes.homes:
             ledger.restore(kept, ledger_folder(Home(home)))
-        with started(nodes, sites, Habits(took_s, failing)) as began:
+        with started(nodes, sites, habits) as began:
             uvloop.run(measure(began))
 
 

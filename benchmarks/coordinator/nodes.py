@@ -32,6 +32,9 @@ class Habits:
     took_s: float
     failing: float
 
+    def dies(self, site: str) -> bool:
+        return int(site.removeprefix("site-")) % 100 < 100 * self.failing
+
 
 def _coordinator(home: Path) -> None:
     os.dup2(os.open(home / "node.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
@@ -58,7 +61,7 @@ async def _site(home: Home, habits: Habits) -> None:
             poll = api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL)
             work = await dialler.call(api.POLL, poll)
             cursor = work.cursor
-            if work.tasks and int(site.removeprefix("site-")) % 100 < 100 * habits.failing:
+            if work.tasks and habits.dies(site):
                 return
             for task in set(work.tasks) - answers.keys():
                 answers[task] = asyncio.create_task(_answer(dialler, site, task, work, habits))

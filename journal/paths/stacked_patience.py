@@ -122,7 +122,7 @@ class Pace:
             return False
         if known_slow:
             return open_s < max(KNOWN_SLOW_GRACE_S, KNOWN_SLOW_SLOWER * self._usual_s(site, now))
-        return not queued or now - max(self._opened, presence.last_answer(site)) < STALLED_S
+        return not queued or now - max(self._opened, presence._answered.get(site, -math.inf)) < STALLED_S
 
     def _usual_s(self, site: str, now: float) -> float:
         """Remembered for a moment, since a round may ask this of a thousand sites at every tick."""

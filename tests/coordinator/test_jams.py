@@ -1,9 +1,11 @@
 """Healthy sites whose answers are held up by something else. All times here are virtual."""
 
 import asyncio
+from itertools import cycle
 
 import pytest
 
+from fedeffect.coordinator import presence
 from fedeffect.coordinator.gossip import Ask
 from tests.simulation.loop import now
 
@@ -118,3 +120,46 @@ def test_gossip_repeats_no_sighting_unless_asked_afresh(simulated):
         afresh = await gossip.news(Ask("another run", first.position, sighted=first.sighted))
         assert sorted(later.sightings) == ["s01", "s02"]
         assert sorted(first.sightings) == sorted(afresh.sightings) == sorted(net.sites)
+
+
+def test_sites_whose_calls_queue_before_a_coordinator_sees_them_are_not_offline(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(6))
+        names = list(net.world.machines)
+        for number, site in enumerate(net.sites.values()):
+            stay_with(site, names[number % 3])
+            if number % 3 == 0:
+                site.call = behind(asyncio.Semaphore(9), 7, site.call)
+        net.world.machines[names[0]].run.coordinator.parts.presence.own_lag_s = lambda: 7.0
+        await asyncio.sleep(3)
+        await assert_nobody_is_dropped(net)
+
+
+def test_a_site_whose_poll_waits_for_its_turn_is_not_offline(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(3))
+        for site, name in zip(net.sites.values(), net.world.machines, strict=True):
+            stay_with(site, name)
+        await asyncio.sleep(3)
+        parts = net.world.machines[name].run.coordinator.parts
+        object.__setattr__(parts, "sites_turn", lambda: asyncio.sleep(6))
+        await assert_nobody_is_dropped(net)
+
+
+def test_a_large_network_finds_a_dead_site_as_quickly_as_a_small_one(simulated, monkeypatch):
+    monkeypatch.setattr(presence, "POLLS_A_SECOND", 1)
+
+    @simulated
+    async def _(net):
+        await net.start(alike(8))
+        for site, name in zip(net.sites.values(), cycle(net.world.machines)):
+            stay_with(site, name)
+        await asyncio.sleep(40)
+        site.work = lambda _: asyncio.sleep(1e6)  # it freezes with a poll in hand
+        site.took_s = 1e6
+        began, study = now(), await net.analyst.submit("k", coverage=HASTY)
+        await net.analyst.until(study)
+        assert now() - began < presence.RETURN_S + 4
+        assert len((await net.analyst.result(study))["summaries"]) == 7

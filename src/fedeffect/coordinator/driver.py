@@ -89,7 +89,7 @@ class Driver:
             if parts.mirror.lines[study].number != number:
                 del self._working[study]
                 task.cancel()
-        parts.presence.found_kept(parts.presence.kept_here(time), time)
+        parts.presence.take_account(parts.gossip.name, parts.presence.account(time), time)
         due: list[tuple[Live, Action]] = []
         queued, running = [], []
         self._find_backlogs(time)

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from fedeffect.coordinator.board import Board, Entry, RoundKey
-from fedeffect.coordinator.presence import Presence, Sightings
+from fedeffect.coordinator.presence import Account, Presence, Sightings
 from fedeffect.coordinator.vitals import Report, Vitals
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, Request, Unavailable
@@ -35,7 +35,7 @@ class News(msgspec.Struct, frozen=True):
     entries: list[Entry]
     sightings: Sightings
     report: Report
-    kept_waiting: list[str]
+    account: Account | None
     sighted: int
 
 
@@ -120,7 +120,7 @@ class Gossip:
             self._board.since(position),
             presence.sightings(sighted, now()) if ask.sightings else {},
             self.vitals.report(),
-            presence.kept_here(now()) if ask.sightings else [],
+            presence.account(now()) if ask.sightings else None,
             presence.position if ask.sightings else sighted,
         )
 
@@ -140,7 +140,8 @@ class Gossip:
             self.vitals.hear(peer, news.report)
             if news.ready:
                 self._heard[peer] = now(), news.busy
-                self._presence.found_kept(news.kept_waiting, now())
+                if news.account:
+                    self._presence.take_account(peer, news.account, now())
             else:
                 self._heard.pop(peer, None)
             if ask.sightings:

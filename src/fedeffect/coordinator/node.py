@@ -27,6 +27,7 @@ from fedeffect.coordinator.settings import Settings, read_settings
 from fedeffect.coordinator.web.call import SILENCE_S
 from fedeffect.coordinator.web.door import Door
 from fedeffect.coordinator.web.handlers import Handlers
+from fedeffect.coordinator.web.intake import Intake
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.pages import Pages
 from fedeffect.coordinator.workers import Workers
@@ -134,6 +135,9 @@ async def _listen(
         await web.TCPSite(runner, *address, ssl_context=home.server_context(), backlog=BACKLOG).start()
     except OSError as error:
         raise HomeError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}") from error
+    intake = Intake(*runner.addresses[0][:2])
+    coordinator.parts.presence.own_lag_s = intake.lag_s
+    stack.callback(asyncio.create_task(intake.run()).cancel)
 
 
 def _ledger_config(home: Home, me: Replica, settings: Settings) -> ledger.LedgerConfig:

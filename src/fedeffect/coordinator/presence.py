@@ -24,7 +24,12 @@ SLOW_FOR_S = 30.0
 PROMPT_S = 0.5
 """A coordinator that has had a site's call in hand for longer than this is keeping the site waiting."""
 KEPT_FOR_S = 1.0
-"""How long word of that holds good. It is renewed several times a second."""
+"""How long a coordinator's `Account` holds good. It is renewed several times a second."""
+ABANDONED_S = 60.0
+"""By then a site has given up on its call, so the call is no sign of life."""
+RETURN_S = 3.0
+"""A site polls again as soon as it is answered. One that has not within this long is offline, however slowly
+its network beats (journal/own-slowness.md)."""
 
 
 class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -35,6 +40,16 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sending: tuple[str, ...] = ()
     stuck: tuple[str, ...] = ()
     trouble: Trouble | None = None
+
+
+class Account(msgspec.Struct, frozen=True, array_like=True):
+    """What only the coordinator that a site calls can know."""
+
+    lag_s: float
+    """How long a call waits before this coordinator even sees it."""
+    kept_waiting: list[str]
+    missing: frozenset[str]
+    """Sites that have not come back since it answered their polls."""
 
 
 Sightings = dict[str, tuple[float, Workload]]
@@ -49,6 +64,10 @@ def task_name(study: str, round: int) -> str:
     return f"{study}/{round}"
 
 
+def hold_among(sites: int) -> float:
+    return min(max(sites / POLLS_A_SECOND, 1.0), MAX_HOLD_S)
+
+
 class Presence:
     def __init__(self, size: Callable[[], int], now: float) -> None:
         """`size` tells how many sites the network has."""
@@ -61,6 +80,13 @@ class Presence:
         self._slow: dict[str, float] = {}
         self._calls: dict[object, tuple[str, float]] = {}
         self._kept: dict[str, float] = {}
+        self._awaited: dict[str, float] = {}
+        """When each site's poll was answered here, oldest first, until it is next heard."""
+        self._accounts: dict[str, tuple[float, Account]] = {}
+        self._missing: frozenset[str] = frozenset()
+        self.lag_s = 0.0
+        """Of the slowest coordinator. Whatever a site has sent in the last so many seconds may be unseen."""
+        self.own_lag_s: Callable[[], float] = lambda: 0.0
         self._started = now
         self._deaf = (now, now)
         self.away = (now, now)
@@ -68,8 +94,8 @@ class Presence:
 
     @property
     def hold_s(self) -> float:
-        """How long a poll is held: a larger network beats more slowly."""
-        return min(max(self._size() / POLLS_A_SECOND, 1.0), MAX_HOLD_S)
+        """The longest that a poll is held: a larger network beats more slowly."""
+        return hold_among(self._size())
 
     @property
     def beat_s(self) -> float:
@@ -95,16 +121,23 @@ class Presence:
         if (step_s := min(self._size() / SITES_A_STEP_SECOND, STEP_S[1])) >= STEP_S[0]:
             await asyncio.sleep(step_s - waiting.now() % step_s)
 
-    def polled(self, site: str, poll: Poll, now: float) -> None:
+    @contextmanager
+    def polled(self, site: str, poll: Poll, now: float) -> Iterator[None]:
+        """Around a poll. The site can send no other heartbeat until this ends."""
         tasks: dict[str, list[str]] = defaultdict(list)
         for activity in poll.activity:
             tasks[activity.state].append(task_name(activity.study, activity.round))
         named = {state: tuple(tasks[state]) for state in ("computing", "held", "sending", "stuck")}
         queued = len(tasks["queued"])
         self._hear(site, now, Workload(**named, queued=queued, protocol=poll.protocol, trouble=poll.trouble))
+        with self.attending(site, now + self.hold_s):
+            yield
+        if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
+            self._awaited[site] = waiting.now()
 
     def _hear(self, site: str, at: float, workload: Workload) -> None:
         self._heard[site] = at, workload
+        self._awaited.pop(site, None)
         self._order.pop(site, None)
         self._order[site] = self.position = self.position + 1
 
@@ -115,19 +148,29 @@ class Presence:
         self._slow[site] = now
 
     @contextmanager
-    def attending(self, site: str, now: float) -> Iterator[None]:
+    def attending(self, site: str, since: float) -> Iterator[None]:
         """Around work that the site can only wait for."""
-        self._calls[call := object()] = site, now
+        self._calls[call := object()] = site, since
         try:
             yield
         finally:
             del self._calls[call]
 
-    def kept_here(self, now: float) -> list[str]:
-        return [site for site, since in self._calls.values() if now - since > PROMPT_S]
+    def account(self, now: float) -> Account:
+        lag_s = self.own_lag_s()
+        overdue = [*takewhile(lambda site: now - lag_s - self._awaited[site] >= RETURN_S, self._awaited)]
+        for site in overdue:
+            if now - self.lag_s - self._awaited[site] >= self._offline_s:
+                del self._awaited[site]  # its silence alone now tells every coordinator
+        kept = {site: None for site, since in self._calls.values() if PROMPT_S < now - since < ABANDONED_S}
+        return Account(lag_s, [*kept], frozenset(overdue))
 
-    def found_kept(self, sites: Iterable[str], now: float) -> None:
-        self._kept.update(dict.fromkeys(sites, now))
+    def take_account(self, coordinator: str, account: Account, now: float) -> None:
+        self._kept.update(dict.fromkeys(account.kept_waiting, now))
+        self._accounts[coordinator] = now, account
+        fresh = [each for at, each in self._accounts.values() if now - at < KEPT_FOR_S]
+        self.lag_s = max(each.lag_s for each in fresh)
+        self._missing = frozenset[str]().union(*(each.missing for each in fresh))
 
     def was_deaf(self, since: float, now: float) -> None:
         """This coordinator, or one that sites were using, was out. Their silence then was not their own."""
@@ -162,16 +205,18 @@ class Presence:
     def is_slow(self, site: str, now: float) -> bool:
         return now - self._slow.get(site, -math.inf) < SLOW_FOR_S
 
-    def last_answer(self, site: str) -> float:
-        return self._answered.get(site, -math.inf)
+    def last_moved(self, site: str) -> float:
+        """When it last answered any round, or was waiting for a coordinator."""
+        return max(self._answered.get(site, -math.inf), self._kept.get(site, -math.inf))
 
     def doing(self, site: str, task: str, now: float) -> Doing:
         """A site with nothing else to do counts as computing, even before it says so."""
         at, workload = self._heard.get(site, (self._started, _IDLE))
         deaf_since, deaf_until = self._deaf
-        if deaf_since - at < self._offline_s:
-            at = max(at, deaf_until)
-        if now - max(at, self._kept.get(site, at)) >= self._offline_s:
+        limit_s = RETURN_S if site in self._missing else self._offline_s
+        if deaf_since - self._offline_s < at < deaf_until:
+            at, limit_s = deaf_until, self._offline_s
+        if now - self.lag_s - max(at, self._kept.get(site, at)) >= limit_s:
             return "offline"
         if task in workload.held:
             return "held"

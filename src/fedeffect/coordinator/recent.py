@@ -8,12 +8,17 @@ from cachetools import LRUCache
 
 T = TypeVar("T")
 
+MOST_VALUES = 1024
+"""A small value's upkeep outweighs it, so a limit on size alone would let memory grow for years."""
+
 
 class Recent(Generic[T]):
     """When a thousand callers want the same missing value, it is made once."""
 
     def __init__(self, capacity: int, size: Callable[[T], int]) -> None:
-        self._values: LRUCache[Hashable, T] = LRUCache(capacity, getsizeof=size)
+        self._values: LRUCache[Hashable, T] = LRUCache(
+            capacity, getsizeof=lambda value: max(size(value), capacity // MOST_VALUES)
+        )
         self._making: dict[Hashable, asyncio.Task[T]] = {}
 
     async def get(self, key: Hashable, make: Callable[[], Coroutine[Any, Any, T]]) -> T:

@@ -16,6 +16,7 @@ from fedeffect.coordinator.compute import Compute
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.parts import Parts
+from fedeffect.coordinator.presence import hold_among
 from fedeffect.coordinator.records import Answer, Membership
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.estimation.cohort.pairs import Pairs
@@ -85,9 +86,11 @@ class SiteDesk:
 
     async def poll(self, site: str, poll: api.Poll) -> api.Work:
         """Held until there is news. That its own answer was taken is no news to a site."""
-        presence = self._parts.presence
-        presence.polled(site, poll, now())
-        until = now() + presence.hold_s
+        with self._parts.presence.polled(site, poll, now()):
+            return await self._news(site, poll)
+
+    async def _news(self, site: str, poll: api.Poll) -> api.Work:
+        presence, began = self._parts.presence, now()
         await presence.hold_if_busy(site)
         await self._parts.sites_turn()
         work = self._work(site, poll)
@@ -100,13 +103,20 @@ class SiteDesk:
         while (
             known
             and (work.tasks, work.registered) == (known.tasks, known.registered)
-            and now() < until - 0.002
+            and (left_s := began + self._hold_s(work) - now()) > 0.002
         ):
-            await self.work_changed.wait(until - now(), site)
+            await self.work_changed.wait(min(left_s, hold_among(0)) if work.tasks else left_s, site)
             await self._parts.sites_turn()
             known = replace(known, tasks=tuple(t for t in known.tasks if not self._has_answered(site, t)))
             work = self._work(site, poll)
         return work
+
+    def _hold_s(self, work: api.Work) -> float:
+        """The last few sites that rounds wait for are heard more often, to tell stragglers among them."""
+        if all(task.late or task.need == "spare" for task in work.tasks):
+            return self._parts.presence.hold_s
+        pending = (self._mirror.live.get(study) for study in self._mirror.pending)
+        return min(hold_among(sum(len(live.silent) for live in pending if live)), self._parts.presence.hold_s)
 
     def _has_answered(self, site: str, task: api.Task) -> bool:
         live = self._mirror.live.get(task.study)

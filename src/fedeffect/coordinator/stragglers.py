@@ -56,7 +56,7 @@ class StragglerDetector:
         doing = presence.doing(site, self._task, now)
         if doing == "computing" and self._task in presence.workload(site).computing:
             heard = now - (presence.silent_s(site, now) or 0.0)
-            taken_s = heard - self._computing_since.setdefault(site, heard)
+            taken_s = heard - presence.lag_s - self._computing_since.setdefault(site, heard)
             if taken_s >= self._grace_s and taken_s >= self._allowed_s(site):
                 if not presence.is_slow(site, now):
                     log.info("straggler", extra={"site": site, "task": self._task, "seconds": round(taken_s)})
@@ -65,7 +65,7 @@ class StragglerDetector:
         self._computing_since.pop(site, None)
         if doing in (*UNABLE, "queued"):
             self._queued_until[site] = now - presence.hold_s  # it may have begun since its last heartbeat
-        is_moving = now - max(self._moved, presence.last_answer(site)) < STALLED_S
+        is_moving = now - presence.lag_s - max(self._moved, presence.last_moved(site)) < STALLED_S
         return doing not in UNABLE and is_moving and not presence.is_slow(site, now)
 
     def _allowed_s(self, site: str) -> float:

@@ -61,6 +61,8 @@ class Job:
     request: bytes | None = None
     overdue: bool = False
     paused: bool = False
+    fetching: bool = False
+    """Its request is on its way. That time is the coordinator's, so the task is reported as queued."""
     moved_at: float = 0.0
     """When it last went on from one block of rows to the next."""
 
@@ -176,7 +178,7 @@ class Scheduler:
             Activity(
                 study=job.task.study,
                 round=job.task.round,
-                state="stuck" if job.trouble else "queued" if job.paused else job.state,
+                state="stuck" if job.trouble else "queued" if job.paused or job.fetching else job.state,
             )
             for job in self.jobs.values()
             if job.state != "answered"

@@ -106,8 +106,7 @@ class Worker:
         names = {"study": job.task.study, "round": job.task.round}
         watch = _Watch(self, job)
         try:
-            carried, job.request = job.request, None
-            request = await self.link.request(job.task, carried)
+            request = await self._request(job)
             return await self._lanes.run(lambda: self._compute(job, request, watch))
         except Abandoned:
             self.scheduler.put_back(job, "queued", time.monotonic())
@@ -128,6 +127,13 @@ class Worker:
             self.scheduler.charge(job, seconds)
             self.events.busy_seconds.inc(seconds)
         return None
+
+    async def _request(self, job: Job) -> bytes:
+        carried, job.request, job.fetching = job.request, None, True
+        try:
+            return await self.link.request(job.task, carried)
+        finally:
+            job.fetching = False
 
     def _compute(self, job: Job, request: bytes, watch: "_Watch") -> Parcel:
         policy = self.home.policy()
