@@ -42,29 +42,35 @@ def _coordinator(home: Path) -> None:
     coordinator.serve(home)
 
 
-async def _answer(dialler: Dialler, site: str, task: api.Task, work: api.Work, habits: Habits) -> None:
-    parts = {"study": task.study, "round": task.round, "request": task.request}
-    with suppress(Rejected):
-        if task.request not in work.requests:
-            await dialler.fetch(api.REQUEST, **parts)
-        await asyncio.sleep(random.uniform(0, habits.took_s))
-        await dialler.call(api.SUMMARY, toy.summary_of(site, task.request, 1000), **parts)
-
-
 async def _site(home: Home, habits: Habits) -> None:
-    site, cursor, answers = home.path.name, "", {}
-    async with Dialler(home, FOREVER_S) as dialler:
+    site, cursor, states = home.path.name, "", {}
+
+    async def answer(task: api.Task, is_carried: bool) -> None:
+        key, parts = (task.study, task.round), {"study": task.study, "round": task.round}
+        with suppress(Rejected):
+            if not is_carried:
+                await dialler.fetch(api.REQUEST, **parts, request=task.request)
+            states[key] = "computing"
+            await asyncio.sleep(random.uniform(0, habits.took_s))
+            states[key] = "sending"
+            summary = toy.summary_of(site, task.request, 1000)
+            await dialler.call(api.SUMMARY, summary, **parts, request=task.request)
+        del states[key]
+
+    async with Dialler(home, FOREVER_S) as dialler, asyncio.TaskGroup() as group:
         await dialler.call(api.REGISTER, api.Registration(rows=1000, columns=toy.COLUMNS))
         while True:
-            answers = {task: answer for task, answer in answers.items() if not answer.done()}
-            activity = tuple(api.Activity(study=t.study, round=t.round, state="computing") for t in answers)
+            in_hand = dict(states)
+            activity = tuple(api.Activity(study=s, round=r, state=state) for (s, r), state in in_hand.items())
             poll = api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL)
             work = await dialler.call(api.POLL, poll)
             cursor = work.cursor
             if work.tasks and habits.dies(site):
                 return
-            for task in set(work.tasks) - answers.keys():
-                answers[task] = asyncio.create_task(_answer(dialler, site, task, work, habits))
+            for task in work.tasks:
+                if (key := (task.study, task.round)) not in in_hand:
+                    states[key] = "queued"
+                    group.create_task(answer(task, task.request in work.requests))
 
 
 def _sites(homes: list[Home], habits: Habits) -> None:

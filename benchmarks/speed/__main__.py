@@ -45,6 +45,7 @@ WEEK_GAP_S = 3600 / 200
 class Trial:
     case: str
     studies: int
+    skip: int
     window: tuple[float, float]
     readers: int
     wait_s: float | None
@@ -58,25 +59,28 @@ class Trial:
     kill: bool
 
     def plan(self, fleet: Fleet) -> list[Arrival]:
+        """A week keeps to its schedule. The other cases arrive now, however long the faults have run."""
+        now_s = max(time.time() - self.start_at, 0.0) if self.start_at else 0.0
         if self.case == "one":
-            return [Arrival(0, 0, 0)]
+            return [Arrival(now_s, 0, 0)]
         if self.case == "week":
             plan = week(
                 fleet.world, self.studies, WEEK_GAP_S * self.studies, len(fleet.analysts()), self.seed
             )
             return [arrival for arrival in plan if self.window[0] <= arrival.at_s < self.window[1]]
-        return distinct(broad(fleet.world), [0.0] * self.studies, len(fleet.analysts()), self.seed)
+        times = [now_s] * (self.skip + self.studies)
+        return distinct(broad(fleet.world), times, len(fleet.analysts()), self.seed)[self.skip :]
 
     async def run(self, fleet: Fleet, path: Path, machine: Machine | None = None) -> Record:
         settings: dict[str, object] = {"seed": self.seed, "features": self.features}
         if self.wait_s is not None:
             rule = {"wait_s": self.wait_s, "min_site_share": 0.7, "min_patient_share": self.patient_share}
             settings["coverage"] = rule
-        plan, schedule = self.plan(fleet), trouble.Schedule.of(fleet, self.offline, self.slow, self.seed)
+        schedule = trouble.Schedule.of(fleet, self.offline, self.slow, self.seed)
         path.write_bytes(b"")
         with closing(Recorder(path)) as recorder:
             async with Load(fleet, settings, self.linger_s, recorder) as load, asyncio.TaskGroup() as group:
-                start, troubles = self.start_at or time.time(), []
+                plan, start, troubles = self.plan(fleet), self.start_at or time.time(), []
                 recorder.add(Start(start, schedule))
                 print(f"recording in {path}; the peak is at {start + peak_s(plan):.0f}", flush=True)
                 if machine:
@@ -124,6 +128,7 @@ def measure(fleet: Fleet, machine: Machine, trial: Trial, path: Path) -> Record:
 @click.option("--record", "path", type=Path, help="Unless given, a new file in FOLDER.")
 @click.option("--start-at", type=float, help="Unix time. Unless given, now.")
 @click.option("--studies", default=200, help="For `week`, they arrive at 200 an hour.")
+@click.option("--skip", default=0, help="For `burst`, leave out this many, which earlier runs have used.")
 @click.option(
     "--window",
     type=(float, float),

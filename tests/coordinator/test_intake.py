@@ -1,19 +1,50 @@
 import asyncio
+import select
 import socket
+import ssl
+
+import pytest
 
 from fedeffect.coordinator.web import intake
+from fedeffect.local.ports import LOOPBACK, Ports
+
+
+async def until(reached):
+    async with asyncio.timeout(20):
+        while not reached():
+            await asyncio.sleep(0.01)
 
 
 async def test_the_lag_grows_while_connections_wait_to_be_accepted_and_then_falls(monkeypatch):
-    monkeypatch.setattr(intake, "EVERY_S", 0.01)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        probe = intake.Intake("0.0.0.0", listener.getsockname()[1])
-        running = asyncio.create_task(probe.run())
-        await asyncio.sleep(0)
-        await asyncio.sleep(0.3)
-        assert probe.lag_s() >= 0.3
-        async with await asyncio.start_server(lambda _, writer: writer.close(), sock=listener):
-            async with asyncio.timeout(20):
-                while probe.lag_s() >= 0.3:
-                    await asyncio.sleep(0.01)
-            running.cancel()
+    monkeypatch.setattr(intake, "KNOCK_EVERY_S", 0.01)
+    door = intake.Intake(asyncio.Protocol, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+    accept, free = door._accept, asyncio.Event()
+
+    async def held_up(listener):
+        await free.wait()
+        await accept(listener)
+
+    door._accept = held_up
+    async with door.listening(LOOPBACK, 0):
+        await until(lambda: door.lag_s() > 0.5)
+        free.set()
+        await until(lambda: door.lag_s() < 0.5)
+
+
+@pytest.mark.skipif(not hasattr(select, "POLLRDHUP"), reason="only Linux tells")
+async def test_callers_who_left_the_queue_get_no_handshake():
+    door, greeted = intake.Intake(asyncio.Protocol, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)), []
+
+    async def shake_hands(connection):
+        with connection:
+            greeted.append(connection.getpeername())
+
+    door._shake_hands = shake_hands
+    with Ports() as ports:
+        async with door.listening(LOOPBACK, port := ports.claim()):
+            for _ in range(100):
+                with socket.create_connection((LOOPBACK, port)) as leaver:
+                    leaver.sendall(b"hello")
+            with socket.create_connection((LOOPBACK, port)) as stayer:
+                await until(lambda: greeted)
+                assert greeted[0] == stayer.getsockname()

@@ -40,7 +40,6 @@ log = logging.getLogger(__name__)
 MAX_WORKERS = 7
 DRAIN_S = 0.1
 """Held polls never end by themselves, and any call that is cut off is simply made again."""
-BACKLOG = 4096
 
 
 def serve(path: Path) -> None:
@@ -131,13 +130,12 @@ async def _listen(
     server = runner.server
     assert server is not None
     coordinator.parts.mirror.roster.on_revocation = lambda: door.expel(server)
+    intake = Intake(server, home.server_context())
+    coordinator.parts.presence.own_lag_s = intake.lag_s
     try:
-        await web.TCPSite(runner, *address, ssl_context=home.server_context(), backlog=BACKLOG).start()
+        await stack.enter_async_context(intake.listening(*address))
     except OSError as error:
         raise HomeError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}") from error
-    intake = Intake(*runner.addresses[0][:2])
-    coordinator.parts.presence.own_lag_s = intake.lag_s
-    stack.callback(asyncio.create_task(intake.run()).cancel)
 
 
 def _ledger_config(home: Home, me: Replica, settings: Settings) -> ledger.LedgerConfig:
