@@ -57,7 +57,7 @@ class Intake:
     async def _accept(self, listener: socket.socket) -> None:
         while True:
             try:
-                greeted = self._greet((await self._loop.sock_accept(listener))[0])
+                greeted = int(self._greet((await self._loop.sock_accept(listener))[0]))
                 for _ in range(LOOKS_A_PASS):
                     if greeted < SITES_A_PASS:
                         greeted += self._greet(listener.accept()[0])
