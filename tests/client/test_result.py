@@ -4,7 +4,7 @@ import pytest
 from matplotlib import pyplot
 
 from fedeffect.client import Result
-from tests.console.results import estimate, shown
+from tests.console.results import described, estimate, shown
 
 matplotlib.use("agg")
 
@@ -27,6 +27,26 @@ def test_frames_hold_the_estimates_numbers_with_nan_where_there_are_none(result)
     assert result.frame.balance().loc["creatinine", "after"] == 0.2
     assert result.frame.attrition().loc["cohort", "remaining"] == 10_000
     assert result.frame.diagnostics("north").loc["balance", "verdict"] == "fail"
+
+
+def test_frames_hold_a_papers_tables_and_are_empty_for_an_older_estimate(result):
+    frame = Result(shown(described(estimate()))).frame
+    age = frame.table_one().loc["age", "mean", ""]
+    assert (age.treated, age.treated_sd, age.treated_rows, age.weighted_difference) == (
+        71.26,
+        12.3,
+        3600,
+        0.01,
+    )
+    assert frame.table_one(formatted=True).loc["diabetes", "Control"] == "1,200 (20.0%)"
+    assert "whole cohort" in frame.table_one().attrs["notes"][0]
+    old = frame.subgroups().loc["over_80"]
+    assert (old.treated_events, old.control, old.risk_ratio) == (2_000_216, 0.3, 0.9)
+    assert frame.criteria().loc["age >= 18"].to_dict() == {"failed": 700, "blank": 45, "remaining": 12_030}
+    assert frame.rates().loc["treated", "person_time"] == 360_000
+    assert all(
+        each.empty for each in (result.frame.table_one(), result.frame.criteria(), result.frame.rates())
+    )
 
 
 def test_the_forest_plot_names_flagged_sites_first_and_draws_each_estimate(result):

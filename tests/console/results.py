@@ -27,6 +27,45 @@ def around(value, half=0.004):
     return t.Interval(value, value - half, value + half)
 
 
+def figure(value, sd=None, rows=None, within=None):
+    return t.ArmFigure(value, sd, rows, value and value / 100, within)
+
+
+def line(covariate, statistic, level, treated, control):
+    weighted = (replace(each, rows=None, within=None) for each in (treated, control))
+    gap = treated.value and 0.31
+    before, after = (
+        t.Comparison(treated, control, gap, gap and 0.02),
+        t.Comparison(*weighted, gap and 0.01, gap and 0.03),
+    )
+    return t.Characteristic(covariate, statistic, level, before, after, None)
+
+
+def described(of, scale=1):
+    """With the parts that the first methods lack."""
+    lines = (
+        line(
+            "age", "mean", None, figure(71.26 * scale, 12.3 * scale, 3600), figure(65.0 * scale, None, 5900)
+        ),
+        line("age", "blank", None, figure(0.1, None, 400), figure(0.0167, None, 100)),
+        line("diabetes", "share", "1", figure(0.25, None, 1000), figure(0.2, None, 1200)),
+        line("payer", "share", "medicare", figure(0.42, None, 12_345_678), figure(0.5, None, 30_000_000)),
+        line(
+            "payer", "share", "<b>self</b>", figure(None, within=t.Range(0, 0.008)), figure(0.02, None, 120)
+        ),
+    )
+    arms = t.Arms(t.Arm(around(0.27), 8_000_800, 2_000_216), t.Arm(around(0.3), 1200, None))
+    rate = t.ArmRate(360_000.0, 720, around(0.002, 0.0001))
+    return replace(
+        of,
+        table_one=t.TableOne(4000, 6000, 10_000, "The table describes the whole cohort.", lines),
+        criteria=(t.Criterion("age >= 18", 700, 45, 12_030), t.Criterion(None, 30, 0, 12_000)),
+        rates=t.Rates(rate, t.ArmRate(540_000.0, None, None), None),
+        subgroups=of.subgroups
+        | {"over_80": replace(of.subgroups["over_80"], arms=arms, risk_ratio=around(0.9, 0.05))},
+    )
+
+
 def estimate(names=("st_marys", "county", "north", "east", "west"), **changes):
     """The first site is discordant, and the last is absent."""
     *present, absent = names

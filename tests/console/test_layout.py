@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedeffect.console import pages
 from fedeffect.wire.shown import Shown
 from tests.console.browser import browser, opened
-from tests.console.results import STUDY, around, estimate, shown
+from tests.console.results import STUDY, around, described, estimate, shown
 
 NAMES = ["guys_and_st_thomas_nhs_foundation_trust", *(f"hospital_{number}" for number in range(40))]
 PRINTED_WIDTHS = {"A4": 703, "Letter": 725}  # in CSS pixels, within the margins
@@ -30,7 +30,7 @@ COLLIDING_TICKS = """[...document.querySelectorAll('.ticks')].filter(axis => {
 
 
 def report(scale=1):
-    result = estimate(NAMES)
+    result = described(estimate(NAMES), scale)
     wide = around(-0.023 * scale, 0.004 * scale)
     sites = tuple(replace(site, own=wide, effect=wide) if site.own else site for site in result.sites)
     return pages.report_page(Shown(shown(replace(result, sites=sites))), STUDY)
@@ -52,6 +52,7 @@ def test_paper_holds_every_number_date_condition_and_folded_section(tmp_path, sc
             page.set_viewport_size({"width": width, "height": 1000})
             assert_readable(page)
             assert page.inner_text("#sites").count("2026-0") == 40
+            assert "12,345,678 (42.0%)" in page.inner_text("#table-one")
             assert "age >= 80" in page.inner_text("#subgroups")
             assert all(text in page.inner_text("main") for text in folded)
 
@@ -73,3 +74,25 @@ def test_a_phone_gives_forest_plots_its_width_and_the_matrix_legible_names(tmp_p
             box = page.locator(f"{plot} td.strip svg").first.bounding_box()
             assert box["width"] > 300 and box["x"] + box["width"] < 390
         assert page.locator(".heat text.left").first.bounding_box()["height"] > 11
+
+
+def test_the_descriptive_tables_read_as_a_paper_would_print_them(tmp_path):
+    def rows(section):
+        return [" | ".join(row.split("\t")) for row in page.locator(f"{section} tbody tr").all_inner_texts()]
+
+    with browser() as page:
+        opened(page, report(), tmp_path)
+        assert [row.replace("\N{EN DASH}", "-") for row in rows("#table-one")[1:]] == [
+            "age | 71.3 (12.3) | 65.0 (-) | 0.31 | 71.3 (12.3) | 65.0 (-) | 0.01",
+            "Blank | 400 (10.0%) | 100 (1.7%) | 0.31 | 10.0% | 1.7% | 0.01",
+            "diabetes | 1,000 (25.0%) | 1,200 (20.0%) | 0.31 | 25.0% | 20.0% | 0.01",
+            "payer",
+            "medicare | 12,345,678 (42.0%) | 30,000,000 (50.0%) | 0.31 | 42.0% | 50.0% | 0.01",
+            "<b>self</b> | <0.8% | 120 (2.0%) | - | - | 2.0% | -",
+        ]
+        assert rows("#attrition")[:2] == [
+            "In the sites' tables |  |  | 12,775",
+            "age >= 18 | 700 | 45 | 12,030",
+        ]
+        assert rows("#rates")[0] == "Treated | 720 | 360,000 | 2.00 (1.90 to 2.10)"
+        assert rows("#subgroup-arms")[1].startswith("over_80 | 2,000,216 / 8,000,800 | ")

@@ -302,7 +302,7 @@ def test_a_dry_run_counts_cohorts_and_does_not_wait_for_an_offline_site(simulate
         net.sites["s4"].stop()
         study = await net.analyst.submit("k", dry_run=True)
         await net.analyst.until(study, within_s=6)
-        counts = [(count["status"], count["rows"]) for count in await net.analyst.result(study)]
+        counts = [(count["status"], count["rows"]) for count in (await net.analyst.result(study))["sites"]]
         assert counts == [("included", 1000)] * 3 + [("absent", None), ("not_estimable", None)]
         assert net.sites["s1"].answered == [(study, "profile")]
 

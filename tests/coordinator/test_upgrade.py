@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from fedeffect.coordinator import records, rounds
+from fedeffect.coordinator.records import Counted
 from fedeffect.wire import api
 from tests.coordinator.test_coverage import FIVE, LENIENT
 from tests.simulation.loop import now
@@ -47,7 +48,7 @@ def test_a_lenient_study_says_why_an_older_site_is_absent_and_gains_it_later(sim
         ]
         counted = await net.analyst.submit("dry", dry_run=True)
         await net.analyst.until(counted)
-        assert (await net.analyst.result(counted))[2]["reason"] == rounds.OUTDATED
+        assert (await net.analyst.result(counted))["sites"][2]["reason"] == rounds.OUTDATED
         net.sites["s3"].protocol = api.PROTOCOL
         await net.analyst.until(study, lambda status: status.versions == 2)
         assert "s3" in (await net.analyst.result(study))["summaries"]
@@ -70,3 +71,8 @@ def test_a_coordinator_left_behind_stops_at_a_later_stage():
     with pytest.raises(RuntimeError, match="Upgrade this one"):
         records.decode_stage(records.encode(later))
     assert records.decode_stage(b'{"format":1,"state":"pending","roll":""}').format == 1
+
+
+def test_a_dry_run_that_an_earlier_release_stored_still_opens():
+    counted = Counted.decode(b'[{"site": "a", "status": "included", "rows": 30, "attrition": []}]')
+    assert (counted.sites[0].rows, counted.sites[0].treated, counted.totals) == (30, None, None)

@@ -41,7 +41,7 @@ class ToyCompute:
         await asyncio.sleep(self.took_s)
         return {site: json.loads(await self._ledger.read_file(d)) for site, d in summaries.items()}
 
-    async def first(self, question, registered=None):
+    async def first(self, question, registered=None, dry_run=False):
         return Plan("profile", canonical_json([question]), b"memo", None, False)
 
     async def next(self, round, summaries):
@@ -61,8 +61,10 @@ class ToyCompute:
             ]
         return canonical_json(estimate)
 
-    async def attrition(self, summaries):
-        return {site: [["table", summary["rows"]]] for site, summary in (await self._read(summaries)).items()}
+    async def count(self, question, summaries):
+        rows = {site: summary["rows"] for site, summary in (await self._read(summaries)).items()}
+        sites = {site: {"rows": size, "attrition": [["table", size]]} for site, size in rows.items()}
+        return sites, {"rows": sum(rows.values())}
 
     async def summary_bytes(self, round, site):
         return SUMMARY_BYTES

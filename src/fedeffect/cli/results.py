@@ -12,11 +12,11 @@ from rich.text import Text
 
 from fedeffect.cli.exits import FAILED
 from fedeffect.cli.terminal import Cell, console, note, show, table, text
-from fedeffect.console import wording
+from fedeffect.console import tables, wording
 from fedeffect.console.methods import who_shaped
 from fedeffect.console.wording import count, interval, plural
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.api import SiteCount, Status
+from fedeffect.wire.api import SiteCount
 from fedeffect.wire.shown import Shown
 
 if TYPE_CHECKING:
@@ -49,7 +49,7 @@ def finish(result: Shown, as_json: bool, truths: Truths | None = None) -> None:
     elif result.has_estimate:
         show(*_published(result, truths))
     else:
-        show(*_unpublished(result.status))
+        show(*_unpublished(result))
     if result.state == "failed":
         if as_json:
             note(f"The study failed: {result.status.reason}")
@@ -60,12 +60,16 @@ def state_cell(state: str) -> Text:
     return text(state.replace("_", " "), _STYLES.get(state, "bold red"))
 
 
-def _unpublished(status: Status) -> Iterator[RenderableType]:
-    if status.counts is not None:
+def _unpublished(result: Shown) -> Iterator[RenderableType]:
+    if (status := result.status).counts is not None:
         yield _counts(status.counts)
+        if totals := result.totals:
+            yield from _laid_out(tables.attrition(totals.attrition, totals.criteria))
         counted = [c.rows or 0 for c in status.counts if c.status == "included"]
         sites = f"{len(counted):,} of {plural(len(status.counts), 'site')}"
         yield f"\nThe cohort has {plural(sum(counted), 'row')} at {sites}."
+        if totals:
+            yield tables.cohort_in_words(totals)
         return
     yield (
         f"Study {status.study} is {status.state}."
@@ -87,15 +91,27 @@ def _counts(counts: Sequence[SiteCount]) -> Table:
     steps = list(dict.fromkeys(step for each in lost for step, rows in each.items() if rows != 0))
     rows: list[list[Cell]] = []
     for site, each in zip(counts, lost, strict=True):
-        numbers = map(count, [*map(each.get, steps), site.rows])
+        numbers = map(count, [*map(each.get, steps), site.rows, site.treated, site.control])
         rows.append([site.site, state_cell(site.status), *numbers, site.reason or ""])
-    return table(
-        ["Site", "Status", *(f">{wording.label(step)}" for step in steps), ">Cohort", "Reason"], rows
-    )
+    headings = [*map(wording.label, steps), "Cohort", "Treated", "Control"]
+    return table(["Site", "Status", *(f">{heading}" for heading in headings), "Reason"], rows)
+
+
+def _laid_out(made: tables.TextTable | None) -> Iterator[RenderableType]:
+    """Its headings and figures may fold at a space, so that a narrow terminal cuts off no number."""
+    if made is not None:
+        laid = table(made.headings, (["  " * line.is_inset + line.name, *line.cells] for line in made.lines))
+        for column in laid.columns[1:]:
+            column.justify = "right"
+        yield Group("", text(made.title, "bold"), laid, *(text(note, "dim") for note in made.notes))
 
 
 def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]:
     estimate, publication = result.estimate, result.publication
+    if estimate.criteria:
+        yield from _laid_out(tables.attrition(estimate.attrition, estimate.criteria))
+    for made in (tables.table_one, tables.rates, tables.subgroups):
+        yield from _laid_out(made(estimate))
     yield ""
     yield from _sites(estimate, truths)
     if estimate.subgroups:

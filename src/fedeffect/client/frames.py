@@ -1,7 +1,7 @@
 """A result's parts as pandas data frames. An interval becomes columns that end in `low` and `high`."""
 
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,12 +11,22 @@ import pandas as pd
 import pyarrow as pa
 
 from fedeffect.client.profiles import answers, causes
+from fedeffect.console import tables
 from fedeffect.estimation.bundle import Bundle
 from fedeffect.estimation.estimate import intervals_of
-from fedeffect.estimation.estimate.types import Attrition, Balance, Diagnostic, Interval
+from fedeffect.estimation.estimate.types import (
+    Attrition,
+    Balance,
+    Characteristic,
+    Criterion,
+    Diagnostic,
+    Estimate,
+    Interval,
+    Totals,
+)
 from fedeffect.wire.shown import NotPublished, Shown
 
-_ENDS = ["estimate", "low", "high"]
+_ENDS, _ARMS = ["estimate", "low", "high"], ["treated", "control"]
 
 
 @dataclass(frozen=True)
@@ -28,14 +38,47 @@ class Frames:
         sites, dates = self._result.estimate.sites, self._result.publication.extract_dates
         frame = _frame(sites, ["site", "status", "reason", "rows", "family", "summary_bytes"])
         for name in ("own", "effect", "borrowed"):
-            frame[[name, f"{name}_low", f"{name}_high"]] = _intervals(getattr(site, name) for site in sites)
+            frame[_ends(name)] = _intervals(getattr(site, name) for site in sites)
         return frame.assign(extract_date=frame["site"].map(dates)).set_index("site")
 
     def subgroups(self) -> pd.DataFrame:
+        """Each effect, with each arm's rows, events and adjusted outcome, and the risk ratio."""
         subgroups = self._result.estimate.subgroups
-        return _frame(subgroups.values(), [*_ENDS, "rows", "omitted"]).set_axis(
-            pd.Index(list(subgroups), name="subgroup")
-        )
+        frame = _frame(subgroups.values(), [*_ENDS, "rows", "omitted"])
+        for name in _ARMS:
+            arms = [getattr(each.arms, name) if each.arms else None for each in subgroups.values()]
+            frame[f"{name}_rows"] = _counts(arm and arm.rows for arm in arms)
+            frame[f"{name}_events"] = _counts(arm and arm.events for arm in arms)
+            frame[_ends(name)] = _intervals(arm and arm.outcome for arm in arms)
+        frame[_ends("risk_ratio")] = _intervals(each.risk_ratio or None for each in subgroups.values())
+        return frame.set_axis(pd.Index(list(subgroups), name="subgroup"))
+
+    def table_one(self, *, formatted: bool = False) -> pd.DataFrame:
+        """The covariates by arm, as numbers, or `formatted` as text for a paper.
+
+        `attrs["notes"]` says whom it describes. It is empty for an estimate that has no Table 1.
+        """
+        estimate, made = self._result.estimate, tables.table_one(self._result.estimate)
+        if made is None or not estimate.table_one:
+            return pd.DataFrame()
+        if formatted:
+            names = pd.Index(["  " * line.is_inset + line.name for line in made.lines], name=made.headings[0])
+            frame = pd.DataFrame([[*line.cells] for line in made.lines], names, [*made.headings[1:]]).fillna(
+                ""
+            )
+        else:
+            frame = _numbers_of(estimate.table_one.lines)
+        frame.attrs["notes"] = list(made.notes)
+        return frame
+
+    def rates(self) -> pd.DataFrame:
+        """Each arm's person-time, events and crude rate, and the rates' ratio. Empty without follow-up."""
+        if not (rates := self._result.estimate.rates):
+            return pd.DataFrame(columns=["person_time", "events", *_ends("rate")])
+        frame = pd.DataFrame({"person_time": [rates.treated.person_time, rates.control.person_time, None]})
+        frame["events"] = _counts([rates.treated.events, rates.control.events, None])
+        frame[_ends("rate")] = _intervals([rates.treated.rate, rates.control.rate, rates.ratio])
+        return frame.set_axis(pd.Index([*_ARMS, "ratio"], name="arm"))
 
     def modifiers(self) -> pd.DataFrame:
         """The effect along each modifier."""
@@ -50,7 +93,7 @@ class Frames:
         curve = survival.curve if (survival := self._result.estimate.survival) else ()
         frame = _frame(curve, ["time"])
         for name in ("treated", "control", "difference"):
-            frame[[name, f"{name}_low", f"{name}_high"]] = _intervals(getattr(point, name) for point in curve)
+            frame[_ends(name)] = _intervals(getattr(point, name) for point in curve)
         return frame.set_index("time")
 
     def transfer(self) -> pd.DataFrame:
@@ -65,7 +108,15 @@ class Frames:
         return _frame(self._result.estimate.balance, Balance.__struct_fields__).set_index("covariate")
 
     def attrition(self) -> pd.DataFrame:
-        return _frame(self._result.estimate.attrition, Attrition.__struct_fields__).set_index("step")
+        """Of a study or a dry run."""
+        return _frame(self._counted().attrition, Attrition.__struct_fields__).set_index("step")
+
+    def criteria(self) -> pd.DataFrame:
+        """The rows that each of the cohort's criteria excludes, in a study or a dry run."""
+        return _frame(self._counted().criteria or (), Criterion.__struct_fields__).set_index("condition")
+
+    def _counted(self) -> Estimate | Totals:
+        return self._result.totals or self._result.estimate
 
     def diagnostics(self, site: str | None = None) -> pd.DataFrame:
         """The network's checks, or one site's."""
@@ -77,7 +128,7 @@ class Frames:
         """Each site's cohort, from a dry run."""
         if (counts := self._result.status.counts) is None:
             raise NotPublished(f"Study {self._result.id} is not a finished dry run.")
-        return _frame(counts, ["site", "status", "rows", "reason"]).set_index("site")
+        return _frame(counts, ["site", "status", "rows", "reason", *_ARMS]).set_index("site")
 
 
 def of_records(records: Iterable[msgspec.Struct]) -> pd.DataFrame:
@@ -96,6 +147,28 @@ def with_effects(bundle: Bundle, profiles: pd.DataFrame, site: str | None) -> pd
 def _frame(records: Iterable[Any], fields: Iterable[str]) -> pd.DataFrame:
     names = list(fields)
     return pd.DataFrame([[getattr(record, name) for name in names] for record in records], columns=names)
+
+
+def _numbers_of(lines: Sequence[Characteristic]) -> pd.DataFrame:
+    frame = _frame(lines, ["covariate", "statistic", "level"]).fillna("")
+    for prefix, comparisons in (("", [x.before for x in lines]), ("weighted_", [x.after for x in lines])):
+        for arm in _ARMS:
+            figures = _frame((getattr(each, arm) for each in comparisons), ["value", "sd", "margin", "rows"])
+            name = prefix + arm
+            frame[[name, f"{name}_sd", f"{name}_margin"]] = figures.iloc[:, :3].astype(float)
+            if not prefix:
+                frame[f"{name}_rows"] = _counts(figures["rows"])
+        differences = _frame(comparisons, ["difference", "margin"]).astype(float)
+        frame[[f"{prefix}difference", f"{prefix}difference_margin"]] = differences
+    return frame.set_index(["covariate", "statistic", "level"])
+
+
+def _ends(name: str) -> list[str]:
+    return [name, f"{name}_low", f"{name}_high"]
+
+
+def _counts(counts: Iterable[int | None]) -> pd.Series:
+    return pd.Series(list(counts), dtype="Int64")
 
 
 def _intervals(intervals: Iterable[Interval | None]) -> pd.DataFrame:

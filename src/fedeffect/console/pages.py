@@ -14,7 +14,7 @@ import jinja2
 import msgspec
 from markupsafe import Markup
 
-from fedeffect.console import charts, wording
+from fedeffect.console import charts, tables, wording
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.methods import methods
 from fedeffect.console.pseudonyms import Pseudonyms
@@ -50,7 +50,7 @@ _templates = jinja2.Environment(
     auto_reload=False,
     extensions=["jinja2.ext.do"],
 )
-_templates.globals.update(w=wording, charts=charts, style=Markup(_STYLE), policy=_POLICY)
+_templates.globals.update(w=wording, charts=charts, tables=tables, style=Markup(_STYLE), policy=_POLICY)
 
 
 def queue_page(listing: api.Listing, filters: Mapping[str, str], lacking: Mapping[str, Sequence[str]]) -> str:
@@ -101,7 +101,7 @@ def forwarding_page(address: str) -> str:
 
 def _study(shown: Shown, study: Study | None, *, live: bool) -> str:
     if not shown.has_estimate:
-        return _render("study", status=shown.status, study=study, live=live)
+        return _render("study", status=shown.status, totals=shown.totals, study=study, live=live)
     return _result(shown.status, study, shown.estimate, shown.publication, live=live)
 
 

@@ -31,8 +31,10 @@ _SECTIONS = {
     "subgroups": "Subgroup",
     "modifiers": "The effect along",
     "negative_controls": "Negative control",
+    "table_one": "Table 1, for",
 }
 _PARTS = {
+    "table_one": "Table 1",
     "estimands.treated": "Effect on the treated",
     "estimands.overlap": "Effect where either arm is likely",
     "sensitivity": "Sensitivity to an unmeasured confounder",
@@ -173,7 +175,7 @@ def roles(allowed: tuple[str, ...] | None) -> str:
 def part(path: str) -> str:
     """A part of an estimate, which names it by its path, as the result page calls it."""
     section, _, name = path.partition(".")
-    return f"{_SECTIONS[section]} {name}" if section in _SECTIONS else _PARTS.get(path, label(path))
+    return _PARTS.get(path) or (f"{_SECTIONS[section]} {name}" if section in _SECTIONS else label(path))
 
 
 def plain(text: str) -> str:

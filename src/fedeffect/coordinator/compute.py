@@ -28,7 +28,9 @@ class ComputeError(Exception):
 class Compute(Protocol):
     """`summaries` maps sites to files in the ledger. Any call may raise `MissingFile` or `Unavailable`."""
 
-    async def first(self, question: Question, registered: Registered | None = None) -> Plan:
+    async def first(
+        self, question: Question, registered: Registered | None = None, dry_run: bool = False
+    ) -> Plan:
         """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan: ...
@@ -38,8 +40,8 @@ class Compute(Protocol):
     ) -> bytes:
         """The estimate's canonical bytes."""
 
-    async def attrition(self, summaries: Mapping[str, str]) -> dict[str, Any]:
-        """For a dry run: what each site's first summary says of the rows that it lost."""
+    async def count(self, question: Question, summaries: Mapping[str, str]) -> tuple[dict[str, Any], Any]:
+        """For a dry run: the fields of each site's `SiteCount`, and the network's totals."""
 
     async def summary_bytes(self, round: Round, site: str) -> int:
         """The most that the site may send."""

@@ -8,7 +8,6 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import threadpoolctl
 
 from fedeffect import estimation
@@ -50,8 +49,8 @@ def begin() -> None:
     threading.Thread(target=_exit_with_parent, daemon=True).start()
 
 
-def first(question: Question, registered: Registered | None = None) -> Plan:
-    return _plan(estimation.first_step(question, registered))
+def first(question: Question, registered: Registered | None = None, dry_run: bool = False) -> Plan:
+    return _plan(estimation.first_step(question, registered, dry_run))
 
 
 def following(round: Round, request: Path, memo: Path, summaries: Paths) -> Plan:
@@ -63,9 +62,8 @@ def estimate(request: Path, summaries: Paths, bystanders: Sequence[Bystander]) -
     return combine(_read(request), _Summaries(summaries), bystanders).encode()
 
 
-def attrition(summaries: Paths) -> dict[str, Any]:
-    read = _Summaries(summaries)
-    return {site: msgspec.to_builtins(estimation.attrition(read[site])) for site in read}
+def count(question: Question, summaries: Paths) -> tuple[dict[str, Any], Any]:
+    return estimation.count(question, _Summaries(summaries))
 
 
 def bundle(out: Path, result: Path, request: Path, summaries: Paths, study: str, version: int) -> None:

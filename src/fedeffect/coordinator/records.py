@@ -12,12 +12,12 @@ cancellation against a publication) is a race for one key, and the loser simply 
 Whatever grows with the number of sites is in a file, which the record names by its hash.
 """
 
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.wire.api import PROTOCOL, Refusal, State
+from fedeffect.wire.api import PROTOCOL, Refusal, SiteCount, State
 
 if TYPE_CHECKING:  # workers read these records, and the ledger would bring them an HTTP server
     from fedeffect.ledger import View
@@ -28,6 +28,18 @@ TIDIED = "tidied/"
 
 class Record(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
+
+
+class Counted(msgspec.Struct, frozen=True):
+    """A dry run's result. Releases up to 0.2.0 stored the list of sites alone."""
+
+    sites: tuple[SiteCount, ...]
+    totals: Any = None
+
+    @classmethod
+    def decode(cls, content: bytes) -> "Counted":
+        stored = msgspec.json.decode(content, type=Counted | tuple[SiteCount, ...])
+        return stored if isinstance(stored, Counted) else cls(stored)
 
 
 class Membership(Record, frozen=True, kw_only=True):

@@ -13,9 +13,9 @@ import msgspec
 from fedeffect.coordinator import jobs, rounds
 from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.recent import Recent
+from fedeffect.coordinator.records import Counted
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.study_desk import Found
-from fedeffect.wire.api import SiteCount
 
 FILE_CACHE_BYTES = 48 << 20
 DATE_CACHE_BYTES = 4 << 20
@@ -47,8 +47,9 @@ class Results:
             return [msgspec.json.encode(status)]
         content = await self.file(stage.result)
         if found.submitted.dry_run:
-            counts = msgspec.json.decode(content, type=tuple[SiteCount, ...])
-            return [msgspec.json.encode(msgspec.structs.replace(status, counts=counts))]
+            counted = Counted.decode(content)
+            status = msgspec.structs.replace(status, counts=counted.sites, totals=counted.totals)
+            return [msgspec.json.encode(status)]
         dates = await self._dates.get(stage.roll, lambda: self._extract_dates(stage.roll))
         head = msgspec.structs.asdict(status) | {
             "version": stage.version,

@@ -41,7 +41,7 @@ class Stages:
         """Open the first round, of a queued study or of one that an earlier release left unfinished."""
         async with self._failing(live):
             question = live.study.question()
-            plan = await self._compute.first(question, self._roster.registered)
+            plan = await self._compute.first(question, self._roster.registered, live.submitted.dry_run)
             await self._open(live, live.submitted.roll, plan)
 
     async def advance(self, live: Live, answers: Mapping[str, Answer], outdated: Collection[str]) -> None:
@@ -154,15 +154,14 @@ class Stages:
         return verdict.action == "close"
 
     async def _count(self, live: Live, seats: Seats, outdated: Collection[str]) -> None:
-        attrition = await self._compute.attrition(rounds.summaries(seats))
-        counts = [
-            SiteCount(site=site, status="included", rows=seats[site].rows, attrition=lost)
-            for site, lost in attrition.items()
-        ]
+        sites, totals = await self._compute.count(live.study.question(), rounds.summaries(seats))
+        counts = [SiteCount(site=site, status="included", **figures) for site, figures in sites.items()]
         for other in rounds.bystanders(seats, outdated):
             reason = "It did not answer." if other.reason == rounds.ABSENT else other.reason
             counts.append(SiteCount(site=other.site, status=other.status, reason=reason))
-        content = msgspec.json.encode(sorted(counts, key=lambda count: count.site))
+        content = msgspec.json.encode(
+            records.Counted(tuple(sorted(counts, key=lambda count: count.site)), totals)
+        )
         await self.write(live.id, live.number, await self._published(live, seats, content, closed=True))
 
     async def _published(self, live: Live, seats: Seats, content: bytes, *, closed: bool) -> Stage:

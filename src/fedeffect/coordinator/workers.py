@@ -40,10 +40,12 @@ class Workers:
         self._plans: Recent[Plan] = Recent(PLAN_CACHE_BYTES, lambda plan: len(plan.request) + len(plan.memo))
         self._estimates: Recent[bytes] = Recent(ESTIMATE_CACHE_BYTES, len)
 
-    async def first(self, question: Question, registered: Registered | None = None) -> Plan:
+    async def first(
+        self, question: Question, registered: Registered | None = None, dry_run: bool = False
+    ) -> Plan:
         """In a thread, as it only frames the question, and a submission waits for it."""
         async with self._framing:  # threads would only share the interpreter, and repeat each other's work
-            return await asyncio.to_thread(jobs.first, question, registered)
+            return await asyncio.to_thread(jobs.first, question, registered, dry_run)
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> Plan:
         async def plan() -> Plan:
@@ -71,8 +73,8 @@ class Workers:
             sha256(canonical_json([round.request, summaries, bystanders])), estimate
         )
 
-    async def attrition(self, summaries: Mapping[str, str]) -> dict[str, Any]:
-        return await self._run(jobs.attrition, await self._ledger.file_paths(summaries))
+    async def count(self, question: Question, summaries: Mapping[str, str]) -> tuple[dict[str, Any], Any]:
+        return await self._run(jobs.count, question, await self._ledger.file_paths(summaries))
 
     async def summary_bytes(self, round: Round, site: str) -> int:
         """A request alone decides its summaries' shape, so the first site's size serves for all."""

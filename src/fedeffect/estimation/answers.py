@@ -3,9 +3,10 @@
 from functools import lru_cache
 
 from fedeffect.estimation import layout, nuisance
-from fedeffect.estimation.cohort import direction, profile
+from fedeffect.estimation.cohort import direction, dry_run, profile
 from fedeffect.estimation.cohort.absent import WithBlanks
 from fedeffect.estimation.cohort.common import Common
+from fedeffect.estimation.cohort.criteria import with_excluded
 from fedeffect.estimation.cohort.encoded import encoded_cohort
 from fedeffect.estimation.cohort.vetting import vet
 from fedeffect.estimation.protocol import Draft, Limits, NotEstimable, Workspace
@@ -26,11 +27,17 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     try:
         if header.encoding is None:
             vet(header, table, limits, workspace.memo)
-            return profile.answer(header.question, header.counts_only, table, limits, workspace)
+            draft = profile.answer(header.question, header.counts_only, table, limits, workspace)
+            return (
+                dry_run.added_to(draft, header.question, table, limits, workspace)
+                if header.dry_run
+                else draft
+            )
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 direction.check(request, cohort)
-                return scoring.answer(ScoreRequest.read(request), cohort, limits, workspace)
+                draft = scoring.answer(ScoreRequest.read(request), cohort, limits, workspace)
+                return with_excluded(draft, header.question, table, limits)
             if header.step == "bridge":
                 return bridge_round.answer(request, cohort, limits)
             return nuisance.answer(request, site, cohort, limits)
@@ -41,7 +48,8 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
 def _shapes(request: Message, site: str) -> layout.Shapes:
     header = header_of(request)
     if header.step == "profile":
-        return profile.shapes(header.question, header.counts_only)
+        further = dry_run.shapes(header.question) if header.dry_run else {}
+        return {**profile.shapes(header.question, header.counts_only), **further}
     if header.step == "score":
         return _score_shapes(request)
     if header.step == "bridge":
@@ -65,6 +73,8 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
     step = header_of(request).step
     if step == "profile":
         profile.check(summary)
+        if header_of(request).dry_run:
+            dry_run.check(summary)
     elif step == "score":
         score_summary.check(ScoreRequest.read(request), summary)
     elif step == "bridge":

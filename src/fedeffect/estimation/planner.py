@@ -34,11 +34,12 @@ class _Standing(msgspec.Struct, frozen=True):
     columns: Columns | None
 
 
-def first_step(question: Question, registered: Registered | None = None) -> Step:
+def first_step(question: Question, registered: Registered | None = None, dry_run: bool = False) -> Step:
     """Raises StudyError if the sites' codings conflict."""
     registered = (registered or Registered()).chosen_by(question)
     standing = _Standing(agree_conventions(question, registered), registered.columns(question))
-    header = Header("profile", question, standing.conventions, counts_only=standing.columns is not None)
+    counts_only = dry_run or standing.columns is not None
+    header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
 
 

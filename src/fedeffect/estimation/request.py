@@ -27,6 +27,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     conventions: tuple[Convention, ...] = ()
     counts_only: bool = False
     """In Profile: the encoding comes from the standing profiles, so no column need be described."""
+    dry_run: bool = False
+    """In Profile: no round follows, and sites also count their events and each criterion's rows."""
     encoding: Encoding | None = None
     basis: BasisPlan | None = None
     sure: tuple[int, ...] = ()

@@ -11,6 +11,7 @@ from functools import lru_cache
 
 import msgspec
 
+from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
 from fedeffect.estimation.disclosure.protect import Protected
 from fedeffect.exact.message import canonical_json
 from fedeffect.site.database import Database
@@ -33,8 +34,9 @@ class Budget:
         """By analyst and column: when the patients were last looked at, and the largest exposure then."""
 
     def charge(self, key: str, analyst: str, question: Question, sent: Protected, policy: Policy) -> None:
-        """`key` names the answer, so a repeat is free."""
-        if (cost := sent.spent_on_outcome) > _NEGLIGIBLE * policy.approval.budget:
+        """`key` names the answer, so a repeat is free. Dry runs are quick to repeat, so all are entered."""
+        cost = sent.spent if sent.is_dry_run else sent.spent_on_outcome
+        if sent.is_dry_run or cost > _NEGLIGIBLE * policy.approval.budget:
             row = key, analyst, time.time(), canonical_json(question).decode(), cost
             self._database.change("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", *row)
 
@@ -46,9 +48,10 @@ class Budget:
         table: Table,
         policy: Policy,
         checkpoint: Callable[[], None],
+        dry_run: bool = False,
     ) -> bool:
         """What the answer will cost is not yet known, so it counts at the most that the policy allows."""
-        budget, cost = policy.approval.budget, policy.release.mu**2
+        budget, cost = policy.approval.budget, policy.release.mu**2 * (DRY_RUN_COST if dry_run else 1)
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
         if is_repeat or analyst in policy.approval.trusted:
             return False

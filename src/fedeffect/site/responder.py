@@ -228,8 +228,9 @@ class Responder:
         if self._outbox.answer(key) is not None:
             return Answer(task, pin, request, limits, key, None)
         question = estimation.question_of(request)
-        if header_of(request).step == "score" and self._budget.would_overspend(
-            key, task.owner, question, snapshot, policy, workspace.checkpoint
+        header = header_of(request)
+        if (header.step == "score" or header.dry_run) and self._budget.would_overspend(
+            key, task.owner, question, snapshot, policy, workspace.checkpoint, header.dry_run
         ):
             self._await_approval(task, question)
         with aside():

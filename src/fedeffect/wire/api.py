@@ -234,6 +234,8 @@ class SiteCount(Wire, frozen=True):
     status: Literal["included", "absent", "declined", "not_estimable"]
     reason: str | None = None
     rows: int | None = None
+    treated: int | None = None
+    control: int | None = None
     attrition: Any = None
 
 
@@ -241,9 +243,9 @@ class Status(Wire, frozen=True):
     """A study's state. A published result is this object with the estimate's fields beside it.
 
     `versions` counts the versions so far, and `closed` says that there will be no more. A finished
-    dry run is `published`, with `counts` in place of an estimate. `submitted` is in Unix seconds.
-    `missed_planning` names the sites that did not answer a round that shaped the models; all others that
-    were asked did.
+    dry run is `published`, with `counts` and `totals` in place of an estimate. `submitted` is in Unix
+    seconds. `missed_planning` names the sites that did not answer a round that shaped the models; all others
+    that were asked did.
     """
 
     study: str
@@ -258,6 +260,7 @@ class Status(Wire, frozen=True):
     versions: int = 0
     closed: bool = False
     counts: tuple[SiteCount, ...] | None = None
+    totals: Any = None
     missed_planning: tuple[str, ...] = ()
 
 

@@ -10,7 +10,7 @@ from fedeffect.caching import cached_property
 from fedeffect.wire.api import State, Status, Wire
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.estimate.types import Estimate
+    from fedeffect.estimation.estimate.types import Estimate, Totals
 
 _FACTORED = b'"transfer":{"factors":'  # no text can hold this, since its quotes would be escaped
 
@@ -62,6 +62,15 @@ class Shown:
 
         self._require_estimate()
         return Estimate.decode(self.json)
+
+    @cached_property
+    def totals(self) -> "Totals | None":
+        """Of a finished dry run. One of release 0.2.0 or earlier has none."""
+        if self.status.totals is None:
+            return None
+        from fedeffect.estimation.estimate.types import Totals
+
+        return msgspec.convert(self.status.totals, Totals)
 
     def in_full(self) -> Iterator[bytes]:
         """The JSON in pieces, with `transfer.weights` written out if the estimate holds their factors."""

@@ -7,10 +7,11 @@ import pytest
 
 from fedeffect import estimation
 from fedeffect.estimation.cohort.profile import read_profile
+from fedeffect.estimation.estimate.attrition import steps
 from fedeffect.estimation.protocol import BadSummary, Limits, Workspace
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import survey
-from fedeffect.estimation.score.reading import read_summary
+from fedeffect.estimation.score.reading import lost_rows, read_summary
 from fedeffect.exact.message import Message
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, EXACT, run, study, ward, wards
@@ -110,7 +111,7 @@ def test_a_profile_holds_no_patients_value_rare_level_or_small_count(tmp_path):
     assert not np.isin(lab.quantiles, np.r_[columns["lab"], columns["lab"].astype(np.float32)]).any()
     assert np.sort(columns["lab"])[5] < lab.quantiles[0] < lab.quantiles[-1] < np.sort(columns["lab"])[-5]
     assert all(count % 11 == 0 for count in (age.blanks, *payer.levels.values()))
-    assert [step.lost for step in estimation.attrition(summary)] == [0, None, 0]
+    assert [step.lost for step in steps(397, [lost_rows(summary)])] == [0, None, 0]
 
 
 def test_a_summarys_size_is_set_by_the_request():

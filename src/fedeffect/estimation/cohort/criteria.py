@@ -1,10 +1,13 @@
 """The rows that each of the cohort's criteria excludes, of those that the ones before it kept."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from fedeffect.estimation.cohort.selection import condition_masks
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.protocol import Draft, Limits
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import Message
 from fedeffect.exact.rows import pack, unpack
 from fedeffect.study.grammar import and_terms
 from fedeffect.study.model import Question
@@ -24,7 +27,12 @@ def criteria(question: Question) -> tuple[str, ...]:
     return (*terms[: MOST_CRITERIA - 1], " AND ".join(terms[MOST_CRITERIA - 1 :]))
 
 
-def excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
+def with_excluded(draft: Draft, question: Question, table: Table, limits: Limits) -> Draft:
+    arrays = {**draft.summary.arrays, "excluded": _excluded_rows(question, table, limits)}
+    return replace(draft, summary=Message({}, arrays))
+
+
+def _excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
     """For each criterion: the rows that fail it, and those for which a blank leaves it unknown.
 
     A count that covers fewer patients than the smallest cell is given as none, however many rows they have.

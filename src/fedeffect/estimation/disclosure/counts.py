@@ -1,9 +1,10 @@
 """Noise on counts of patients, and on the crude tallies that a paper reports."""
 
 import math
+from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales
@@ -11,6 +12,7 @@ from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 
+EVENTS = Share(0.03, reads_outcome=True)
 CRITERIA = Share(0.02)
 """A patient is excluded by one criterion at most, so all of their counts share this."""
 SUBGROUP_EVENTS, SUBGROUP_ARMS = Share(0.02, reads_outcome=True), Share(0.01)
@@ -29,10 +31,10 @@ def shown(noisy: Noisy, exact: ArrayLike, limits: Limits) -> Floats:
     return np.rint(noisy.values) * ((floats(exact) > 0) & (noisy.values >= least))
 
 
-def excluded(noise: Noise, exact: Message, limits: Limits) -> dict[str, Floats]:
+def excluded(noise: Noise, exact: Message, limits: Limits) -> dict[str, NDArray[Any]]:
     """The rows that each criterion excludes, and the variance of the noise in each count."""
     return {
-        "excluded": sent(noise, CRITERIA, exact.arrays["excluded"], 1.0, limits),
+        "excluded": sent(noise, CRITERIA, exact.arrays["excluded"], 1.0, limits).astype(np.int64),
         "excluded_noise": noise.variance(CRITERIA, [1.0]),
     }
 

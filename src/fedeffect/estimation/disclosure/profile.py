@@ -2,12 +2,15 @@
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.counts import CRITERIA, EVENTS, excluded
 from fedeffect.estimation.disclosure.noise import Noise, Share
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.message import Message
 
 _ROWS = Share(0.04)
 """A patient is in one arm or is lost at one step, so all the counts share this. At mu = 1, five patients."""
+
+DRY_RUN_COST = _ROWS.size + EVENTS.size + CRITERIA.size
 
 
 def noisy_profile(noise: Noise, exact: Message, limits: Limits) -> Message:
@@ -22,3 +25,13 @@ def noisy_profile(noise: Noise, exact: Message, limits: Limits) -> Message:
     attrition = np.where(shown, counts[2:], 0)
     attrition[-1] = min(attrition[-1], rows.sum())
     return Message({}, {**exact.arrays, "rows": rows, "attrition": attrition})
+
+
+def noisy_dry_run(noise: Noise, exact: Message, limits: Limits) -> Message:
+    events = noise.add(EVENTS, exact.arrays["events"], 1.0)
+    further = {
+        "events": np.rint(events.values).astype(np.int64),
+        "event_noise": noise.variance(EVENTS, [1.0]),
+        **excluded(noise, exact, limits),
+    }
+    return Message({}, {**noisy_profile(noise, exact, limits).arrays, **further})

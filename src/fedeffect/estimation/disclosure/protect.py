@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from fedeffect.estimation.disclosure.noise import Noise
-from fedeffect.estimation.disclosure.profile import noisy_profile
+from fedeffect.estimation.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.estimation.disclosure.score import noisy_summary
 from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest, essence, header_of
@@ -17,12 +17,16 @@ class Protected:
     """The mu squared that this summary costs a usual patient. Over summaries, these add up."""
     spent_on_outcome: float = 0.0
     """The part of it that tells of the patient's outcome."""
+    is_dry_run: bool = False
 
 
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
     """A pure function, so that asking again gives the same bytes and teaches nothing new."""
     if (step := header_of(request).step) == "profile":
         noise = Noise(limits, site.encode(), (essence(request) or "").encode(), exact.encode())
+        if header_of(request).dry_run:
+            summary = noisy_dry_run(noise, exact, limits)
+            return Protected(summary, noise.spent, noise.spent_on_outcome, is_dry_run=True)
         return Protected(noisy_profile(noise, exact, limits), noise.spent)
     if step != "score":
         return Protected(exact)

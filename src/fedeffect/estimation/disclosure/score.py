@@ -24,7 +24,7 @@ from fedeffect.estimation.score.leading import ROWS as LEADING_ROWS
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
-EVENTS, OFF_BASIS = Share(0.03, reads_outcome=True), Share(0.03, reads_outcome=True)
+OFF_BASIS = Share(0.03, reads_outcome=True)
 EXPLAINED, FOLLOWED = Share(0.01, reads_outcome=True), Share(0.02, reads_outcome=True)
 LOST, SUPPORT, HISTOGRAM = Share(0.03), Share(0.02), Share(0.01)
 BALANCE, PROXIES = Share(0.02), Share(0.01)
@@ -46,7 +46,7 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
 
     sent["count_noise"], events = np.zeros(2), None
     if request.question.outcome_type != "continuous":
-        events = noise.add(EVENTS, arrays["events"], 1.0, worth / 20)
+        events = noise.add(counts.EVENTS, arrays["events"], 1.0, worth / 20)
         sent["events"], sent["count_noise"][0] = np.rint(events.values), events.variance[0]
     sent["attrition"], sent["unknown"], sent["reached"] = _losses(noise, request, exact, site, limits)
     sent["histogram"] = np.minimum(
@@ -67,7 +67,7 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
         sent |= fourier(noise, request.basis.fourier, exact, site, float(headline[at.SQUARES][2]))
     if "off_basis" in arrays:
         sent["off_basis"] = _off_basis(noise, arrays["off_basis"], worth * min(LEADING_ROWS / site.total, 1))
-    sent |= counts.subgroup_tallies(noise, exact, site, events, worth)
+    sent |= counts.excluded(noise, exact, limits) | counts.subgroup_tallies(noise, exact, site, events, worth)
     if request.times:
         sent["at_risk"] = counts.at_risk(noise, exact, site, worth, limits)
     withheld = np.array(at.parts(request))[arrays["released"] == 0]

@@ -112,7 +112,7 @@ def combine(
 
 def _described(estimate: Estimate, network: Network) -> Estimate:
     request, sums = network.request, network.sums
-    criteria = by_criterion(request.question, estimate.attrition[0], [site.excluded for site in sums])
+    criteria = by_criterion(request.question, estimate.attrition, [site.excluded for site in sums])
     return structs.replace(
         estimate, table_one=table_one(request, sums), criteria=criteria, rates=rates(network, estimate.arms)
     )

@@ -7,27 +7,20 @@ import numpy as np
 
 from fedeffect.estimation.cohort.criteria import criteria
 from fedeffect.estimation.cohort.selection import STEPS
+from fedeffect.estimation.estimate.estimands import least_shown
 from fedeffect.estimation.estimate.types import Attrition, Criterion
-from fedeffect.estimation.score.reading import lost_rows
 from fedeffect.estimation.score.view import Excluded, SiteSums
-from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
 
 _LANDMARK = 2
-_SURE = 2.5  # standard deviations of noise
-
-
-def site_attrition(summary: Message) -> tuple[Attrition, ...]:
-    """From a Profile or a Score summary."""
-    return _steps(int(summary.arrays["rows"].sum()), [lost_rows(summary)])
 
 
 def attrition(sites: Sequence[SiteSums]) -> tuple[Attrition, ...]:
-    return _steps(sum(site.rows for site in sites), [site.checks.lost for site in sites])
+    return steps(sum(site.rows for site in sites), [site.checks.lost for site in sites])
 
 
 def by_criterion(
-    question: Question, outside: Attrition, sites: Sequence[Excluded | None]
+    question: Question, lost_at: Sequence[Attrition], sites: Sequence[Excluded | None]
 ) -> tuple[Criterion, ...]:
     """Splits the first step, so that the counts add up to it.
 
@@ -37,10 +30,11 @@ def by_criterion(
     conditions, sent = criteria(question), [site for site in sites if site is not None]
     if not conditions or not sent:
         return ()
+    outside = lost_at[0]
     counts, lost = np.sum([site.rows for site in sent], axis=0).ravel(), outside.lost or 0
     noise = math.fsum(site.noise * (np.count_nonzero(site.rows) + 1) for site in sent)
     unplaced = lost - int(counts.sum())
-    for at in np.argsort(-counts, kind="stable") if unplaced <= _SURE * math.sqrt(noise) else ():
+    for at in np.argsort(-counts, kind="stable") if unplaced < least_shown(noise) else ():
         moved = max(unplaced, -int(counts[at])) if counts[at] else 0
         counts[at] += moved
         unplaced -= moved
@@ -51,7 +45,7 @@ def by_criterion(
     return (*found, *[Criterion(None, unplaced, 0, left - unplaced)] * (unplaced > 0))
 
 
-def _steps(rows: int, sites: Sequence[Sequence[int | None]]) -> tuple[Attrition, ...]:
+def steps(rows: int, sites: Sequence[Sequence[int | None]]) -> tuple[Attrition, ...]:
     """A site's masked count is left out of the total, which is None if it would have been the only loss.
 
     Rows with no outcome stay in the cohort, so `remaining` after that step is those that the rest stand on.
@@ -63,12 +57,12 @@ def _steps(rows: int, sites: Sequence[Sequence[int | None]]) -> tuple[Attrition,
     if not lost:
         return ()
     *dropped, unknown = lost
-    steps = [
+    found = [
         Attrition(STEPS[at], count, rows + sum(filter(None, dropped[at + 1 :])))
         for at, count in enumerate(dropped)
         if at != _LANDMARK or count != 0
     ]
     return (
-        *steps,
+        *found,
         Attrition(f"{STEPS[-1]} (weighted for)", unknown, None if unknown is None else rows - unknown),
     )

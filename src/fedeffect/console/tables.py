@@ -1,0 +1,153 @@
+"""A paper's descriptive tables, as text. The terminal and the console both lay these out."""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from statistics import median_low
+from typing import TYPE_CHECKING
+
+from fedeffect.console.wording import NOTHING, count, decimals, interval, label, number, percent, plural
+
+if TYPE_CHECKING:
+    from fedeffect.estimation.estimate import types as t
+
+
+@dataclass(frozen=True)
+class Line:
+    name: str
+    cells: Sequence[str] = ()  # none for a heading
+    is_inset: bool = False
+    is_code: bool = False  # the name is a condition
+
+
+@dataclass(frozen=True)
+class TextTable:
+    title: str
+    headings: Sequence[str]
+    lines: Sequence[Line]
+    notes: Sequence[str] = field(default_factory=list)
+
+
+def table_one(estimate: "t.Estimate") -> TextTable | None:
+    if not (table := estimate.table_one):
+        return None
+    lines = [Line("Rows", [count(table.treated_rows), count(table.control_rows), "", "", "", ""])]
+    covariate = None
+    for line in table.lines:
+        is_first, covariate = line.covariate != covariate, line.covariate
+        levels = sum(each.covariate == covariate and each.level is not None for each in table.lines)
+        stands_alone = line.statistic == "mean" or (line.level == "1" and levels == 1)
+        lines += [Line(covariate)] * (is_first and not stands_alone)
+        name = covariate if stands_alone else line.level or "Blank"
+        lines.append(Line(name, [*_characteristic(line)], is_inset=not stands_alone))
+    arms = ["Treated", "Control", "Std. diff."]
+    headings = ["Characteristic", *arms, "Weighted treated", "Weighted control", "Weighted std. diff."]
+    return TextTable("Table 1: the arms before and after weighting", headings, lines, [*_notes(table)])
+
+
+def _characteristic(line: "t.Characteristic") -> Iterator[str]:
+    """A number has three digits of its standard deviation."""
+    spread = line.before.treated.sd or line.before.control.sd or line.before.treated.margin or 1.0
+    places = max(0, 2 - math.floor(math.log10(spread)))
+    for comparison in (line.before, line.after):
+        for arm in (comparison.treated, comparison.control):
+            yield _mean(arm, places) if line.statistic == "mean" else _share(arm)
+        yield number(comparison.difference, 2)
+
+
+def _mean(arm: "t.ArmFigure", places: int) -> str:
+    return NOTHING if arm.value is None else f"{number(arm.value, places)} ({number(arm.sd, places)})"
+
+
+def _share(arm: "t.ArmFigure") -> str:
+    if arm.within is not None:
+        return f"<{100 * arm.within.high:g}%" if arm.within.low == 0 else f">{100 * arm.within.low:g}%"
+    share = percent(arm.value, 2 if arm.value is not None and arm.value < 0.005 else 1)
+    return share if arm.rows is None else f"{arm.rows:,} ({share})"
+
+
+def _notes(table: "t.TableOne") -> Iterator[str]:
+    yield table.sentence
+    yield (
+        "Figures are means (standard deviations) or rows (per cent), of the rows that have a value. "
+        "Weights are inverse probabilities of treatment. A share too near none or all to show is a bound."
+    )
+    margins = [[getattr(line, when).margin for line in table.lines] for when in ("before", "after")]
+    if all(map(any, margins)):
+        before, after = (median_low(filter(None, each)) for each in margins)
+        sampling = " and sampling" * (table.sampled_rows < table.treated_rows + table.control_rows)
+        yield (
+            f"Privacy noise{sampling} can move a typical standardised difference by ±{before:g} before "
+            f"weighting and ±{after:g} after, and a rare level's by more."
+        )
+
+
+def subgroups(estimate: "t.Estimate") -> TextTable | None:
+    """Everyone, and then each subgroup, by arm."""
+    groups = {name: (each.arms, each.risk_ratio) for name, each in estimate.subgroups.items() if each.arms}
+    if not groups:
+        return None
+    is_risk, lines = estimate.outcome_type != "continuous", []
+    for name, (arms, ratio) in [
+        ("Everyone", (estimate.arms, estimate.estimands.risk_ratio)),
+        *groups.items(),
+    ]:
+        assert arms
+        both, places = (arms.treated, arms.control), decimals(arms.treated.outcome, arms.control.outcome)
+        cells = [f"{count(arm.events)} / " * is_risk + count(arm.rows) for arm in both]
+        cells += [interval(arm.outcome, places) for arm in both] + [interval(ratio or None)] * is_risk
+        lines.append(Line(name, cells))
+    size, outcome = ("events / rows", "risk") if is_risk else ("rows", "mean")
+    headings = ["Subgroup", *(f"{arm} {what}" for what in (size, outcome) for arm in ("Treated", "Control"))]
+    note = f"Counts are crude. Each {outcome} is adjusted, with its 95% interval."
+    note += " A dash is a count of events, or of patients without one, that is too small to show." * is_risk
+    return TextTable("Subgroups by arm", headings + ["Risk ratio"] * is_risk, lines, [note])
+
+
+def rates(estimate: "t.Estimate") -> TextTable | None:
+    """The unit of time at risk is the power of ten that puts the larger rate between 1 and 10, or 1,000."""
+    if not (found := estimate.rates):
+        return None
+    arms = {"Treated": found.treated, "Control": found.control}
+    largest = max((arm.rate.estimate for arm in arms.values() if arm.rate), default=1.0)
+    per, lines = max(10 ** -math.floor(math.log10(largest)), 1000), []
+    for name, arm in arms.items():
+        rate = arm.rate and type(arm.rate)(arm.rate.estimate * per, arm.rate.low * per, arm.rate.high * per)
+        lines.append(Line(name, [count(arm.events), number(arm.person_time), interval(rate)]))
+    lines.append(Line("Rate ratio", ["", "", interval(found.ratio)]))
+    note = (
+        "These are not adjusted for confounding. Time is in the units of the study's time column, "
+        "from the start of follow-up, or the landmark, up to the horizon."
+    )
+    return TextTable("Crude rates", ["Arm", "Events", "Person-time", f"Rate per {per:,}"], lines, [note])
+
+
+def attrition(steps: Sequence["t.Attrition"], criteria: Sequence["t.Criterion"]) -> TextTable:
+    """The criteria, if there are any, take the place of the first step."""
+    headings, lines = ["Step", "Lost", *["Lost to blanks"] * bool(criteria), "Left"], []
+    if criteria:
+        start = criteria[0].remaining + criteria[0].failed + criteria[0].blank
+        lines.append(Line("In the sites' tables", ["", "", count(start)]))
+    for each in criteria:
+        cells = [count(each.failed), count(each.blank) if each.condition else "", count(each.remaining)]
+        lines.append(
+            Line(each.condition or "Too few at any site to place", cells, is_code=bool(each.condition))
+        )
+    for step in steps[bool(criteria) :]:
+        lost = [count(step.lost), *[""] * bool(criteria)]
+        is_blank = criteria and step.step == "treatment unknown"
+        lines.append(Line(label(step.step), [*(lost[::-1] if is_blank else lost), count(step.remaining)]))
+    note = "Each criterion counts only rows that the ones above it kept. " * bool(criteria)
+    return TextTable(
+        "Attrition", headings, lines, [f"{note}A site's count of only a few rows shows as none."]
+    )
+
+
+def cohort_in_words(totals: "t.Totals") -> str:
+    """Of a dry run."""
+    arms = f"{totals.treated:,} are treated and {totals.control:,} are controls."
+    if totals.outcome_type == "continuous":
+        return arms
+    if totals.events is None:
+        return f"{arms} The events are too few to show, or the patients without one are."
+    return f"{arms} The two arms together have about {plural(totals.events, 'event')}."

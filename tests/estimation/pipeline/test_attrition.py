@@ -1,0 +1,105 @@
+"""Attrition by criterion, in a study and in a dry run, against pandas on the pooled rows."""
+
+import math
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedeffect import estimation
+from fedeffect.estimation.estimate.types import Criterion
+from fedeffect.estimation.protocol import Limits, Workspace
+from tests.estimation.pipeline.wards import BINARY, EXACT, joined, run, study, tables, wards
+
+TERMS = ["age BETWEEN 50 AND 85", "(lab > 137 OR diabetes)", "payer <> 'c'"]
+COHORT = " AND ".join(TERMS)
+
+
+def holed(*sizes):
+    sites = wards(*sizes)
+    for at, columns in enumerate(sites.values()):
+        for name, share in (("lab", 0.3), ("age", 0.05), ("treated", 0.1), ("died", 0.1)):
+            columns[name][np.random.default_rng([at, *name.encode()]).random(len(columns[name])) < share] = (
+                np.nan
+            )
+    return sites
+
+
+def by_pandas(sites):
+    """The criteria, and the rows left. Nullable types have SQL's three truth values."""
+    rows, found = pd.DataFrame(joined(sites)).convert_dtypes(), []
+    tests = [rows.age.between(50, 85), (rows.lab > 137) | (rows.diabetes == 1), rows.payer != "c"]
+    for text, test in zip(TERMS, tests, strict=True):
+        test = test[rows.index]
+        rows = rows[test.fillna(False)]
+        found.append(Criterion(text, int((~test).sum()), int(test.isna().sum()), len(rows)))
+    return tuple(found), rows
+
+
+def dry_run(sites, folder, limits, **changes):
+    question, summaries = study(**changes).question(), {}
+    request = estimation.first_step(question, dry_run=True).request
+    for site, table in tables(sites).items():
+        draft = estimation.answer(request, site, table, limits, Workspace(folder, common=folder / site))
+        summaries[site] = estimation.protect(request, site, draft.summary, limits).summary
+        estimation.check_summary(request, site, summaries[site])
+        assert len(summaries[site].encode()) == estimation.summary_bytes(request, site)
+    return estimation.count(question, summaries)
+
+
+def test_without_noise_each_criterion_loses_what_pandas_finds():
+    sites = holed(5000, 2000)
+    assert run(sites, EXACT, cohort=COHORT).estimate.criteria == by_pandas(sites)[0]
+    assert run(sites, EXACT).estimate.criteria == ()
+
+
+def test_with_noise_the_criteria_still_add_up_and_none_stays_none():
+    sites = holed(5000, 2000, 1000)
+    estimate = run(sites, cohort=COHORT).estimate
+    for found, exact in zip(estimate.criteria, by_pandas(sites)[0], strict=True):
+        assert (found.failed, found.blank) == pytest.approx((exact.failed, exact.blank), abs=80)
+    assert estimate.criteria[-1].blank == 0
+    assert estimate.criteria[-1].remaining == estimate.attrition[0].remaining
+    assert sum(each.failed + each.blank for each in estimate.criteria) == estimate.attrition[0].lost
+
+
+def test_losses_too_small_to_place_at_each_site_are_given_apart(tmp_path):
+    sites = wards(*[400] * 30)
+    for columns in sites.values():
+        columns["lab"][np.flatnonzero(columns["age"] >= 60)[:10]] = np.nan
+    *criteria, rest = dry_run(sites, tmp_path, Limits(), cohort="age >= 60 AND lab > 0")[1].criteria
+    assert criteria[1].blank == 0
+    assert (rest.condition, rest.failed) == (None, pytest.approx(300, abs=150))
+
+
+def test_one_patients_many_admissions_are_not_a_count(tmp_path):
+    sites = wards(2000)
+    sites["site_0"]["patient_id"] = np.maximum(np.arange(2000), 99)
+    sites["site_0"]["lab"][:100] = np.nan
+    assert dry_run(sites, tmp_path, Limits(), cohort="lab > 140")[1].criteria[0].blank == 0
+
+
+@pytest.mark.parametrize(("mu", "slack"), [(math.inf, 0), (1, 45)])
+def test_a_dry_run_gives_each_arms_size_and_the_networks_events(tmp_path, mu, slack):
+    sites = holed(600_000, 2000)
+    by_site, totals = dry_run(sites, tmp_path, Limits(mu=mu), cohort=COHORT, **BINARY)
+    criteria, rows = by_pandas(sites)
+    rows = rows.dropna(subset="treated")
+    expected = rows.treated.sum(), (rows.treated == 0).sum(), rows.died.sum()
+    assert (totals.treated, totals.control, totals.events) == pytest.approx(expected, abs=slack)
+    assert [each.blank for each in totals.criteria] == pytest.approx(
+        [each.blank for each in criteria], abs=slack
+    )
+    assert sum(site["treated"] for site in by_site.values()) == totals.treated
+    assert not any("events" in site for site in by_site.values())
+
+
+def test_a_dry_run_hides_a_few_events_and_counts_those_by_the_horizon(tmp_path):
+    sites = wards(3000)
+    columns = sites["site_0"]
+    columns["rare"] = (np.arange(3000) < 3) * 1.0
+    assert dry_run(sites, tmp_path, Limits(), outcome="rare", outcome_type="binary")[1].events is None
+    columns["days"] = np.abs(columns["days"])
+    survival = {"outcome": "died", "outcome_type": "survival", "follow_up": {"time": "days", "horizon": 10}}
+    events = dry_run(sites, tmp_path, Limits(mu=math.inf), **survival)[1].events
+    assert events == columns["died"][columns["days"] <= 10].sum()
