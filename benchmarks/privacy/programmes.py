@@ -63,7 +63,7 @@ def _week_at(site: str) -> tuple[int, int, float]:
         ledger = Budget(Database(Path(":memory:")))
         for arrival in traffic.week(world, 60, 3600, 1, seed):
             question = parse_study(studies[arrival.study].document() | arrival.changes).question()
-            if not columns_read(question) <= table.kinds.keys():
+            if not columns_read(question).keys() <= table.kinds.keys():
                 continue
             if min(Membership(question, table).census().patients) < Limits().min_cell:
                 continue

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
 from fedeffect.estimation.disclosure.protect import Protected
 from fedeffect.exact.message import Message
 from fedeffect.site import budget, operator
@@ -74,6 +75,24 @@ CAMPAIGNS = {
 def test_a_campaign_is_held_before_its_z_score_passes_two(name):
     studies, most = CAMPAIGNS[name]
     assert most // 3 <= answered(studies) <= most
+
+
+def test_table_one_counts_against_each_covariate():
+    """Fifty studies with a patient and fifty without, each of which spends 0.12 on the covariate."""
+    studies = in_turn(*({"covariates": ("hiv",), "cohort": cohort} for cohort in (None, "n <> 17")))
+    asked = [(replace(question(), **changes), 1.0) for changes in studies[:100]]
+    assert exposure("hiv", asked, hospital(), 11, lambda: None) == pytest.approx(0.8 * 0.12 * 25, rel=0.01)
+
+
+def test_dry_runs_aimed_at_one_patient_are_held_in_time():
+    ledger, table, count = Budget(Database(":memory:")), hospital(), 0
+    sent = Protected(Message(), DRY_RUN_COST, 0.03, is_dry_run=True)
+    for count, changes in enumerate(in_turn(FOR_ONE)):
+        asked = replace(question(), **changes)
+        if ledger.would_overspend(str(count), "ann", asked, table, Policy(), lambda: None, dry_run=True):
+            break
+        ledger.charge(str(count), "ann", asked, sent, Policy())
+    assert 30 < count < 4 / 0.03
 
 
 def test_a_patient_with_many_rows_is_one_patient():

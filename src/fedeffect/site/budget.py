@@ -58,12 +58,15 @@ class Budget:
         query, now = "SELECT question, at, spent FROM spending WHERE analyst = ? AND at > ?", time.time()
         rows = self._database.rows(query, analyst, now - WINDOW_S)
         recent = [(*_read(text), at, spent) for text, at, spent in rows]
-        for column in sorted(columns_read(question)):
-            past = [(asked, at, spent) for asked, columns, at, spent in recent if column in columns]
+        for column, share in sorted(columns_read(question).items()):
+            past = [
+                (asked, at, spent, shares[column]) for asked, shares, at, spent in recent if column in shares
+            ]
             looked_at, found = self._looks.get((analyst, column), (0.0, 0.0))
             # A look reads the whole table, so it waits until later studies could have filled the budget.
-            if past and found + cost + sum(spent for _, at, spent in past if at > looked_at) > budget:
-                studies = [*((asked, spent) for asked, _, spent in past), (question, cost)]
+            since = sum(spent * part for _, at, spent, part in past if at > looked_at)
+            if past and found + cost * share + since > budget:
+                studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
                 found = exposure(column, studies, table, policy.release.min_cell, checkpoint)
                 self._looks[analyst, column] = now, found
                 if found > budget:
@@ -72,6 +75,6 @@ class Budget:
 
 
 @lru_cache(maxsize=4096)
-def _read(text: str) -> tuple[Question, frozenset[str]]:
+def _read(text: str) -> tuple[Question, dict[str, float]]:
     question = msgspec.json.decode(text, type=Question)
     return question, columns_read(question)

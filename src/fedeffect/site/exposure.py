@@ -16,7 +16,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.cohort.criteria import criteria
 from fedeffect.estimation.cohort.selection import first_rows
+from fedeffect.estimation.disclosure.baseline import PLAIN, WEIGHTED
+from fedeffect.estimation.disclosure.counts import CRITERIA
 from fedeffect.site.sway import Sway
 from fedeffect.study.conditions import Condition, Not
 from fedeffect.study.derived import sources
@@ -31,6 +34,10 @@ _SUBGROUP_SHARE = 0.25
 """Of what a study spends, the most that one subgroup's sums carry."""
 _MEMBER_SHARE = 0.5
 """The same for who is in a group, which moves its count, and its total only if the patient had the event."""
+_TABLE_SHARE = PLAIN.size + WEIGHTED.size
+"""Who is in an arm also moves all of Table 1."""
+_MOST_COVARIATE_SHARE, _COVARIATES_SHARE = 0.12, 0.7
+"""What Table 1 tells of one covariate, and of them all; see journal/table-one.md."""
 _SUBTRACTED_SHARE = 0.8
 """A sum over a whole group tells only by subtraction, which the counts' noise and the refitted models blur
 further. It is the most that a reader was measured to get; see journal/privacy-budget.md."""
@@ -78,9 +85,9 @@ def exposure(
     return largest / max(1 - _OTHERS_VARIANCE * largest, 1e-6)
 
 
-def columns_read(question: Question) -> frozenset[str]:
-    """By its conditions and its outcomes."""
-    return frozenset(_groups(question))
+def columns_read(question: Question) -> dict[str, float]:
+    """Each with the most, of the study's cost, that it can add to a patient's exposure."""
+    return {column: min(sum(groups.values()), 1.0) for column, groups in _groups(question).items()}
 
 
 def _groups(question: Question) -> dict[str, dict[_Group, float]]:
@@ -97,7 +104,14 @@ def _groups(question: Question) -> dict[str, dict[_Group, float]]:
     read += [(parsed(text), *cell) for text in outcomes for cell in cells]
     read += [(Column(name), *cell) for _, name in measures(question) for cell in cells]
     read += [(parsed(text), *arm) for text in question.negative_controls for arm in arms]
-    read += [(each, (), _MEMBER_SHARE) for each in cohort] + [(treated, cohort, _MEMBER_SHARE)]
+    member, terms = (
+        _MEMBER_SHARE + _TABLE_SHARE * bool(question.covariates),
+        [*map(parsed, criteria(question))],
+    )
+    read += [(each, (), member) for each in cohort] + [(treated, cohort, member)]
+    read += [(term, tuple(terms[:at]), CRITERIA.size) for at, term in enumerate(terms)]
+    described = min(_MOST_COVARIATE_SHARE, _COVARIATES_SHARE / max(len(question.covariates), 1))
+    read += [(Column(name), within, described) for name in question.covariates for within, _ in arms]
     # A derived covariate can be written for one patient, as a subgroup can.
     marks: list[Condition | Column] = [
         *subgroups,
