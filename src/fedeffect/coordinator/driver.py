@@ -39,6 +39,10 @@ BACKLOG = 3
 Action = Callable[[], Awaitable[None]]
 
 
+def _is_resting(live: Live, looked_at: float, time: float) -> bool:
+    return time < looked_at + LOOK_AT_A_SITE_S * len(live.silent)
+
+
 class Driver:
     def __init__(self, parts: Parts, tell_sites: Callable[[Live], None]) -> None:
         """`tell_sites` is called when a study's tasks have changed within a round."""
@@ -104,7 +108,7 @@ class Driver:
                 continue
             elif live.published:
                 action = self._after_publishing(live, time)
-            elif not self._expects_more(live, time):
+            elif not self._expects_more(live, time) and live.bound_unknown(parts.mirror.roster.bounded):
                 action = self._at_end_of_round(live, time)
                 live.has_place &= action is not None
             if action is not None:
@@ -120,7 +124,7 @@ class Driver:
         parts.board.prune(parts.mirror.is_over, time)
 
     def _expects_more(self, live: Live, time: float) -> bool:
-        if live.silent and time < live.expected_at + LOOK_AT_A_SITE_S * len(live.silent):
+        if live.silent and _is_resting(live, live.expected_at, time):
             return True
         sites = live.silent - self._withdrawn(live) - self._outdated(live) - self._behind
         expects = live.stragglers.expects_any(sites, self._parts.presence, time)
@@ -133,11 +137,13 @@ class Driver:
         for live in self._parts.mirror.live.values():
             if live.has_place or live.published or live.stage.round is None:
                 continue
-            task, upgraded = task_name(live.id, live.stage.round.number), live.silent - self._outdated(live)
-            able = frozenset(site for site in upgraded if presence.doing(site, task, time) not in UNABLE)
-            if live.weigh_need(able | self._withdrawn(live)):
-                self._tell_sites(live)
-            blocked.update(able if live.need == "blocking" else ())
+            if not _is_resting(live, live.weighed_at, time):
+                task, sites = task_name(live.id, live.stage.round.number), live.silent - self._outdated(live)
+                live.able = frozenset(site for site in sites if presence.doing(site, task, time) not in UNABLE)
+                live.weighed_at = time
+                if live.weigh_need(live.able | self._withdrawn(live)):
+                    self._tell_sites(live)
+            blocked.update(live.able if live.need == "blocking" else ())
         self._behind = {site for site, studies in blocked.items() if studies >= BACKLOG}
 
     def _outdated(self, live: Live) -> set[str]:

@@ -1,15 +1,19 @@
 """One stage of a study that can still change, with the answers that its open round has so far."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from fedeffect.coordinator import rounds
 from fedeffect.coordinator.board import Entry, RoundKey
 from fedeffect.coordinator.presence import task_name
-from fedeffect.coordinator.records import Answer, Seats, Stage, Submitted
+from fedeffect.coordinator.records import Answer, Seat, Seats, Stage, Submitted
 from fedeffect.coordinator.stragglers import StragglerDetector
-from fedeffect.study.model import Study
+from fedeffect.study.model import Question, Study
 from fedeffect.wire.api import Task
+
+BOUNDS_AT_ONCE = 50
+"""Each takes about a millisecond of the event loop."""
+_UNTOLD = Answer()
 
 
 class Live:
@@ -36,7 +40,11 @@ class Live:
         )
         self.has_place = not self.published
         self.need: rounds.Need = "spare" if self.published else "usual"
+        self.able: frozenset[str] = frozenset()
+        """The silent sites that could answer, as of `weighed_at`."""
+        self.weighed_at = -math.inf
         self._need_for: object = None
+        self._unbounded = {*seats} if stage.round and stage.round.step == "profile" else set()
         self._counted = frozenset(self.answers)
         self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 
@@ -49,6 +57,18 @@ class Live:
 
     def answers_with(self, withdrawn: Iterable[str]) -> dict[str, Answer]:
         return self.answers | dict.fromkeys(withdrawn, rounds.WITHDRAWN)
+
+    def bound_unknown(self, bounded: Callable[[Question, str], Seat]) -> bool:
+        """Bound some more of the cohorts that Profile has not been told, and say whether that was all.
+
+        Doing it for every site, on submission, would take a second at 1,000 sites.
+        """
+        unknown = sorted(s for s in self._unbounded if self.answers.get(s, _UNTOLD).cohort_rows is None)
+        if batch := unknown[:BOUNDS_AT_ONCE]:
+            question = self.study.question()
+            self.seats = self.seats | {site: bounded(question, site) for site in batch}
+            self._unbounded.difference_update(batch)
+        return batch == unknown
 
     def verdict(self, withdrawn: frozenset[str], now: float) -> rounds.Verdict:
         """Remembered, since hundreds of studies may be asked five times a second for days."""

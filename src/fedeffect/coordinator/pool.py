@@ -86,8 +86,7 @@ class Pool:
         """Since a job last succeeded."""
 
     def warm(self) -> None:
-        self._idle.append(worker := _forked.pop() if _forked else _Worker())
-        self._workers.add(worker)
+        self._idle.append(self._start(_forked.pop() if _forked else None))
 
     async def run(self, job: Callable[..., T], *arguments: Any) -> T:
         """A caller that gives up leaves its job running, since the worker is busy until it ends."""
@@ -108,8 +107,8 @@ class Pool:
         if not task.cancelled():
             task.exception()
 
-    def _start(self) -> _Worker:
-        self._workers.add(worker := _Worker())
+    def _start(self, forked: _Worker | None = None) -> _Worker:
+        self._workers.add(worker := forked or _Worker())
         return worker
 
     async def _attempt(self, job: Callable[..., T], *arguments: Any) -> T:

@@ -23,7 +23,6 @@ from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
 
 _QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
 _BOUNDS_KEPT = 128  # for each site
-_BOUNDS_AT_ONCE = 4
 
 
 class Columns:
@@ -81,16 +80,21 @@ class Columns:
         return Catalogue(columns=tuple(columns))
 
 
-def _standing(member: Membership) -> Standing:
-    """A column is decoded when a study first needs it, as many never are."""
+class _Described(msgspec.Struct):
+    description: Description
 
-    @cache
+
+def _standing(member: Membership) -> Standing:
+    """A column is decoded when a study first needs it. Only its description is kept."""
+
     def profile(column: str) -> ColumnProfile | None:
         raw = member.profile.get(column)
         return None if raw is None else msgspec.json.decode(raw, type=ColumnProfile | None)
 
+    @cache
     def description(column: str) -> Description | None:
-        return found.description if (found := profile(column)) else None
+        found = msgspec.json.decode(member.profile.get(column, b"null"), type=_Described | None)
+        return found.description if found else None
 
     return Standing(member.rows, member.profile.keys() or None, description, profile)
 
@@ -141,25 +145,25 @@ class Roster:
     def members(self) -> dict[str, Membership]:
         return {site: member for site, member in self.sites.items() if not member.withdrawn}
 
-    async def seats(self, question: Question) -> Seats:
-        """Each has the most rows that the question's cohort can have there.
-
-        Cohorts recur, so the bounds are kept. A new one takes a millisecond a site, so other calls go on.
-        """
-        seats, key, columns = {}, _bounded(question), bounding_columns(question)
-        members = [
-            (site, each, self._standing[site], self._bounds[site])
-            for site, each in self.members().items()
+    def seats(self, question: Question) -> Seats:
+        """Each has its whole table's rows, until it tells its cohort's size or is `bounded`."""
+        return {
+            site: Seat(member.rows, member.extract_date, table_rows=member.rows)
+            for site, member in self.members().items()
             if question.includes(site)
-        ]
-        for place, (site, member, standing, known) in enumerate(members, 1):
-            if (rows := known.get(key)) is None:
-                pairs = partial(msgspec.json.decode, member.pairs, type=Pairs | None)
-                rows = known[key] = most_rows(question, standing.profiles(columns), member.rows, pairs)
-                if place % _BOUNDS_AT_ONCE == 0:
-                    await asyncio.sleep(0)
-            seats[site] = Seat(rows, member.extract_date, table_rows=member.rows)
-        return seats
+        }
+
+    def bounded(self, question: Question, site: str) -> Seat:
+        """With the most rows that the question's cohort can have there.
+
+        Cohorts and absences recur, so the bounds are kept. A new one takes a millisecond.
+        """
+        member, known = self.sites[site], self._bounds[site]
+        if (rows := known.get(key := _bounded(question))) is None:
+            profiles = self._standing[site].profiles(bounding_columns(question))
+            pairs = partial(msgspec.json.decode, member.pairs, type=Pairs | None)
+            rows = known[key] = most_rows(question, profiles, member.rows, pairs)
+        return Seat(rows, member.extract_date, table_rows=member.rows)
 
     @property
     def registered(self) -> Registered:

@@ -185,7 +185,7 @@ class StudyDesk:
             raise Denied(409, "No site has joined the network yet.")
         check_sites(study, roster.members(), roster.withdrawn)
         check_columns(study.question(), roster.columns.offered_to(study))
-        seats = await roster.seats(study.question())
+        seats = roster.seats(study.question())
         await self._compute.first(study.question())
         definition = canonical_json(study)
         if len(definition) > MAX_VALUE_BYTES // 2:

@@ -1,8 +1,9 @@
 """A site's end of the network. It only dials out, and only sends what the gate has packed."""
 
+import asyncio
 import fcntl
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, nullcontext
 from typing import Any
 
 from fedeffect.exact.message import sha256
@@ -14,6 +15,10 @@ from fedeffect.site.release_log import ReleaseLog
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.home import HomeError
+
+ANSWERS_AT_ONCE = 2
+"""Each needs a connection. With more, a busy coordinator is sent thousands of handshakes for being slow
+(journal/own-slowness.md)."""
 
 
 class AlreadyRunning(HomeError):
@@ -40,11 +45,13 @@ def open_gate(home: SiteHome) -> Iterator[tuple[Gate, Database]]:
 class Link:
     def __init__(self, site: str, dialler: Dialler, events: Events) -> None:
         self._site, self._dialler, self._events = site, dialler, events
+        self._uploads = asyncio.Semaphore(ANSWERS_AT_ONCE)
 
     async def send(self, parcel: Parcel) -> Any:
         task = parcel.task
         parts: dict[str, Any] = _round(task) if task else {"site": self._site}
-        reply = await self._dialler.call(parcel.route, parcel.body, parcel.query, **parts)
+        async with self._uploads if task else nullcontext():
+            reply = await self._dialler.call(parcel.route, parcel.body, parcel.query, **parts)
         self._events.sent_bytes.labels(parcel.kind).inc(len(parcel.body))
         return reply
 
