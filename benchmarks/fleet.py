@@ -8,7 +8,10 @@ FLEET holds every private key, so it suits a test and nothing else.
 """
 
 import json
+import os
 import shutil
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -16,12 +19,15 @@ from typing import Any
 
 import click
 
-from fedeffect import coordinator, synth
+from fedeffect import coordinator, site, synth
 from fedeffect.caching import cached_property
+from fedeffect.local.network import prepare_to_fork
+from fedeffect.local.processes import Node, Processes
 from fedeffect.site.home import SiteHome
 from fedeffect.site.policy import open_policy
 from fedeffect.site.tables.source import Source
 from fedeffect.synth.model import Array, Rows
+from fedeffect.synth.scenarios import SCENARIOS
 from fedeffect.wire.authority import Authority
 from fedeffect.wire.home import Home, Network, Replica
 from fedeffect.wire.pki import Identity
@@ -42,7 +48,10 @@ class Fleet:
     def world(self) -> synth.World:
         recipe = json.loads((self.path / "world.json").read_text())
         kept = recipe.pop("sites", None)
-        world = synth.make_world(**recipe)
+        scenario = SCENARIOS[recipe.pop("scenario")]
+        if (more := (kept or 0) / (sizes := scenario.sizes).sites) > 1:
+            scenario = replace(scenario, sizes=replace(sizes, sites=kept, total=round(more * sizes.total)))
+        world = scenario.world(**recipe)
         world = world.having({registry: partial(_enrolled, registry) for registry in REGISTRIES})
         world = replace(world, columns=(*world.columns, *REGISTRIES))
         step = len(world.sites) // (kept or len(world.sites))
@@ -61,7 +70,7 @@ def enrol(folder: Path, recipe: dict[str, Any], replicas: tuple[Replica, ...], a
     fleet = Fleet(folder)
     for identity in [
         *(Identity("coordinator", replica.name) for replica in replicas),
-        *(Identity("site", site.name) for site in fleet.world.sites),
+        *(Identity("site", each.name) for each in fleet.world.sites),
         *(Identity("analyst", f"analyst-{number:03}") for number in range(analysts)),
         Identity("auditor", "auditor"),
         Identity("operator", "operator"),
@@ -82,7 +91,7 @@ def main() -> None:
 @click.option("--port", default=7443, help="The first of the ports to use, three for each coordinator.")
 @click.option("--scale", default=1.0)
 @click.option("--seed", default=0)
-@click.option("--sites", type=int, help="Keep only this many, spread evenly over the sizes.")
+@click.option("--sites", type=int, help="Fewer or more than the scenario has, spread over the same sizes.")
 @click.option("--analysts", default=300)
 def plan(folder: Path, coordinators: str, port: int, analysts: int, **recipe: Any) -> None:
     """Enrol every member."""
@@ -100,7 +109,10 @@ def plan(folder: Path, coordinators: str, port: int, analysts: int, **recipe: An
 @click.option("--replacement", is_flag=True, help="A coordinator that joins a network already founded.")
 def prepare(folder: Path, name: str, home: Path, replacement: bool) -> None:
     """Make one node's home, and a site's table in it."""
-    fleet = Fleet(folder)
+    _prepare(Fleet(folder), name, home, replacement)
+
+
+def _prepare(fleet: Fleet, name: str, home: Path, replacement: bool = False) -> None:
     shutil.copytree(fleet.home(name).path, home, dirs_exist_ok=True)
     if Home(home).credential().identity.role == "site":
         if not (home / "table" / f"{name}.parquet").exists():
@@ -108,6 +120,31 @@ def prepare(folder: Path, name: str, home: Path, replacement: bool) -> None:
         SiteHome(home).configure(Source(path=f"table/{name}.parquet"), open_policy())
     elif not replacement:
         coordinator.found(home)
+
+
+@main.command()
+@click.argument("folder", type=Path)
+@click.argument("homes", type=Path)
+@click.argument("names", nargs=-1, required=True)
+def crowd(folder: Path, homes: Path, names: tuple[str, ...]) -> None:
+    """Prepare many sites under HOMES, and run them, sharing their code's memory. Each has a file `pid`."""
+    processes = Processes()
+    with ProcessPoolExecutor(1) as pool:  # it starts threads, and this process has yet to fork
+        pool.submit(_prepare_all, folder, homes, names).result()
+    prepare_to_fork("site")
+    for name in names:
+        home = homes / name
+        pid = processes.start(Node(name, "site", home, Home(home).data, home / "node.log", site.serve))
+        (home / "pid").write_text(str(pid))
+    with suppress(ChildProcessError):
+        while True:
+            os.wait()
+
+
+def _prepare_all(folder: Path, homes: Path, names: tuple[str, ...]) -> None:
+    fleet = Fleet(folder)
+    for name in names:
+        _prepare(fleet, name, homes / name)
 
 
 if __name__ == "__main__":

@@ -139,7 +139,7 @@ class Driver:
                 continue
             if not _is_resting(live, live.weighed_at, time):
                 task, sites = task_name(live.id, live.stage.round.number), live.silent - self._outdated(live)
-                live.able = frozenset(site for site in sites if presence.doing(site, task, time) not in UNABLE)
+                live.able = frozenset(s for s in sites if presence.doing(s, task, time) not in UNABLE)
                 live.weighed_at = time
                 if live.weigh_need(live.able | self._withdrawn(live)):
                     self._tell_sites(live)
