@@ -1,12 +1,16 @@
 """A paper's descriptive tables, as text. The terminal and the console both lay these out."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from statistics import median_low
 from typing import TYPE_CHECKING
 
+from msgspec.structs import astuple
+
 from fedeffect.console.wording import NOTHING, count, decimals, interval, label, number, percent, plural
+from fedeffect.study.spelling import some_of
 
 if TYPE_CHECKING:
     from fedeffect.estimation.estimate import types as t
@@ -25,20 +29,19 @@ class TextTable:
     title: str
     headings: Sequence[str]
     lines: Sequence[Line]
-    notes: Sequence[str] = field(default_factory=list)
+    notes: Sequence[str]
 
 
 def table_one(estimate: "t.Estimate") -> TextTable | None:
     if not (table := estimate.table_one):
         return None
     lines = [Line("Rows", [count(table.treated_rows), count(table.control_rows), "", "", "", ""])]
-    covariate = None
+    covariate, levels = None, Counter(line.covariate for line in table.lines if line.level is not None)
     for line in table.lines:
         is_first, covariate = line.covariate != covariate, line.covariate
-        levels = sum(each.covariate == covariate and each.level is not None for each in table.lines)
-        stands_alone = line.statistic == "mean" or (line.level == "1" and levels == 1)
+        stands_alone = line.statistic == "mean" or (line.level == "1" and levels[covariate] == 1)
         lines += [Line(covariate)] * (is_first and not stands_alone)
-        name = covariate if stands_alone else line.level or "Blank"
+        name = covariate if stands_alone else "Blank" if line.level is None else line.level
         lines.append(Line(name, [*_characteristic(line)], is_inset=not stands_alone))
     arms = ["Treated", "Control", "Std. diff."]
     headings = ["Characteristic", *arms, "Weighted treated", "Weighted control", "Weighted std. diff."]
@@ -70,7 +73,8 @@ def _notes(table: "t.TableOne") -> Iterator[str]:
     yield table.sentence
     yield (
         "Figures are means (standard deviations) or rows (per cent), of the rows that have a value. "
-        "Weights are inverse probabilities of treatment. A share too near none or all to show is a bound."
+        "Outliers are capped, usually about four deviations out. A share too near none or all to show is "
+        "given as a bound. Weights are inverse probabilities of treatment."
     )
     margins = [[getattr(line, when).margin for line in table.lines] for when in ("before", "after")]
     if all(map(any, margins)):
@@ -101,19 +105,23 @@ def subgroups(estimate: "t.Estimate") -> TextTable | None:
     headings = ["Subgroup", *(f"{arm} {what}" for what in (size, outcome) for arm in ("Treated", "Control"))]
     note = f"Counts are crude. Each {outcome} is adjusted, with its 95% interval."
     note += " A dash is a count of events, or of patients without one, that is too small to show." * is_risk
+    if partial := [name for name in groups if estimate.subgroups[name].omitted]:
+        note += f" Sites that could not release their part are left out of {some_of(partial, 12)}."
     return TextTable("Subgroups by arm", headings + ["Risk ratio"] * is_risk, lines, [note])
 
 
 def rates(estimate: "t.Estimate") -> TextTable | None:
-    """The unit of time at risk is the power of ten that puts the larger rate between 1 and 10, or 1,000."""
+    """Per 1,000 units of time, or a higher power of ten if the larger rate would be under 1."""
     if not (found := estimate.rates):
         return None
     arms = {"Treated": found.treated, "Control": found.control}
     largest = max((arm.rate.estimate for arm in arms.values() if arm.rate), default=1.0)
     per, lines = max(10 ** -math.floor(math.log10(largest)), 1000), []
-    for name, arm in arms.items():
-        rate = arm.rate and type(arm.rate)(arm.rate.estimate * per, arm.rate.low * per, arm.rate.high * per)
-        lines.append(Line(name, [count(arm.events), number(arm.person_time), interval(rate)]))
+    scaled = [arm.rate and type(arm.rate)(*(per * end for end in astuple(arm.rate))) for arm in arms.values()]
+    for (name, arm), rate in zip(arms.items(), scaled, strict=True):
+        lines.append(
+            Line(name, [count(arm.events), number(arm.person_time), interval(rate, decimals(*scaled))])
+        )
     lines.append(Line("Rate ratio", ["", "", interval(found.ratio)]))
     note = (
         "These are not adjusted for confounding. Time is in the units of the study's time column, "

@@ -103,3 +103,18 @@ def test_a_dry_run_hides_a_few_events_and_counts_those_by_the_horizon(tmp_path):
     survival = {"outcome": "died", "outcome_type": "survival", "follow_up": {"time": "days", "horizon": 10}}
     events = dry_run(sites, tmp_path, Limits(mu=math.inf), **survival)[1].events
     assert events == columns["died"][columns["days"] <= 10].sum()
+
+
+def test_a_cohort_of_many_terms_or_of_formulas_is_counted_whole(tmp_path):
+    sites, exact = wards(60_000), Limits(mu=math.inf)
+    age, lab = sites["site_0"]["age"], sites["site_0"]["lab"]
+    many = dry_run(sites, tmp_path, exact, cohort=" AND ".join(f"age <> {40 + k}" for k in range(40)))[1]
+    assert len(many.criteria) == 32 and many.rows == ((age < 40) | (age >= 80)).sum()
+    assert many.criteria[30].failed == (age == 70).sum()
+    cohort = "(age + 1) * 2 BETWEEN 100 AND 160 AND ABS(lab - 140) < 4"
+    first, second = dry_run(sites, tmp_path, exact, cohort=cohort)[1].criteria
+    inside = (age >= 49) & (age <= 79)
+    assert second.condition == "abs(lab - 140) < 4"
+    assert (first.remaining, second.remaining) == pytest.approx(
+        (inside.sum(), (inside & (np.abs(lab - 140) < 4)).sum()), abs=6
+    )

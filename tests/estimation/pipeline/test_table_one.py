@@ -5,8 +5,12 @@ import pandas as pd
 import pytest
 from scipy.special import expit
 
+from benchmarks import table_one
+from fedeffect.console import tables
+from fedeffect.estimation.estimate.types import Estimate
 from fedeffect.estimation.protocol import Limits
 from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, joined, run, ward, wards
+from tests.machine import PUBLIC_DATA, needs_public_data
 
 ARMS = (("control", 0), ("treated", 1))
 
@@ -106,7 +110,7 @@ def test_a_level_of_few_patients_is_given_only_as_a_range(mu):
     sites["site_0"]["payer"][np.flatnonzero(sites["site_0"]["treated"])[:3]] = "rare"
     line = lines(run(sites, {"limits": Limits(mu=mu)}).estimate)["payer", "rare"]
     assert (line.before.treated.value, line.before.treated.rows, line.after.treated.value) == (None,) * 3
-    assert line.before.treated.within.low == 0 and 0.011 < line.before.treated.within.high < 0.03
+    assert line.before.treated.within.low == 0 and 0.011 < line.before.treated.within.high < 0.04
     assert line.before.control.rows == pytest.approx(400, abs=25)
 
 
@@ -165,3 +169,28 @@ def test_person_time_and_rates_count_every_admission_from_the_landmark_to_the_ho
         assert (figures.person_time, figures.events) == pytest.approx((time, events), rel=slack)
         assert figures.rate.low < events / time < figures.rate.high < 1.15 * events / time
     assert rates.ratio.low < np.exp(-0.5) < rates.ratio.high
+
+
+def test_levels_add_up_and_odd_covariates_stop_nothing():
+    sites = wards(1200, 800)
+    for at, columns in enumerate(sites.values()):
+        rows, random = len(columns["age"]), np.random.default_rng(at)
+        columns |= {"constant": np.full(rows, 7.0), "none": np.zeros(rows)}
+        columns["word"] = np.full(rows, "only", object)
+        columns["unique"] = np.array([f"code {at} {row % 150}" for row in range(rows)], object)
+        columns["huge"] = 1e15 * random.lognormal(size=rows)
+    odd = ["constant", "none", "word", "unique", "huge"]
+    estimate = run(sites, covariates=["payer", *odd]).estimate
+    table = lines(estimate)
+    assert sum(table["payer", level].before.treated.value for level in "abc") == pytest.approx(1)
+    assert {column for column, _ in table} == {"payer", *odd}
+    assert table["constant", "mean"].before.treated.value == pytest.approx(7, abs=0.5)
+    assert table["none", "1"].before.treated.value is None
+    assert Estimate.decode(estimate.encode()) == estimate
+    assert tables.table_one(estimate).lines
+
+
+@needs_public_data
+def test_the_catheterisation_study_is_within_its_margins():
+    found = table_one.errors("rhc", PUBLIC_DATA, Limits()).dropna(subset="margins")
+    assert len(found) > 120 and (found.margins <= 1).mean() > 0.88 and found.deviations.median() < 0.03

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedeffect.estimation.cohort.selection import condition_masks
+from fedeffect.estimation.cohort.selection import MOST_CRITERIA, condition_masks
 from fedeffect.estimation.protocol import Draft, Limits
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
@@ -12,9 +12,6 @@ from fedeffect.exact.rows import pack, unpack
 from fedeffect.study.grammar import and_terms
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
-
-MOST_CRITERIA = 32
-"""A site keeps two bits a row for each. Any further ones are counted together with the last."""
 
 _ROWS = 1 << 19  # at a time; a whole number of words
 

@@ -3,6 +3,7 @@
 import dataclasses
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cache
 
 import numpy as np
 from msgspec import Struct
@@ -17,12 +18,15 @@ from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Keys
 from fedeffect.exact.rows import unpack
 from fedeffect.study.conditions import Mask, Truth
-from fedeffect.study.grammar import parse_condition
+from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import FollowUp, Question
 from fedeffect.study.table import Labels, Table, read_columns
 
 STEPS = ("outside the cohort", "treatment unknown", "follow-up ended by the landmark", "outcome unknown")
 """Rows leave at the first three steps. Those at the last stay, and others are weighted to stand for them."""
+
+MOST_CRITERIA = 32
+"""A site keeps two bits a row for each of a cohort's AND terms. Any further ones count with the last."""
 
 LARGEST_OUTCOME = 1e18
 """A larger number is a code for missing, as infinity is."""
@@ -87,8 +91,21 @@ class Census(Struct, frozen=True):
 
 
 def condition_masks(text: str, table: Table) -> Masks:
-    """Where it holds, and where it is known. Studies repeat one another's conditions, so they are kept."""
-    return Masks(table, ["condition", text], 2, lambda *span: np.array(_evaluate(text, table, *span)))
+    """Where it holds, and where it is known. Studies repeat one another's conditions, so they are kept.
+
+    So are a condition's AND terms, which attrition counts by, and it is made from them.
+    """
+    terms = and_terms(text) if Common.behind(table) else ()
+    parts = cache(lambda: [condition_masks(term, table) for term in terms])
+
+    def compute(start: int, stop: int) -> Mask:
+        if not 1 < len(terms) <= MOST_CRITERIA:
+            return np.array(_evaluate(text, table, start, stop))
+        holds, known = np.stack([part.read(start, stop) for part in parts()], 1)
+        every, fails = np.bitwise_and.reduce(holds), np.bitwise_or.reduce(known & ~holds)
+        return unpack(np.array([every, every | fails]), 0, stop - start)
+
+    return Masks(table, ["condition", text], 2, compute)
 
 
 def truth(text: str, table: Table, start: int, stop: int) -> Truth:

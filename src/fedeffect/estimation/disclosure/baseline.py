@@ -24,7 +24,7 @@ _VALUE_UNIT, _SQUARE_UNIT = 2.0, 4.0
 _EXTREME = 2.0
 """The furthest value in one column moves the sums at most this many times as far as a usual patient does."""
 _LEAST_COUNT_ERROR = 5 / 11  # of the smallest cell, whatever a policy's mu
-_LEAST_SHARE_ERROR = 0.002  # too little to matter to a reader, and it makes a large site's table nearly free
+_LEAST_SHARE_ERROR = 0.001  # too little to matter to a reader, and it makes a large site's table nearly free
 _LEAST_WEIGHT_SPREAD = 0.05
 
 

@@ -72,25 +72,30 @@ def _sentence(cohort: int, rows: int, read: int, partial: bool) -> str:
 
 def _covariate(terms: ColumnTerms, pool: _Pool, means: Floats, units: Floats) -> Iterator[Characteristic]:
     """`means` is (before and after weighting, arms, the covariate's terms)."""
-    column, noise = terms.column, pool.noise
-    if not isinstance(column, Number):  # the flags add up to 1, which takes some noise out of each
-        means = means - (total(means) - 1)[..., None] / len(units)
-        noise = noise * (1 - 1 / len(units))
-    blank = means[..., -1] * column.blanks
-    least = floats([least_shown(variance) for variance in (noise[0] * pool.rows * pool.rows).tolist()])
+    column, noise, levels = terms.column, pool.noise, [*terms.levels]
+    if OTHER in levels[1:] and (means[0, :, len(levels) - 1] * pool.rows < _least(noise, pool.rows)).all():
+        means = np.delete(means, len(levels) - 1, -1)  # as good as empty
+        levels.pop()
+    if levels:  # the flags add up to 1, which takes some noise out of each
+        means = means - (total(means) - 1)[..., None] / means.shape[-1]
+        noise = noise * (1 - 1 / means.shape[-1])
+    blank, least = means[..., -1] * column.blanks, _least(noise, pool.rows)
     filled = _Filled(np.maximum(1 - blank, 1e-9), pool.rows, least, noise, pool.sampling)
     if isinstance(column, Number):
         limits = Range(*map(_tidy, terms.limits.tolist())) if column.typical else None
         yield Characteristic(column.name, "mean", None, *filled.number(column, means, units), limits)
-    for level in sorted(terms.levels, key=lambda level: (level == OTHER, level)):
-        before, after = filled.flag(means[..., terms.levels.index(level)])
-        is_implied = level == "0" and set(terms.levels) - {OTHER} == {"0", "1"}
-        is_empty = level == OTHER and before.treated.value is None and before.control.value is None
-        if not (is_implied or is_empty):
-            yield Characteristic(column.name, "share", level, before, after, None)
+    for level in sorted(levels, key=lambda level: (level == OTHER, level)):
+        if level != "0" or {*levels} != {"0", "1"}:
+            yield Characteristic(
+                column.name, "share", level, *filled.flag(means[..., levels.index(level)]), None
+            )
     if column.blanks:
         everyone = _Filled(np.ones((2, 2)), pool.rows, least, noise, pool.sampling)
         yield Characteristic(column.name, "blank", None, *everyone.flag(blank), None)
+
+
+def _least(noise: Floats, rows: Floats) -> Floats:
+    return floats([least_shown(variance) for variance in (noise[0] * rows * rows).tolist()])
 
 
 @dataclass(frozen=True)
@@ -137,11 +142,11 @@ class _Filled:
             if rows[arm] < 2 * least:
                 return _UNKNOWN
             if min(count, rows[arm] - count) < least:
-                edge = _tidy(least / rows[arm], 2)
+                edge = _tidy(min(least / rows[arm] + margins[0, arm], 1.0), 2)
                 within = Range(0.0, edge) if count < least else Range(_tidy(1 - edge), 1.0)
                 return ArmFigure(None, None, None, None, None if when else within)
             value, margin = _tidy(shares[when, arm]), _tidy(margins[when, arm], 2)
-            return ArmFigure(value, None, None if when else round(count), margin, None)
+            return ArmFigure(value, None, None if when else _whole(count, margin * rows[arm]), margin, None)
 
         return _compared(figure, shares, spread, margins)
 
@@ -161,6 +166,11 @@ def _compared(
         return Comparison(treated, control, gap, _tidy(margin, 2))
 
     return compare(0), compare(1)
+
+
+def _whole(count: float, margin: float) -> int:
+    """Without the digits that mean nothing beside its margin."""
+    return int(round(count, min(2 - len(str(int(margin))), 0)))
 
 
 def _tidy(value: float | Floats, digits: int = 7) -> float:
