@@ -1,6 +1,6 @@
 """The scenarios, and the share of the schedules that each gets."""
 
-from tests.simulation import ledger_scenarios, restore_scenario, study_scenario
+from tests.simulation import ledger_scenarios, resize_scenario, restore_scenario, study_scenario
 from tests.simulation.world import simulate
 
 SCENARIOS = {
@@ -9,9 +9,10 @@ SCENARIOS = {
     "lost-race": (ledger_scenarios.lost_race, (3, 3, 5)),
     "sick": (ledger_scenarios.sick, (3, 3, 5)),
     "restores": (restore_scenario.restores, (3, 3, 5)),
+    "resize": (resize_scenario.resize, (5,)),
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
 }
-MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick"]
+MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick", "resize"]
 
 
 def scenario_for(seed):

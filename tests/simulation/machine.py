@@ -35,6 +35,7 @@ class Machine:
         self.rolled_back, self.rotted = False, set()
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
         self.arbiter_broken = False
+        self.wanted, self.veterans = (), ()
 
     def image(self):
         kept = {d: c for d, c in self.files.items() if self.has_file(d)}
@@ -89,7 +90,9 @@ class Run:
     def __init__(self, machine):
         self.machine, self.world, self.name = machine, machine.world, machine.name
         self.began, self.stopped, self._queue = now(), False, asyncio.Lock()
-        mesh = self.mesh = Mesh(self.name, list(self.world.machines), self, self.world.random)
+        mesh = self.mesh = Mesh(
+            self.name, machine.wanted or list(self.world.machines), self, self.world.random, machine.veterans
+        )
         self.files = Files(self)
         self.db = machine.db
         store = Store(machine.db, machine.db, mesh.token())
@@ -241,7 +244,7 @@ class IdealEtcd:
         cluster, network = self._clusters[term.nonce], self._run.world.network
         await self._run.delay(network.latency() * 2)
         reached = [name for name in cluster["members"] if network.connected(self._run.name, name)]
-        if 2 * len(reached) <= len(term.epoch.members):
+        if 2 * len(reached) <= len(term.members):
             raise Unavailable("etcd has no leader")
         winner = cluster["values"].setdefault(record.key, record)
         await self._run.delay(network.latency() * 2)

@@ -22,6 +22,7 @@ class World:
         self.random = Random(seed)
         size = self.random.choice(sizes)
         self.majority = size // 2 + 1
+        self.spare_disks = size - self.majority
         self.arbiter = arbiters(self.random.choice(["etcd", "paxos"]) if size > 1 else "sole")
         self.network = Network(self)
         self.machines = {}
@@ -115,7 +116,7 @@ class Nemesis:
 
     def _may_damage(self, machine):
         others = sum(m.damaged for m in self.world.machines.values() if m is not machine)
-        return others + 1 <= len(self.world.machines) - self.world.majority
+        return others + 1 <= self.world.spare_disks
 
     def crash(self, machine):
         machine.crash(power_loss=self.random.random() < 0.5)

@@ -1,7 +1,7 @@
 """An operator's commands: the network's certificate authority, and its membership."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import get_args
 from urllib.parse import urlsplit
@@ -10,12 +10,13 @@ import click
 from msgspec.structs import asdict
 
 from fedeffect.cli import options
+from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
 from fedeffect.cli.terminal import note, show, table
 from fedeffect.client import Client
 from fedeffect.console.wording import moment, plural
 from fedeffect.wire import api
 from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Network, Replica, write_toml
+from fedeffect.wire.home import Home, Network, Replica, write_toml
 from fedeffect.wire.pki import MEMBER_DAYS, Credential, Identity
 
 _authority = click.option(
@@ -23,6 +24,9 @@ _authority = click.option(
 )
 _operator = click.option("--home", type=options.EXISTING_FOLDER, required=True, help="An operator's home.")
 _role = click.argument("role", type=click.Choice(get_args(api.Role)))
+
+
+WAIT_S, LOOK_S = 60.0, 0.2
 
 
 def _replica(text: str) -> Replica:
@@ -33,13 +37,13 @@ def _replica(text: str) -> Replica:
     except ValueError:
         host = None
     if not host or port > 65_533:
-        raise click.BadParameter(f"{text!r} is not NAME=HOST or NAME=HOST:PORT.", param_hint="--coordinator")
+        raise click.BadParameter(f"{text!r} is not NAME=HOST or NAME=HOST:PORT.")
     return Replica(Identity("coordinator", name).name, host, port, port + 1, port + 2)
 
 
 @click.group()
 def network() -> None:
-    """Create a network, and admit or revoke its members."""
+    """Create a network, admit or revoke its members, and change its coordinators."""
 
 
 @network.command()
@@ -129,3 +133,80 @@ def remove(site: str, home: Path) -> None:
     with Client(home) as client:
         client.call(api.WITHDRAW, site=site)
     note(f"New studies no longer include {site}.")
+
+
+def _change(authority: Path, home: Path, revise: Callable[[Network], dict[str, Replica]]) -> Network:
+    """The ledger first and the authority second, so a command that was cut short can be given again."""
+    with Client(home) as client:
+        before: Network = client.call(api.NETWORK)
+        if not Authority(authority).is_that_of(Home(home)):
+            raise Failure(f"{authority} is the authority of another network than {home}'s.", BAD_INPUT)
+        change = api.Change(revision=before.revision, coordinators=tuple(revise(before).values()))
+        after: Network = client.call(api.CHANGE, change)
+    Authority(authority).keep_network(after)
+    if (count := len(after.coordinators)) % 2 == 0:
+        note(f"{count} coordinators survive no more failures than {count - 1}.")
+    return after
+
+
+@network.command()
+@click.argument("coordinators", metavar="NAME=HOST[:PORT]...", nargs=-1, required=True)
+@_authority
+@_operator
+def grow(coordinators: Sequence[str], authority: Path, home: Path) -> None:
+    """Add coordinators to a running network. They vote once all of them have caught up."""
+    added = [*map(_replica, coordinators)]
+
+    def revise(before: Network) -> dict[str, Replica]:
+        after = before.by_name
+        for replica in added:
+            if (other := after.setdefault(replica.name, replica)) != replica:
+                raise Failure(f"{other.name} is already at {other.url}. See `network move`.", BAD_INPUT)
+        return after
+
+    _change(authority, home, revise)
+    note(f"Now enrol and start {', '.join(r.name for r in added)}, without `fedeffect coordinator found`.")
+
+
+@network.command()
+@click.argument("names", metavar="NAME...", nargs=-1, required=True)
+@_authority
+@_operator
+def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
+    """Take coordinators, running or not, out of a running network, and wait until they have no vote."""
+
+    def revise(before: Network) -> dict[str, Replica]:
+        for name in names:
+            before.coordinator(name)
+        return {name: replica for name, replica in before.by_name.items() if name not in names}
+
+    after, give_up = _change(authority, home, revise), time.monotonic() + WAIT_S
+    with Client(home) as client:
+        while True:
+            health: api.Health = client.call(api.COORDINATORS)
+            if {*health.reachable} <= after.by_name.keys() and health.replicas == len(after.coordinators):
+                return note(f"Stop {', '.join(names)}, and destroy the keys: they cannot be revoked.")
+            if time.monotonic() > give_up:
+                raise Failure("The change is recorded, but is not over. See `fedeffect status`.", FAILED)
+            time.sleep(LOOK_S)
+
+
+@network.command()
+@click.argument("coordinator", metavar="NAME=HOST[:PORT]")
+@_authority
+@_operator
+@options.out
+def move(coordinator: str, authority: Path, home: Path, out: Path) -> None:
+    """Give a stopped coordinator a new address, and write its grant for that address."""
+    moved = _replica(coordinator)
+
+    def revise(before: Network) -> dict[str, Replica]:
+        if moved.name not in before.by_name:
+            raise Failure(f"No coordinator is named {moved.name!r}. See `network grow`.", BAD_INPUT)
+        return before.by_name | {moved.name: moved}
+
+    _change(authority, home, revise)
+    if (grant := Authority(authority).regrant(moved.name)) is None:
+        return note(f"Now enrol and start {moved.name}.")
+    write_toml(out, grant)
+    return note(f"At its new address: fedeffect enrol accept {out} --home HOME. Then start it.")

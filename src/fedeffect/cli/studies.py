@@ -168,5 +168,10 @@ def status(home: Path, as_json: bool) -> None:
         f"\n{health.sites_online:,} of {len(sites):,} sites are online, and {len(health.reachable)} of "
         f"{health.replicas} coordinators. Pending studies: {health.pending_studies:,}.",
         *(text(f"Coordinator {name} is sick: {why}.", "bold red") for name, why in health.sick.items()),
+        *(
+            f"Coordinator {name} is joining. It votes once all new ones have caught up."
+            for name in health.joining
+        ),
+        *(f"Coordinator {name} is leaving, but still has its vote." for name in health.leaving),
         *[table(["Oldest pending", "Analyst", ">Round", "Now"], waits)] * bool(waits),
     )

@@ -79,17 +79,34 @@ class Gossip:
         self.vitals = vitals
         self._run, self._ledger, self._mesh = run, ledger, ledger.mesh
         self._board, self._presence = board, presence
-        status = ledger.status()
-        self.name = status.name
-        self.others = [name for name in status.replicas if name != status.name]
+        self.name = self._mesh.name
         self.ready = False
         self.busy: Collection[str] = ()
         self.changed = Signals()
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
-        self._outboxes: dict[str, deque[_Ballot]] = {peer: deque() for peer in self.others}
+        self._outboxes: dict[str, deque[_Ballot]] = {}
         self._posted = Signals()
         self._mesh.serve(Ask, self.news)
         self._mesh.serve(Claim, self.claim)
+
+    @property
+    def others(self) -> list[str]:
+        return [name for name in self._mesh.voters if name != self.name]
+
+    async def run(self, is_over: Callable[[RoundKey], bool]) -> None:
+        async def keep_in_touch(peer: str) -> None:
+            outbox = self._outboxes[peer] = deque()
+            try:
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(self.listen(peer, is_over))
+                    group.create_task(self.canvass(peer))
+            finally:
+                self._heard.pop(peer, None)
+                del self._outboxes[peer]
+                for ballot in outbox:
+                    ballot.count(False)
+
+        await self._mesh.with_each(lambda: self.others, keep_in_touch)
 
     def alive(self) -> list[str]:
         """This coordinator, and the others that have just said that they are ready."""
@@ -166,8 +183,11 @@ class Gossip:
         agreed = self._board.claim(entry, now())
         if not agreed or not self.others:
             return agreed
-        needed = (len(self.others) + 1) // 2
-        ballot = _Ballot(entry, needed, len(self.others) - needed, asyncio.get_running_loop().create_future())
+        if len(self._outboxes) < (needed := self._mesh.majority - 1):
+            raise Unavailable("this coordinator is starting")
+        ballot = _Ballot(
+            entry, needed, len(self._outboxes) - needed, asyncio.get_running_loop().create_future()
+        )
         for outbox in self._outboxes.values():
             outbox.append(ballot)
         self._posted.wake()
@@ -183,13 +203,15 @@ class Gossip:
             ballots, summaries = self._next_batch(outbox)
             if not ballots:
                 continue
+            votes = [False] * len(ballots)
             try:
                 claim = Claim(self.name, [ballot.entry for ballot in ballots], summaries)
                 votes = await self._mesh.ask(peer, claim, CLAIM_S)
             except Unavailable:
-                votes = [False] * len(ballots)
-            for ballot, vote in zip(ballots, votes, strict=True):
-                ballot.count(vote)
+                pass
+            finally:  # also if the peer has just left the network
+                for ballot, vote in zip(ballots, votes, strict=True):
+                    ballot.count(vote)
 
     def _next_batch(self, outbox: deque[_Ballot]) -> tuple[list[_Ballot], list[bytes]]:
         """A peer that has fallen behind skips what was decided without it."""

@@ -61,7 +61,7 @@ class NetworkDesk:
 
     async def coordinators(self) -> api.Health:
         await self._mirror.sync()
-        gossip = self._parts.gossip
+        gossip, mesh = self._parts.gossip, self._parts.ledger.mesh
         return api.Health(
             coordinator=gossip.name,
             release=self._release,
@@ -70,6 +70,8 @@ class NetworkDesk:
             sites_online=self.sites_online(),
             pending_studies=len(self._mirror.pending),
             sick=gossip.vitals.sick(),
+            joining=tuple(name for name in mesh.wanted if name not in mesh.voters),
+            leaving=tuple(name for name in mesh.voters if name not in mesh.wanted),
         )
 
     async def revoke(self, revocation: api.Revocation, by: str) -> None:

@@ -17,8 +17,8 @@ import uvloop
 from aiohttp import web
 
 from fedeffect import ledger
-from fedeffect.coordinator import home_record
-from fedeffect.coordinator.home_record import HomeRecord, ledger_folder
+from fedeffect.coordinator.address_book import AddressBook, ledger_config
+from fedeffect.coordinator.home_record import HomeRecord
 from fedeffect.coordinator.notebook import BackgroundNotebook
 from fedeffect.coordinator.pool import Pool
 from fedeffect.coordinator.replica import Coordinator
@@ -69,10 +69,10 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with AsyncExitStack() as stack:
-        coordinator, record = await _start(stack, home, me, settings)
+        coordinator, record, book = await _start(stack, home, me, settings)
         log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
         async with asyncio.TaskGroup() as group:
-            running = [group.create_task(part.run()) for part in (coordinator, record)]
+            running = [group.create_task(part.run()) for part in (coordinator, record, book)]
             await stop.wait()
             for task in running:
                 task.cancel()
@@ -81,8 +81,8 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
 
 async def _start(
     stack: AsyncExitStack, home: Home, me: Replica, settings: Settings
-) -> tuple[Coordinator, HomeRecord]:
-    store = await stack.enter_async_context(ledger.open_ledger(_ledger_config(home, me, settings)))
+) -> tuple[Coordinator, HomeRecord, AddressBook]:
+    store = await stack.enter_async_context(ledger.open_ledger(ledger_config(home, settings)))
     statistics = Pool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
     documents = Pool(1)
     stack.callback(statistics.close)
@@ -96,9 +96,9 @@ async def _start(
         settings=settings,
         calendar=time.time,
     )
-    record = HomeRecord(home, coordinator.parts)
-    await _listen(stack, home, (settings.listen or me.host, me.port), coordinator, record, documents)
-    return coordinator, record
+    record, book = HomeRecord(home, coordinator.parts), AddressBook(home, settings, store)
+    await _listen(stack, home, (settings.listen or me.host, me.port), coordinator, record, book, documents)
+    return coordinator, record, book
 
 
 async def _listen(
@@ -107,14 +107,15 @@ async def _listen(
     address: tuple[str, int],
     coordinator: Coordinator,
     record: HomeRecord,
+    book: AddressBook,
     documents: Pool,
 ) -> None:
     scratch = home.data / "scratch"
     shutil.rmtree(scratch, ignore_errors=True)
     scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
-    handlers = Handlers(coordinator, record, results, metrics, scratch)
-    door = Door(coordinator.parts, metrics)
+    handlers = Handlers(coordinator, record, book, results, metrics, scratch)
+    door = Door(coordinator.parts, book, metrics)
     door.add(handlers.changes(), sync_first=True)
     door.add(handlers.reads(), sync_first=False)
     door.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
@@ -136,18 +137,3 @@ async def _listen(
         await stack.enter_async_context(intake.listening(*address))
     except OSError as error:
         raise HomeError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}") from error
-
-
-def _ledger_config(home: Home, me: Replica, settings: Settings) -> ledger.LedgerConfig:
-    replicas = home.network().coordinators
-    return ledger.LedgerConfig(
-        folder=ledger_folder(home),
-        name=me.name,
-        network=home_record.network_name(home),
-        peers=tuple(ledger.Peer(r.name, r.host, r.peer_port, r.arbiter_port) for r in replicas),
-        credentials=ledger.Credentials(
-            *(home.keys / name for name in ("certificate.pem", "key.pem", "coordinators.pem"))
-        ),
-        arbiter=settings.arbiter,
-        listen_host=settings.listen,
-    )

@@ -54,9 +54,7 @@ class Coordinator:
             group.create_task(self._driver.run())
             group.create_task(keep_tidy(self.parts))
             group.create_task(self.parts.mirror.roster.keep_ready())
-            for peer in self.gossip.others:
-                group.create_task(self.gossip.listen(peer, self.parts.mirror.is_over))
-                group.create_task(self.gossip.canvass(peer))
+            group.create_task(self.gossip.run(self.parts.mirror.is_over))
 
     def _on_stage(self, before: Live | None, after: Live | None) -> None:
         if after is not None and after.key is not None:

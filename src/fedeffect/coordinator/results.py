@@ -27,7 +27,6 @@ class Results:
     def __init__(self, coordinator: Coordinator, pool: Pool) -> None:
         self._ledger, self._mirror = coordinator.parts.ledger, coordinator.parts.mirror
         self._studies, self._pool = coordinator.studies, pool
-        self._replicas = len(self._ledger.status().replicas)
         self._files: Recent[bytes] = Recent(FILE_CACHE_BYTES, len)
         self._dates: Recent[bytes] = Recent(DATE_CACHE_BYTES, len)
 
@@ -54,7 +53,7 @@ class Results:
         head = msgspec.structs.asdict(status) | {
             "version": stage.version,
             "digest": stage.result,
-            "replicas": self._replicas,
+            "replicas": len(self._ledger.mesh.voters),
             "extract_dates": msgspec.Raw(dates),
         }
         return [msgspec.json.encode(head)[:-1] + b",", memoryview(content)[1:]]

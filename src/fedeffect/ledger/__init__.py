@@ -1,10 +1,10 @@
 """Write-once records and content-addressed files, durable on a majority of replicas."""
 
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
-from fedeffect.ledger.etcd_process import find_etcd
+from fedeffect.ledger.etcd_process import checked_etcd, find_etcd
 from fedeffect.ledger.folder import back_up, initialise, restore
 from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError, MissingFile, Status, Unavailable, View
-from fedeffect.ledger.node import open_ledger
+from fedeffect.ledger.node import Node, open_ledger
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.store import Origin
 
@@ -15,6 +15,7 @@ __all__ = [
     "LedgerConfig",
     "LedgerError",
     "MissingFile",
+    "Node",
     "Origin",
     "Peer",
     "Request",
@@ -22,6 +23,7 @@ __all__ = [
     "Unavailable",
     "View",
     "back_up",
+    "checked_etcd",
     "find_etcd",
     "initialise",
     "open_ledger",

@@ -45,6 +45,25 @@ class SoleArbiter:
         return term.held(record.key) or self._chosen.setdefault(record.key, record)
 
 
+class SoleOr:
+    """This arbiter, but for epochs with one voter, which need none."""
+
+    def __init__(self, arbiter: Arbiter) -> None:
+        self._many, self._sole = arbiter, SoleArbiter()
+
+    def _of(self, term: Term) -> Arbiter:
+        return self._many if len(term.epoch.voters) > 1 else self._sole
+
+    async def run(self, term: Term, working: Callable[[], None]) -> None:
+        await self._of(term).run(term, working)
+
+    async def rehearse(self) -> None:
+        await self._many.rehearse()
+
+    async def decide(self, term: Term, record: Record) -> Record:
+        return await self._of(term).decide(term, record)
+
+
 class Supervisor:
     """A new arbiter needs a new epoch, which delays everyone. Until then the others' arbiters decide for us.
 

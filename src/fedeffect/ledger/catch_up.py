@@ -36,7 +36,7 @@ class CatchUp:
         self, epoch: Epoch, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies
     ) -> None:
         self._nonce, self._donors = epoch.nonce, donors
-        self._origin = Origin(epoch.timeline, len(mesh.names))
+        self._origin = Origin(epoch.timeline, len(epoch.voters), voters=epoch.voters)
         self._mesh, self._store, self._disk, self._copies = mesh, store, disk, copies
         self._drop: list[str] = []
         self._add: list[bytes] = []

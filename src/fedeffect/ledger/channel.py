@@ -85,7 +85,7 @@ class Channel:
             async with asyncio.timeout(CONNECT_S):
                 socket = await self._session.ws_connect(self._url, max_msg_size=MAX_MESSAGE_BYTES)
         except aiohttp.WSServerHandshakeError as error:
-            cause = f"{self._peer} has another name, arbiter, version or list of coordinators"
+            cause = f"{self._peer} has another name, arbiter or version"
             raise Unavailable(cause) from error
         except (aiohttp.ClientError, OSError) as error:
             raise Unavailable(str(error) or f"{self._peer} did not answer") from error

@@ -35,7 +35,15 @@ class LedgerConfig(Struct, frozen=True, kw_only=True):
     network: str = "unnamed"
     """Names a ledger that has no name yet, for good. No two networks may share one."""
     peers: tuple[Peer, ...] = ()
+    leaving: tuple[str, ...] = ()
+    """Those of the peers that should not vote. The ledger goes by steps from its voters to the rest."""
+    veterans: tuple[str, ...] = ()
+    """Peers that are known to have voted, whatever this replica's disk says."""
     credentials: Credentials | None = None
     arbiter: Literal["etcd", "paxos"] = "etcd"
     listen_host: str | None = None
     """The address to bind, where that is not the host that the others dial."""
+
+    @property
+    def wanted(self) -> list[str]:
+        return [peer.name for peer in self.peers if peer.name not in self.leaving] or [self.name]

@@ -118,7 +118,8 @@ class Copies:
     async def demand(self, digests: Collection[str], likely: Sequence[str] = ()) -> None:
         """Downloads files. Only a majority can say that no record names one."""
         denials = await self.download(digests, likely)
-        if lost := [digest for digest, names in denials.items() if len(names) >= self._mesh.majority]:
+        voters, majority = set(self._mesh.voters), self._mesh.majority
+        if lost := [digest for digest, names in denials.items() if len(names & voters) >= majority]:
             raise MissingFile(lost)
         if denials:
             raise Unavailable(f"too few replicas answer to find the file {min(denials)}")

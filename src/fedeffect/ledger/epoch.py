@@ -5,6 +5,9 @@ restarts is outside every earlier epoch, and nothing that it promised before, an
 
 Epoch numbers order the stores of one history only. So an epoch that rests on disks alone, with no trusted
 majority, begins a new timeline: those disks may have been put back to any past.
+
+Each epoch names its voters. They differ from the last epoch's by one at most, so the majorities of the two
+always overlap. A member that is no voter is a learner: it catches up, and counts for nothing.
 """
 
 from collections.abc import Collection, Mapping
@@ -24,6 +27,16 @@ class Epoch(Struct, frozen=True):
     sources: tuple[str, ...] = ()
     """The members whose sealed stores together hold the epoch's first records. Empty until it is agreed."""
     timeline: Timeline = ()
+    voters: tuple[str, ...] = ()
+    """Members or not. Until it is agreed, empty unless it is to change them."""
+
+    @property
+    def majority(self) -> int:
+        return majority(len(self.voters))
+
+    @property
+    def voting(self) -> list[str]:
+        return [name for name in self.members if name in self.voters]
 
 
 class Standing(Struct, frozen=True):
@@ -39,6 +52,8 @@ class Standing(Struct, frozen=True):
     timeline: Timeline
     restored: bool
     """It came from a backup, and has installed no epoch since."""
+    voters: tuple[str, ...]
+    """Those of the installed epoch. A store that names none takes them from its settings."""
 
 
 class Card(Struct, frozen=True):
@@ -55,6 +70,8 @@ class Card(Struct, frozen=True):
     """It is proposing an epoch, or sealing one."""
     hears: tuple[str, ...]
     position: int
+    wanted: tuple[str, ...]
+    """The replicas that it has been told should vote."""
 
     def caught_up_in(self, epoch: Epoch) -> bool:
         return self.able and self.epoch == epoch and self.standing.installed == epoch.number
@@ -62,6 +79,33 @@ class Card(Struct, frozen=True):
 
 def majority(replicas: int) -> int:
     return replicas // 2 + 1
+
+
+def sources(witnesses: Mapping[str, Standing], veterans: Collection[str]) -> tuple[str, ...]:
+    """As `sources_among`, for witnesses that may disagree on who votes.
+
+    Stores count if enough of the voters that they name are here, and know of no later epoch.
+    `veterans` are known to have voted. Without that, a disk from when there was one voter would serve alone.
+    """
+    latest = {
+        voters: sources_among({name: w for name, w in witnesses.items() if name in voters}, len(voters))
+        for voters in sorted({witness.voters for witness in witnesses.values()})
+    }
+    found = []
+    for names in filter(None, latest.values()):
+        voters, installed = witnesses[names[0]].voters, witnesses[names[0]].installed
+        stands = latest[voters] and witnesses[latest[voters][0]].installed <= installed
+        stands = stands and all(witnesses[name].voters == voters for name in names)
+        trusted = _is_vouched_for(names[0], witnesses)
+        if stands and (trusted or all(name in witnesses for name in veterans)):
+            found.append((trusted, len({*voters} & {*veterans}), installed, names))
+    return max(found)[-1] if found else ()
+
+
+def _is_vouched_for(source: str, witnesses: Mapping[str, Standing]) -> bool:
+    voters = witnesses[source].voters
+    present = [witness for name, witness in witnesses.items() if name in voters]
+    return witnesses[source].trusted and has_trusted_majority(present, len(voters))
 
 
 def sources_among(witnesses: Mapping[str, Standing], replicas: int) -> tuple[str, ...]:
@@ -108,12 +152,26 @@ def leads_to(earlier: Timeline, later: Timeline) -> bool:
     return later[: len(earlier)] == earlier
 
 
-def agree(proposal: Epoch, witnesses: Mapping[str, Standing], replicas: int) -> Epoch:
-    sources = sources_among(witnesses, replicas)
-    timeline = witnesses[sources[0]].timeline
-    if not has_trusted_majority(witnesses.values(), replicas):
+def agree(proposal: Epoch, witnesses: Mapping[str, Standing], veterans: Collection[str]) -> Epoch:
+    names = sources(witnesses, veterans)
+    timeline, voters = witnesses[names[0]].timeline, witnesses[names[0]].voters
+    if not _is_vouched_for(names[0], witnesses):
         timeline += (proposal.nonce[:12],)
-    return replace(proposal, sources=sources, timeline=timeline)
+    return replace(proposal, sources=names, timeline=timeline, voters=proposal.voters or voters)
+
+
+def next_voters(epoch: Epoch, cards: Mapping[str, Card]) -> tuple[str, ...]:
+    """One step towards the voters that all who are working want, or nothing if no step is due.
+
+    Newcomers come first, and only once all of them have caught up. Of those who leave, the absent go first.
+    """
+    ready = {name for name, card in cards.items() if card.caught_up_in(epoch)}
+    voters, wishes = set(epoch.voters), {cards[name].wanted for name in ready if name in epoch.voters}
+    if len(wishes) != 1 or (wanted := set(min(wishes))) == voters or not wanted - voters <= ready:
+        return ()
+    following = voters ^ {min(wanted - voters or voters - wanted, key=lambda name: (name in ready, name))}
+    is_manned = all(len(each & ready) >= majority(len(each)) for each in (voters, following))
+    return tuple(sorted(following)) if is_manned else ()
 
 
 def is_foreign(standing: Standing, epoch: Epoch) -> bool:

@@ -5,7 +5,7 @@ epoch's cluster starts once and is thrown away, and nothing that it stores needs
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import cycle
 
@@ -41,19 +41,25 @@ class Started(Request[bool], frozen=True):
 
 
 class EtcdArbiter:
-    def __init__(self, config: LedgerConfig, mesh: Mesh) -> None:
-        self._mesh, self._launcher = mesh, Launcher(config)
+    def __init__(self, config: Callable[[], LedgerConfig], mesh: Mesh) -> None:
+        """`config` gives the latest addresses."""
+        self._config, self._mesh, self._launcher = config, mesh, Launcher(config())
         self._member: Member | None = None
         self._term: Term | None = None
-        self._peer_urls = {peer.name: address(peer.host, peer.arbiter_port) for peer in config.peers}
         mesh.serve(Decide, self._transact)
         mesh.serve(Started, self._has_started)
+
+    def _peer_urls(self, names: Sequence[str]) -> dict[str, str]:
+        urls = {peer.name: address(peer.host, peer.arbiter_port) for peer in self._config().peers}
+        if unknown := [name for name in names if name not in urls]:
+            raise Unavailable(f"its etcd cannot start without the address of {', '.join(unknown)}")
+        return {name: urls[name] for name in names}
 
     async def run(self, term: Term, working: Callable[[], None]) -> None:
         self._term = term
         await self._await_turn(term)
         round_trip_s = max((self._mesh.round_trip_s[name] for name in self._prompt_others(term)), default=0)
-        urls = {name: self._peer_urls[name] for name in term.epoch.members}
+        urls = self._peer_urls(term.members)
         async with self._launcher.started(term.nonce, urls, round_trip_s) as member:
             self._member = member
             try:
@@ -67,7 +73,7 @@ class EtcdArbiter:
 
     async def rehearse(self) -> None:
         await self._launcher.check_program()
-        alone = {self._mesh.name: self._peer_urls[self._mesh.name]}
+        alone = self._peer_urls([self._mesh.name])
         async with self._launcher.started(self._mesh.token(), alone) as member:
             await self._await_decision(member, PROBES_TO_START)
 
@@ -105,8 +111,8 @@ class EtcdArbiter:
 
         Two that start together each wait a second for the other's answer. So the first goes first.
         """
-        urls, clock = self._peer_urls, asyncio.get_running_loop().time
-        earlier = [name for name in term.epoch.members if urls[name] < urls[self._mesh.name]]
+        urls, clock = self._peer_urls(term.members), asyncio.get_running_loop().time
+        earlier = [name for name in term.members if urls[name] < urls[self._mesh.name]]
         began, patience_s = clock(), TURN_S * len(earlier)
         for name in cycle(earlier):
             with suppress(Unavailable):
@@ -145,7 +151,7 @@ class EtcdArbiter:
                 attempt.cancel()
 
     def _prompt_others(self, term: Term) -> list[str]:
-        return [name for name in term.epoch.members if name != self._mesh.name and self._mesh.is_prompt(name)]
+        return [name for name in term.members if name != self._mesh.name and self._mesh.is_prompt(name)]
 
     async def _transact(self, request: Decide) -> Record:
         member, term = self._member, self._term

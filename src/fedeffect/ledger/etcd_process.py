@@ -113,7 +113,8 @@ class Launcher:
     def __init__(self, config: LedgerConfig) -> None:
         assert config.credentials is not None
         self._config, self._credentials = config, config.credentials
-        self._skip_address_check = flag_to_skip_address_check(checked_etcd())
+        needed = len(config.peers) > 1
+        self._skip_address_check = flag_to_skip_address_check(checked_etcd()) if needed else ""
         self._folder = config.folder.absolute() / "arbiter"
         self.log = self._folder.with_suffix(".log")
         self._tls = tls_context(config.credentials, ssl.Purpose.SERVER_AUTH)
@@ -134,6 +135,8 @@ class Launcher:
         self, cluster: str, peer_urls: Mapping[str, str], round_trip_s: float = 0
     ) -> AsyncIterator[Member]:
         async with self._turn:
+            if not self._skip_address_check:
+                await self.check_program()
             listen_url = await asyncio.to_thread(self._prepare)
             with socket.create_server(("127.0.0.1", 0)) as probe:
                 url = address(*probe.getsockname())

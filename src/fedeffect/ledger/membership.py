@@ -18,6 +18,8 @@ TURN_S = 0.25
 """Replicas that want a new epoch take turns this far apart, so that they seldom compete."""
 READMIT_S = 3.0
 """A replica that keeps restarting may interrupt a working epoch only this often."""
+STEP_S = 2.0
+"""Each change of voters holds up writes for a moment, so an epoch lasts this long before the next."""
 
 
 class Greet(Request[Card], frozen=True):
@@ -25,7 +27,13 @@ class Greet(Request[Card], frozen=True):
 
 
 class Seal(Request[Standing], frozen=True):
+    """To change the voters, a majority must come `straight_from` one epoch that they have installed.
+
+    Then no rival change, begun from the same voters, can have been agreed in between.
+    """
+
     epoch: Epoch
+    straight_from: str | None = None
 
 
 class Begin(Request[None], frozen=True):
@@ -45,6 +53,7 @@ class Membership:
         self.able = False
         self._busy = 0
         self._latest: Epoch | None = None
+        self._begun_at = 0.0
         self._part: asyncio.Task[None] | None = None
         self._admitted_at: dict[str, float] = {}
         self._expected_by: dict[str, float] = {}
@@ -53,25 +62,34 @@ class Membership:
         mesh.serve(Begin, self._begin)
 
     def start(self) -> None:
-        for name in self._mesh.others:
-            self._mesh.tasks.spawn(self._listen(name))
+        self._mesh.tasks.spawn(self._mesh.with_each(lambda: self._mesh.known, self._listen))
         self._mesh.tasks.spawn(self._watch())
 
     # Cards
 
     def alive(self) -> bool:
-        allies = sum(card.able and card.epoch == self.epoch for card in self.heard.values())
-        return self.able and allies + 1 >= self._mesh.majority
+        if not (self.able and (epoch := self.epoch)):
+            return False
+        allies = [name for name, card in self.heard.items() if card.able and card.epoch == epoch]
+        return len({self._mesh.name, *allies} & {*epoch.voters}) >= epoch.majority
 
     def card(self) -> Card:
         standing, position = self._store.standing(), self._store.rows.position()
-        return Card(standing, self.epoch, self.able, self.alive(), self._busy > 0, (*self.heard,), position)
+        busy, wanted = self._busy > 0, self._mesh.wanted
+        return Card(standing, self.epoch, self.able, self.alive(), busy, (*self.heard,), position, wanted)
 
     async def _greet(self, _: Greet) -> Card:
         self._store.check_sound()
         return self.card()
 
     async def _listen(self, name: str) -> None:
+        try:
+            await self._keep_greeting(name)
+        finally:
+            self.heard.pop(name, None)
+            self._expected_by.pop(name, None)
+
+    async def _keep_greeting(self, name: str) -> None:
         while True:
             asked_at = self._clock()
             self._expected_by[name] = asked_at + 2 * self._mesh.round_trip_s[name] + BEAT_S
@@ -89,7 +107,7 @@ class Membership:
     # Proposing
 
     def _wants_epoch(self, cards: dict[str, Card]) -> bool:
-        """Only a replica that is working may disturb an epoch that works, and only to admit another."""
+        """Only a replica that is working may disturb an epoch that works, to admit one or change voters."""
         idle = {name: card.standing for name, card in cards.items() if not card.busy}
         if self._mesh.name not in idle or not self._enough(idle):
             return False
@@ -98,7 +116,13 @@ class Membership:
         due = (
             self._admitted_at.get(name, -READMIT_S) + READMIT_S for name in rules.outsiders(self.epoch, cards)
         )
-        return any(at <= self._clock() for at in due) and not rules.would_drop_a_member(self.epoch, cards)
+        is_due = any(at <= self._clock() for at in due) or bool(self._next_voters(cards))
+        return is_due and not rules.would_drop_a_member(self.epoch, cards)
+
+    def _next_voters(self, cards: dict[str, Card]) -> tuple[str, ...]:
+        if self.epoch and self.alive() and self._clock() > self._begun_at + STEP_S:
+            return rules.next_voters(self.epoch, cards)
+        return ()
 
     async def _watch(self) -> None:
         calm_at, was = self._clock(), self._store.standing()
@@ -132,36 +156,40 @@ class Membership:
     async def _propose(self, cards: dict[str, Card]) -> None:
         mesh = self._mesh
         sealed = max(card.standing.sealed for card in cards.values())
-        number = rules.next_number(sealed, mesh.names.index(mesh.name), len(mesh.names))
-        epoch = Epoch(number, mesh.token(), {name: cards[name].standing.ticket for name in sorted(cards)})
+        number = rules.next_number(sealed, mesh.known.index(mesh.name), len(mesh.known))
+        members = {name: cards[name].standing.ticket for name in sorted(cards)}
+        epoch = Epoch(number, mesh.token(), members, voters=self._next_voters(cards))
+        seal = Seal(epoch, self.epoch.nonce if self.epoch and epoch.voters else None)
         self._busy += 1
         try:
-            witnesses = await self._find_witnesses(epoch)
-            agreed = Begin(rules.agree(epoch, witnesses, len(mesh.names)))
-            await mesh.gather(epoch.members, lambda n: mesh.ask(n, agreed), lambda r: len(r) >= mesh.majority)
+            agreed = rules.agree(epoch, await self._find_witnesses(seal), mesh.veterans)
+            begin = Begin(agreed)
+            await mesh.gather(
+                members, lambda name: mesh.ask(name, begin), lambda r: len(r) >= agreed.majority
+            )
         finally:
             self._busy -= 1
 
     def _enough(self, witnesses: dict[str, Standing]) -> bool:
-        return bool(rules.sources_among(witnesses, len(self._mesh.names)))
+        return bool(rules.sources(witnesses, self._mesh.veterans))
 
-    async def _find_witnesses(self, epoch: Epoch) -> dict[str, Standing]:
+    async def _find_witnesses(self, request: Seal) -> dict[str, Standing]:
         """Each new seal starts another second round, so a witness that hangs after sealing is passed over."""
         sealed: dict[str, Standing] = {}
 
         async def seal(name: str) -> dict[str, Standing]:
-            sealed[name] = await self._mesh.ask(name, Seal(epoch))
+            sealed[name] = await self._mesh.ask(name, request)
             if not self._enough(sealed):
                 raise Unavailable("too few have sealed")
-            return await self._confirm(epoch, dict(sealed))
+            return await self._confirm(request, dict(sealed))
 
-        (witnesses,) = (await self._mesh.gather(epoch.members, seal, until=bool)).values()
+        (witnesses,) = (await self._mesh.gather(request.epoch.members, seal, until=bool)).values()
         return witnesses
 
-    async def _confirm(self, epoch: Epoch, sealed: dict[str, Standing]) -> dict[str, Standing]:
+    async def _confirm(self, request: Seal, sealed: dict[str, Standing]) -> dict[str, Standing]:
         """Those that answer again were all sealed at one moment: none had lost its seal with its disk."""
         mesh = self._mesh
-        return await mesh.gather(sealed, lambda name: mesh.ask(name, Seal(epoch), SILENCE_S), self._enough)
+        return await mesh.gather(sealed, lambda name: mesh.ask(name, request, SILENCE_S), self._enough)
 
     # Taking part
 
@@ -169,13 +197,16 @@ class Membership:
         """Shielded, since the store's fence must never move without our part in the old epoch ending."""
         if request.epoch.nonce == self._store.nonce:
             return self._store.standing()
-        return await asyncio.shield(self._mesh.tasks.spawn(self._move_fence(request.epoch)))
+        return await asyncio.shield(self._mesh.tasks.spawn(self._move_fence(request)))
 
-    async def _move_fence(self, epoch: Epoch) -> Standing:
+    async def _move_fence(self, request: Seal) -> Standing:
+        epoch = request.epoch
         ticket = epoch.members.get(self._mesh.name)
         self._busy += 1
         try:
-            return await self._disk(self._store.seal, epoch.number, epoch.nonce, ticket)
+            return await self._disk(
+                self._store.seal, epoch.number, epoch.nonce, ticket, request.straight_from
+            )
         finally:
             self._busy -= 1
             if self._part and self._latest and self._latest.number < self._store.sealed:
@@ -194,7 +225,7 @@ class Membership:
             self._admitted_at.update(dict.fromkeys(newcomers, self._clock()))
         if self._part:
             self._part.cancel()
-        self._latest, self.epoch, self.able = epoch, epoch, True
+        self._latest, self.epoch, self.able, self._begun_at = epoch, epoch, True, self._clock()
         self._part = self._mesh.tasks.spawn(self._take_part(epoch))
 
     async def _take_part(self, epoch: Epoch) -> None:

@@ -1,6 +1,7 @@
 """Requests between replicas: to one, or to many until enough have answered."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from functools import partial
 from random import Random
@@ -18,15 +19,55 @@ CALL_S = 2.0
 
 
 class Mesh:
-    def __init__(self, name: str, names: Sequence[str], transport: Transport, random: Random) -> None:
-        self.name, self.names, self.transport, self.random = name, tuple(names), transport, random
-        self.others = tuple(other for other in names if other != name)
-        self.majority = majority(len(names))
+    def __init__(
+        self,
+        name: str,
+        wanted: Sequence[str],
+        transport: Transport,
+        random: Random,
+        veterans: Collection[str] = (),
+    ) -> None:
+        self.name, self.transport, self.random = name, transport, random
+        self.wanted = self.voters = tuple(sorted(wanted))
+        """The replicas that should vote, and those that do in the installed epoch."""
+        self._veterans, self._changed = veterans, asyncio.Event()
         self.tasks = Tasks()
         self._handlers: dict[str, tuple[type, Callable[[Any], Awaitable[Any]]]] = {}
-        self.round_trip_s = dict.fromkeys(self.others, 0.0)
-        self.due_at = dict.fromkeys(self.others, 0.0)
+        self.round_trip_s = defaultdict[str, float](float)
+        self.due_at = defaultdict[str, float](float)
         """When each other replica's next heartbeat should have come."""
+
+    @property
+    def majority(self) -> int:
+        return majority(len(self.voters))
+
+    @property
+    def known(self) -> list[str]:
+        return sorted({self.name, *self.voters, *self.wanted})
+
+    @property
+    def veterans(self) -> list[str]:
+        """Those that voted before this run, and should still."""
+        return [name for name in self.wanted if name in self._veterans]
+
+    def change(self, *, voters: Collection[str] = (), wanted: Collection[str] = ()) -> None:
+        self.voters, self.wanted = tuple(sorted(voters or self.voters)), tuple(sorted(wanted or self.wanted))
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    async def with_each(
+        self, names: Callable[[], Collection[str]], work: Callable[[str], Coroutine[Any, Any, None]]
+    ) -> None:
+        """Keeps `work` running for each of these other replicas, as they come and go."""
+        running: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for name in sorted(running.keys() ^ {*names()} - {self.name}):
+                    if name in running:
+                        running.pop(name).cancel()
+                    else:
+                        running[name] = group.create_task(work(name))
+                await self._changed.wait()
 
     def token(self) -> str:
         return self.random.randbytes(12).hex()
@@ -47,7 +88,7 @@ class Mesh:
         return name == self.name or asyncio.get_running_loop().time() < self.due_at[name] + slack_s
 
     def has_prompt_majority(self, slack_s: float) -> bool:
-        return sum(self.is_prompt(name, slack_s) for name in self.names) >= self.majority
+        return sum(self.is_prompt(name, slack_s) for name in self.voters) >= self.majority
 
     async def answer(self, request: Request[T]) -> T:
         return await self._handler(type(request).__name__)[1](request)

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import ssl
+from collections import defaultdict
 from collections.abc import AsyncIterable, AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
@@ -23,7 +24,7 @@ from fedeffect.ledger.tasks import Tasks, for_each, log, pages
 
 T = TypeVar("T")
 
-PROTOCOL = 2
+PROTOCOL = 3
 STREAM_BYTES = 4 << 20
 CONNECTIONS, STREAMS = 64, 16
 STALL_S = 3.0
@@ -46,8 +47,8 @@ def address(host: str, port: int) -> str:
 
 
 def _prefix(config: LedgerConfig, name: str) -> str:
-    """Replicas that disagree on who votes, or reach the wrong one, must not count each other."""
-    terms = msgpack.encode([name, sorted(peer.name for peer in config.peers), config.arbiter])
+    """Replicas that disagree on the arbiter, or reach the wrong one, must not count each other."""
+    terms = msgpack.encode([name, config.arbiter])
     return f"/ledger/{PROTOCOL}/{hashlib.sha256(terms).hexdigest()[:16]}"
 
 
@@ -61,7 +62,7 @@ def _reaching(peer: str) -> Iterator[None]:
 
 async def _check(peer: str, response: aiohttp.ClientResponse) -> None:
     if response.status == web.HTTPNotFound.status_code:
-        raise Unavailable(f"{peer} has another name, arbiter, version or list of coordinators")
+        raise Unavailable(f"{peer} has another name, arbiter or version")
     if not response.ok:
         kind = DiskFull if response.status == web.HTTPInsufficientStorage.status_code else Unavailable
         raise kind(f"{peer}: {await response.text()}")
@@ -79,26 +80,34 @@ class HttpTransport:
     ) -> None:
         """A connection keeps buffers as large as its largest message, so `bulk` has only a few."""
         self._files, self._session, self._bulk = files, session, bulk
+        self.config, self.tasks = config, Tasks()
+        self._channels: dict[tuple[str, bool], Channel] = {}
+        self._streams = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(STREAMS))
+        self.redirect(config)
+
+    def redirect(self, config: LedgerConfig) -> None:
+        self.config = config
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
-        self.tasks = Tasks()
-        self._channels = {
-            (name, bulky): Channel(name, f"{url}/calls", session, self.tasks)
-            for name, url in self._urls.items()
-            for bulky in (False, True)
-            if session
-        }
-        self._streams = {name: asyncio.Semaphore(STREAMS) for name in self._urls}
+
+    def _url(self, peer: str) -> str:
+        if peer not in self._urls:
+            raise Unavailable(f"the address of {peer} is not known")
+        return self._urls[peer]
 
     async def call(self, peer: str, request: Request[T]) -> T:
-        return await self._channels[peer, request.bulky].call(request)
+        if (key := (self._url(peer), request.bulky)) not in self._channels:
+            assert self._session is not None
+            self._channels[key] = Channel(peer, f"{key[0]}/calls", self._session, self.tasks)
+        return await self._channels[key].call(request)
 
     async def copy_files(self, peer: str, digests: Sequence[str]) -> list[str]:
+        base = self._url(peer)
         denied: list[str] = []
         large: list[str] = []
 
         async def copy_small(page: tuple[str, ...]) -> None:
             assert self._bulk is not None
-            url = f"{self._urls[peer]}/small-files/{'-'.join(page)}"
+            url = f"{base}/small-files/{'-'.join(page)}"
             async with self._bulk.get(url, timeout=_PATIENCE) as response:
                 await _check(peer, response)
                 found = msgpack.decode(await response.read(), type=dict[str, bytes | None])
@@ -110,7 +119,7 @@ class HttpTransport:
 
         async def copy_large(digest: str) -> None:
             assert self._session is not None
-            url = f"{self._urls[peer]}/files/{digest}"
+            url = f"{base}/files/{digest}"
             async with self._streams[peer], self._session.get(url, timeout=_PATIENCE) as response:
                 if response.status == web.HTTPGone.status_code:
                     return denied.append(digest)

@@ -7,16 +7,17 @@ from random import SystemRandom
 
 from msgspec.structs import replace
 
-from fedeffect.ledger.arbiter import Arbiter, SoleArbiter
+from fedeffect.ledger.arbiter import Arbiter, SoleArbiter, SoleOr
 from fedeffect.ledger.config import LedgerConfig, Peer
 from fedeffect.ledger.etcd import EtcdArbiter
 from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.folder import FILES, locked, open_store
-from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError
+from fedeffect.ledger.interface import DiskFull, LedgerError
 from fedeffect.ledger.mesh import Mesh
-from fedeffect.ledger.network import dial, listen, report_error
+from fedeffect.ledger.network import HttpTransport, dial, listen, report_error
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import RETRY_S, Replica
+from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.volume import Volume
 
 
@@ -34,14 +35,47 @@ def _own_address(config: LedgerConfig) -> Peer | None:
     return by_name[config.name]
 
 
-def _arbiter(config: LedgerConfig, mesh: Mesh) -> Arbiter:
-    if not mesh.others:
+def _origin(store: Store, config: LedgerConfig) -> Origin:
+    """A first start names the network. A replica that has no peers, and had none, may take any name."""
+    origin = store.origin
+    if store.installed and not origin.timeline:
+        origin = replace(origin, timeline=(config.network,))
+    if len(config.peers) <= 1 == len(origin.voters):
+        origin = replace(origin, voters=(config.name,))
+    return origin
+
+
+def _arbiter(transport: HttpTransport, mesh: Mesh) -> Arbiter:
+    if transport.config.credentials is None:
         return SoleArbiter()
-    return EtcdArbiter(config, mesh) if config.arbiter == "etcd" else PaxosArbiter(mesh)
+    is_etcd = transport.config.arbiter == "etcd"
+    return SoleOr(EtcdArbiter(lambda: transport.config, mesh) if is_etcd else PaxosArbiter(mesh))
+
+
+class Node(Replica):
+    """A replica with real sockets, which can be told of new peers and addresses as it runs."""
+
+    def __init__(
+        self, stack: AsyncExitStack, transport: HttpTransport, store: Store, disk: Volume, files: FileFolder
+    ) -> None:
+        config = transport.config
+        mesh = Mesh(config.name, config.wanted, transport, SystemRandom(), config.veterans)
+        stack.push_async_callback(mesh.tasks.close)
+        super().__init__(mesh, store, disk, files, _arbiter(transport, mesh))
+        self._stack, self._transport, self._files = stack, transport, files
+        self._is_listening = False
+
+    async def redirect(self, config: LedgerConfig) -> None:
+        """Its own address stays as it was at the start. It listens there once it has a peer."""
+        if (own := _own_address(config)) and not self._is_listening:
+            await self._stack.enter_async_context(listen(config, own, self.mesh, self._files))
+            self._is_listening = True
+        self._transport.redirect(config)
+        self.mesh.change(wanted=config.wanted)
 
 
 @asynccontextmanager
-async def open_ledger(config: LedgerConfig) -> AsyncIterator[Ledger]:
+async def open_ledger(config: LedgerConfig) -> AsyncIterator[Node]:
     """Runs this replica until the block ends. With peers, it may not be serving yet: see `ready`."""
     own = _own_address(config)
     asyncio.get_running_loop().set_exception_handler(report_error)
@@ -49,20 +83,18 @@ async def open_ledger(config: LedgerConfig) -> AsyncIterator[Ledger]:
         stack.enter_context(locked(config.folder))
         files = stack.enter_context(closing(FileFolder(config.folder / FILES)))
         store = stack.enter_context(open_store(config.folder, replicated=own is not None))
-        if store.installed and not store.origin.timeline:
+        if (origin := _origin(store, config)) != store.origin:
             try:
-                store.describe(replace(store.origin, timeline=(config.network,)))
+                store.describe(origin)
             except DiskFull as error:
                 raise LedgerError(str(error)) from error
         disk = stack.enter_context(closing(Volume(config.folder, store)))
-        names = sorted(peer.name for peer in config.peers) if own else [config.name]
-        mesh = Mesh(config.name, names, await stack.enter_async_context(dial(config, files)), SystemRandom())
-        stack.push_async_callback(mesh.tasks.close)
-        replica = Replica(mesh, store, disk, files, _arbiter(config, mesh))
+        replica = Node(stack, await stack.enter_async_context(dial(config, files)), store, disk, files)
         await replica.start()
-        if own:
-            await stack.enter_async_context(listen(config, own, mesh, files))
-        else:
+        await replica.redirect(config)
+        if not own:
+            if len(voters := replica.mesh.voters) > 1:
+                raise LedgerError(f"{config.folder} is shared by {', '.join(voters)}, and no peer is listed")
             while not replica.status().serving:
                 if store.damaged:
                     raise LedgerError(f"the records in {config.folder} are damaged; restore a backup")

@@ -10,7 +10,7 @@ from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.arbiter import Arbiter, Supervisor
 from fedeffect.ledger.catch_up import CatchUp, Index, Sums
 from fedeffect.ledger.copies import Copies, Hold
-from fedeffect.ledger.epoch import Epoch
+from fedeffect.ledger.epoch import Card, Epoch
 from fedeffect.ledger.interface import DiskFull, Status, Unavailable, View
 from fedeffect.ledger.membership import BEAT_S, Membership
 from fedeffect.ledger.mesh import Mesh
@@ -38,6 +38,8 @@ class Replica:
 
     def __init__(self, mesh: Mesh, store: Store, disk: Disk, files: Files, arbiter: Arbiter) -> None:
         self.mesh, self.store, self._disk, self._arbiter = mesh, store, disk, arbiter
+        store.presumed = mesh.wanted
+        mesh.change(voters=store.standing().voters)
         self.membership = Membership(mesh, store, disk, self._serve)
         self.copies = Copies(mesh, files, store.rows, lambda: list(self.membership.heard))
         self._clock = asyncio.get_running_loop().time
@@ -77,6 +79,10 @@ class Replica:
         while not await self._catch_up(epoch):
             await asyncio.sleep(RETRY_S if self.membership.able else BEAT_S)
         self.copies.note_install()
+        self.mesh.change(voters=epoch.voters)
+        if self.mesh.name not in epoch.voters:
+            log.info("caught up in epoch %d, without a vote", epoch.number)
+            await asyncio.Future()
         self._term = term = Term(epoch, self.mesh, self.store, self._disk, self._note_stored)
         self._news.set()
         log.info("caught up in epoch %d", epoch.number)
@@ -104,7 +110,7 @@ class Replica:
             while not (await asyncio.wait([attempt], timeout=BEAT_S))[0]:
                 if work.installing:
                     continue
-                if any(donor in self.mesh.others and donor not in membership.heard for donor in donors):
+                if not {*donors} <= {self.mesh.name, *membership.heard}:
                     raise Unavailable("a donor has fallen silent")
                 if donors is epoch.sources and caught_up():
                     return False
@@ -143,8 +149,8 @@ class Replica:
             if self._serving():
                 self._served_at = self._clock()
                 assert self._term is not None
-                for name, card in self.membership.heard.items():
-                    if card.caught_up_in(self._term.epoch) and card.position > self._term.cursors[name]:
+                for name, card in self._allies(self._term.epoch).items():
+                    if card.position > self._term.cursors[name]:
                         self._term.pull_soon(name)
             await asyncio.sleep(BEAT_S)
 
@@ -160,12 +166,16 @@ class Replica:
                 self._disk_fault = str(error)
             await asyncio.sleep(EXAMINE_S)
 
+    def _allies(self, epoch: Epoch) -> dict[str, Card]:
+        heard = self.membership.heard.items()
+        return {name: card for name, card in heard if name in epoch.voters and card.caught_up_in(epoch)}
+
     def _serving(self) -> tuple[str, ...]:
         epoch = self.membership.epoch
         if epoch is None or self._term is None or self._term.epoch is not epoch or not self.store.sound:
             return ()
-        allies = [name for name, card in self.membership.heard.items() if card.caught_up_in(epoch)]
-        return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= self.mesh.majority else ()
+        allies = self._allies(epoch)
+        return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= epoch.majority else ()
 
     def status(self) -> Status:
         serving = self._serving()
@@ -174,27 +184,31 @@ class Replica:
         fault = self._disk_fault or self._supervisor.fault
         network = "".join(self.store.origin.timeline[:1])
         return Status(
-            self.mesh.name, self.mesh.names, serving, self.store.installed, reason, write_s, network, fault
+            self.mesh.name, self.mesh.voters, serving, self.store.installed, reason, write_s, network, fault
         )
 
     def _trouble(self) -> str:
-        heard, names = self.membership.heard, self.mesh.names
-        silent = ", ".join(name for name in self.mesh.others if name not in heard)
-        standings = {name: card.standing for name, card in heard.items()}
-        standings[self.mesh.name] = own = self.store.standing()
+        mesh = self.mesh
+        standings = {name: card.standing for name, card in self.membership.heard.items()}
+        standings[mesh.name] = own = self.store.standing()
+        silent = ", ".join(sorted({*mesh.voters, *mesh.veterans} - standings.keys()))
         try:
             self.store.check_sound()
         except Unavailable as error:
             return str(error)
         if self.membership.epoch and rules.is_foreign(own, self.membership.epoch):
             return FOREIGN
-        if len(standings) < self.mesh.majority:
+        if mesh.name not in mesh.wanted:
+            return "it has been taken out of the network; stop it"
+        if mesh.name not in mesh.voters:
+            return "it has caught up, and will vote once every new coordinator has"
+        if len(standings.keys() & {*mesh.voters}) < mesh.majority:
             return f"no majority of coordinators answers; waiting for {silent}"
-        if self.membership.alive() or rules.sources_among(standings, len(names)):
+        if self.membership.alive() or rules.sources(standings, mesh.veterans):
             return "catching up with the other coordinators"
         if silent:
             return f"a majority has restarted, and a restarted disk may be old; waiting for {silent}"
-        if sum(standing.installed > 0 for standing in standings.values()) >= self.mesh.majority:
+        if sum(standing.installed > 0 for standing in standings.values()) >= mesh.majority:
             return "the coordinators' data folders hold different histories; empty those that are wrong"
         return "most coordinators' data folders are empty; put them back, or restore a backup"
 

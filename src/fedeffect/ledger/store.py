@@ -21,6 +21,7 @@ class Origin(Struct, frozen=True):
     timeline: Timeline = ()
     replicas: int = 0
     restored: bool = False
+    voters: tuple[str, ...] = ()
 
 
 class Store:
@@ -33,6 +34,8 @@ class Store:
     def __init__(self, writer: sqlite3.Connection, reader: sqlite3.Connection, ticket: str) -> None:
         self._db, self._own, self.rows = writer, Rows(writer), Rows(reader)
         self.ticket = ticket
+        self.presumed: tuple[str, ...] = ()
+        """The voters by this replica's settings."""
         ((self.sealed, self.installed, checksum, origin),) = self._own.select("select * from mark")
         self.trusted = False
         self.gone = False
@@ -50,7 +53,10 @@ class Store:
 
     def standing(self) -> Standing:
         trusted, installed, origin = self.trusted, self.installed, self.origin  # the reverse of `install`
-        return Standing(self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored)
+        voters = origin.voters if origin.voters and not origin.restored else self.presumed
+        return Standing(
+            self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored, voters
+        )
 
     @property
     def damaged(self) -> bool:
@@ -105,9 +111,11 @@ class Store:
         with self._transaction(self.sealed, self.installed, origin):
             pass
 
-    def seal(self, number: int, nonce: str, ticket: str | None) -> Standing:
+    def seal(self, number: int, nonce: str, ticket: str | None, straight_from: str | None = None) -> Standing:
         """Refuses every other epoch up to this number, from now on."""
         if nonce != self.nonce:
+            if straight_from:
+                self.check_installed(straight_from)
             if number <= self.sealed or ticket != self.ticket:
                 raise Unavailable("the epoch is too old, or was meant for an earlier run")
             with self._transaction(number, self.installed):

@@ -56,13 +56,14 @@ class Term:
         self, epoch: Epoch, mesh: Mesh, store: Store, disk: Disk, stored: Callable[[list[Record]], None]
     ) -> None:
         self.epoch, self.nonce, self.mesh, self.store = epoch, epoch.nonce, mesh, store
+        self.members = epoch.voting
         self._disk, self._stored = disk, stored
         self._waiting: dict[asyncio.Future[Any], None] = {}
         self._unwritten: list[Record] = []
         self.writes_s = deque([0.0], maxlen=3)
         self._commit = Shared(mesh.tasks, self._write)
-        self._pulls = {name: Shared(mesh.tasks, partial(self._pull, name)) for name in epoch.members}
-        self.cursors = dict.fromkeys(epoch.members, 0)
+        self._pulls = {name: Shared(mesh.tasks, partial(self._pull, name)) for name in self.members}
+        self.cursors = dict.fromkeys(self.members, 0)
         """We hold all that each member stored up to this position of its own."""
         self._holders: defaultdict[str, set[str]] = defaultdict(lambda: {mesh.name})
         self._settled = store.base
@@ -80,7 +81,7 @@ class Term:
         return record
 
     async def quorum(self, call: Callable[[str], Coroutine[Any, Any, T]]) -> list[T]:
-        """Replies from a majority of the configured replicas.
+        """Replies from a majority of the epoch's voters.
 
         A member that refuses may only be a moment behind, so it is asked again. Waiting on the others
         instead would let one silent member hold everything up.
@@ -100,7 +101,7 @@ class Term:
                         raise
 
         self.check()
-        outcome = self.mesh.gather(self.epoch.members, insist, lambda got: len(got) >= self.mesh.majority)
+        outcome = self.mesh.gather(self.members, insist, lambda got: len(got) >= self.epoch.majority)
         self._waiting[outcome] = None
         try:
             return list((await outcome).values())
@@ -161,7 +162,7 @@ class Term:
         await self.quorum(lambda name: self._pulls[name]())
         fresh = self.store.rows.after(self._settled)
         self.check()
-        await self._write_back([key for _, key in fresh if len(self._holders[key]) < self.mesh.majority])
+        await self._write_back([key for _, key in fresh if len(self._holders[key]) < self.epoch.majority])
         for position, key in fresh:
             self._settled = position
             del self._holders[key]

@@ -9,6 +9,8 @@ from urllib.parse import quote
 import msgspec
 from msgspec import Meta
 
+from fedeffect.wire.addresses import Network, Replica
+
 Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
 Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
@@ -39,6 +41,8 @@ BEAT_S = (0.15, 11.0)
 """The bounds of that header: how many seconds a site should let a call take before it checks with a ping."""
 SLOW_HEADER = "Fedeffect-Slow"
 """Present if this coordinator is much slower than another. A caller should try the next one first."""
+REVISION_HEADER = "Fedeffect-Revision"
+"""Present once the coordinators have changed. A caller that is behind should ask for the network."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Sentence = Annotated[str, Meta(max_length=1000)]
@@ -323,6 +327,13 @@ class Revoked(Wire, frozen=True):
     serials: tuple[str, ...]
 
 
+class Change(Wire, frozen=True):
+    """All the coordinators that the network should have, in place of those of this revision."""
+
+    revision: int
+    coordinators: tuple[Replica, ...]
+
+
 class Export(Wire, frozen=True):
     """One line of a study's export log."""
 
@@ -339,7 +350,8 @@ class Exports(Wire, frozen=True):
 class Health(Wire, frozen=True):
     """Sent only by a coordinator that has just reached a majority; any other answers 503.
 
-    `sick` names each coordinator that the network cannot count on, with the reason.
+    `sick` names each coordinator that the network cannot count on, with the reason. Those who are
+    `joining` have no vote yet, and those who are `leaving` still have one.
     """
 
     coordinator: str
@@ -349,6 +361,8 @@ class Health(Wire, frozen=True):
     sites_online: int
     pending_studies: int
     sick: dict[str, str] = {}
+    joining: tuple[str, ...] = ()
+    leaving: tuple[str, ...] = ()
 
 
 class Done(Wire, frozen=True):
@@ -424,6 +438,9 @@ HEALTH = Route("health", "GET", "/v1/health", (*_READERS, "site", "coordinator")
                "Whether this coordinator can serve. A sick one answers 503.", None, Health)
 COORDINATORS = Route("coordinators", "GET", "/v1/coordinators", HEALTH.roles,
                      "As health, but a sick coordinator answers too if it can serve.", None, Health)
+NETWORK = Route("network", "GET", "/v1/network", HEALTH.roles, "The coordinators' addresses.", None, Network)
+CHANGE = Route("change", "PUT", "/v1/network", ("operator",),
+               "Add, move or remove coordinators. An outdated revision gets 409.", Change, Network)
 PING = Route("ping", "GET", "/v1/ping", (*_READERS, "site", "coordinator"),
              "Whether this coordinator believes that it can serve. It asks nobody, so it is quick.")
 METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prometheus metrics.", None, str)

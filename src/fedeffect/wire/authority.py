@@ -37,7 +37,6 @@ class Authority:
 
     def sign(self, request_pem: str, identity: pki.Identity, days: float = pki.MEMBER_DAYS) -> Grant:
         """Grant a request, if it asks for the role and name that the operator expects."""
-        network = self.network()
         asked = pki.requested_identity(request_pem)
         if asked != identity:
             raise pki.CertificateError(
@@ -46,12 +45,29 @@ class Authority:
             )
         root, host = "members", None
         if identity.role == "coordinator":
-            root, host = "coordinators", network.coordinator(identity.name).host
-        key = pki.key_from_pem((self.path / f"{root}.key").read_bytes())
-        certificate = pki.member_certificate(request_pem, self._root(root), key, days, host)
-        write_file(self.path / "issued" / f"{pki.credential(certificate).serial}.pem", certificate.encode())
-        revoked = tuple(sorted(self.revoked())) if identity.role == "coordinator" else ()
-        return Grant(certificate, self._root("coordinators"), self._root("members"), network, revoked)
+            root, host = "coordinators", self.network().coordinator(identity.name).host
+        return self._grant(pki.member_certificate(request_pem, self._root(root), self._key(root), days, host))
+
+    def regrant(self, coordinator: str) -> Grant | None:
+        """Its last key certified for its present address, or None if it has never been enrolled."""
+        held = [each for each in self.issued() if each.identity == pki.Identity("coordinator", coordinator)]
+        if not held:
+            return None
+        last = (self.path / "issued" / f"{held[-1].serial}.pem").read_text()
+        host, root = self.network().coordinator(coordinator).host, "coordinators"
+        return self._grant(pki.moved_certificate(last, self._root(root), self._key(root), host))
+
+    def _grant(self, certificate: str) -> Grant:
+        held = pki.credential(certificate)
+        write_file(self.path / "issued" / f"{held.serial}.pem", certificate.encode())
+        revoked = tuple(sorted(self.revoked())) if held.identity.role == "coordinator" else ()
+        return Grant(certificate, self._root("coordinators"), self._root("members"), self.network(), revoked)
+
+    def keep_network(self, network: Network) -> None:
+        write_toml(self.path / "network.toml", network)
+
+    def is_that_of(self, member: Home) -> bool:
+        return (member.keys / "coordinators.pem").read_text() == self._root("coordinators")
 
     def enrol(self, path: Path, identity: pki.Identity) -> Home:
         """Request, sign and accept in one step, for a home on the authority's own machine."""
@@ -80,6 +96,9 @@ class Authority:
 
     def keep_revoked(self, serials: Collection[str]) -> None:
         Home(self.path).keep_revoked(serials)
+
+    def _key(self, root: str) -> pki.Key:
+        return pki.key_from_pem((self.path / f"{root}.key").read_bytes())
 
     def _root(self, root: str) -> str:
         return (self.path / f"{root}.pem").read_text()

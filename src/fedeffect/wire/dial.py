@@ -16,7 +16,8 @@ from typing import Any, Generic, Self, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import BEAT_S, PING, Route
+from fedeffect.wire.addresses import HomeError, Network
+from fedeffect.wire.api import BEAT_S, NETWORK, PING, Route
 from fedeffect.wire.home import Home
 from fedeffect.wire.line import IDLE_S, Failed, Line, Reader, Rejected
 
@@ -53,8 +54,8 @@ class Dialler:
     """
 
     def __init__(self, home: Home, patience_s: float = 10.0) -> None:
-        self._urls = [replica.url for replica in home.network().coordinators]
-        random.shuffle(self._urls)  # so that a dead coordinator's callers spread over the others
+        self._home, self._is_learning = home, False
+        self._dial(home.network())
         self._context = home.client_context()
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, -math.inf
@@ -65,8 +66,32 @@ class Dialler:
     async def __aenter__(self) -> Self:
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=IDLE_S)
         self._session = aiohttp.ClientSession(connector=connector)
-        self._lines = [Line(url, self._session, self._first_beat_s) for url in self._urls]
+        self._opened: dict[str, Line] = {}
+        self._open_lines(self._first_beat_s)
         return self
+
+    def _dial(self, network: Network) -> None:
+        self._network, self._urls = network, [replica.url for replica in network.coordinators]
+        random.shuffle(self._urls)  # so that a dead coordinator's callers spread over the others
+
+    def _open_lines(self, beat_s: float) -> None:
+        self._opened = {url: Line(url, self._session, beat_s) for url in self._urls} | self._opened
+        self._lines, self._preferred = [self._opened[url] for url in self._urls], 0
+
+    async def _learn_addresses(self, line: Line) -> None:
+        """If this fails, a later call tries again. A home that cannot be written is told in every run."""
+        self._is_learning = True
+        try:
+            with suppress(Failed, Rejected, TimeoutError):
+                async with asyncio.timeout(SECOND_OPINION_S):
+                    answer = await line.request("GET", NETWORK.path, aiohttp.ClientResponse.read)
+                later = msgspec.json.decode(answer, type=Network)
+                self._dial(self._network.updated(later))
+                self._open_lines(line.beat_s)
+                with suppress(OSError, HomeError):
+                    await asyncio.to_thread(self._home.learn, later)
+        finally:
+            self._is_learning = False
 
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
@@ -74,7 +99,7 @@ class Dialler:
         if self._homing is not None:
             self._homing.cancel()
             await asyncio.wait([self._homing])
-        for line in self._lines:
+        for line in self._opened.values():
             await line.close()
         await self._session.close()
 
@@ -128,14 +153,17 @@ class Dialler:
             is_large=len(options["data"] or b"") > LARGE_BODY_BYTES,
             ping_every_s=WAITING_BEAT_S if _wait_s(query) else 0.0,
         )
-        first = self._preferred
+        lines, first = self._lines, self._preferred
         try:
-            winner, answer = await race.run(self._lines, first, self._patience_s, due_s)
+            winner, answer = await race.run(lines, first, self._patience_s, due_s)
         finally:
             await race.stop()
-        self._prefer(self._lines.index(winner), first)
+        if lines is self._lines:
+            self._prefer(lines.index(winner), first)
         for line in self._lines:
             line.beat_s = winner.beat_s
+        if winner.revision > self._network.revision and not (self._is_learning or answer.exception()):
+            await self._learn_addresses(winner)
         return answer.result()
 
     def _prefer(self, winner: int, first: int) -> None:

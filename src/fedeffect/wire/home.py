@@ -1,4 +1,4 @@
-"""A member's folder. Every role has the same layout, and only the last two change as a node runs.
+"""A member's folder. Every role has the same layout, and a node writes only the first and the last two.
 
 network.toml             the network's name and its coordinators' addresses
 keys/key.pem             the private key, made here and never sent
@@ -26,44 +26,11 @@ import tomli_w
 from fedeffect.disk import sync_path
 from fedeffect.study import strict
 from fedeffect.wire import pki
+from fedeffect.wire.addresses import HomeError as HomeError
+from fedeffect.wire.addresses import Network as Network
+from fedeffect.wire.addresses import Replica as Replica
 
 T = TypeVar("T")
-
-
-class HomeError(ValueError):
-    """A home's file is missing or wrong."""
-
-
-class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A coordinator. Everybody dials `port`; the other two carry the ledger, between coordinators."""
-
-    name: str
-    host: str
-    port: int = 7443
-    peer_port: int = 7444
-    arbiter_port: int = 7445
-
-    @property
-    def url(self) -> str:
-        return (
-            f"https://[{self.host}]:{self.port}" if ":" in self.host else f"https://{self.host}:{self.port}"
-        )
-
-
-class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    name: str
-    coordinators: tuple[Replica, ...]
-
-    def __post_init__(self) -> None:
-        names = [replica.name for replica in self.coordinators]
-        if not names or len(set(names)) != len(names):
-            raise HomeError("a network needs at least one coordinator, each with its own name")
-
-    def coordinator(self, name: str) -> Replica:
-        for replica in self.coordinators:
-            if replica.name == name:
-                return replica
-        raise HomeError(f"the network {self.name!r} has no coordinator named {name!r}")
 
 
 class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -104,6 +71,12 @@ class Home:
     def network(self) -> Network:
         self._require_enrolment()
         return read_toml(self.path / "network.toml", Network)
+
+    def learn(self, later: Network) -> Network:
+        """Takes in a later revision of the coordinators' addresses, unless another process has."""
+        if (network := self.network()).revision < later.revision:
+            write_toml(self.path / "network.toml", network := network.updated(later))
+        return network
 
     def credential(self) -> pki.Credential:
         self._require_enrolment()

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import BEAT_HEADER, PING, SLOW_HEADER, Problem
+from fedeffect.wire.api import BEAT_HEADER, PING, REVISION_HEADER, SLOW_HEADER, Problem
 
 T = TypeVar("T")
 Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
@@ -51,6 +51,7 @@ class Line:
         self.url, self._session, self.beat_s = url, session, beat_s
         self.answered_at = -math.inf
         self.is_slow = False
+        self.revision = 0
         self.cuts = 0
         """Pings that were never answered at all."""
         self._clock = asyncio.get_running_loop().time
@@ -72,6 +73,7 @@ class Line:
                 self._slowness_s = min(self._slowness_s, self._clock() - began)
                 self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
                 self.is_slow = SLOW_HEADER in response.headers
+                self.revision = int(response.headers.get(REVISION_HEADER, 0))
                 await _raise_for_status(response)
                 self.answered_at = self._clock()
                 return await read(response)

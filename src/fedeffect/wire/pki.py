@@ -93,7 +93,23 @@ def member_certificate(request_pem: str, root_pem: str, root_key: Key, days: flo
 
     A coordinator's certificate also names its `host`, which etcd checks.
     """
-    request = _load_request(request_pem)
+    return _certify(_load_request(request_pem), root_pem, root_key, days, host)
+
+
+def moved_certificate(certificate_pem: str, root_pem: str, root_key: Key, host: str) -> str:
+    """For the same key, and until the same date."""
+    old = x509.load_pem_x509_certificate(certificate_pem.encode())
+    days = (old.not_valid_after_utc - dt.datetime.now(dt.UTC)) / dt.timedelta(days=1)
+    return _certify(old, root_pem, root_key, days, host)
+
+
+def _certify(
+    request: x509.CertificateSigningRequest | x509.Certificate,
+    root_pem: str,
+    root_key: Key,
+    days: float,
+    host: str | None,
+) -> str:
     identity = _identity(request.subject)
     purposes = [ExtendedKeyUsageOID.CLIENT_AUTH]
     if identity.role == "coordinator":

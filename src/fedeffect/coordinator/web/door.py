@@ -8,6 +8,7 @@ from typing import Any
 
 from aiohttp import web
 
+from fedeffect.coordinator.address_book import AddressBook
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.waiting import now
@@ -22,7 +23,8 @@ _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
 
 
 class Door:
-    def __init__(self, parts: Parts, metrics: Metrics) -> None:
+    def __init__(self, parts: Parts, book: AddressBook, metrics: Metrics) -> None:
+        self._book = book
         self._mirror, self._presence, self._metrics = parts.mirror, parts.presence, metrics
         self._gossip, self._sites_turn = parts.gossip, parts.sites_turn
         self._app = web.Application()
@@ -92,6 +94,8 @@ class Door:
             response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.2f}"
         if self._gossip.name in self._gossip.lagging():
             response.headers[api.SLOW_HEADER] = "disk"
+        if revision := self._book.network.revision:
+            response.headers[api.REVISION_HEADER] = str(revision)
         return response
 
     async def _sync(self, caller: pki.Identity) -> None:

@@ -11,6 +11,7 @@ from typing import BinaryIO
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from fedeffect.coordinator.address_book import AddressBook
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.home_record import HomeRecord
 from fedeffect.coordinator.replica import Coordinator
@@ -22,6 +23,7 @@ from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.outflow import Outflow
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
+from fedeffect.wire.addresses import Network
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
 """A poll is also a heartbeat, so its answer stays small, and waits little for a file."""
@@ -30,14 +32,20 @@ UNCOUNTED_BYTES = 4 << 10
 
 class Handlers:
     def __init__(
-        self, coordinator: Coordinator, record: HomeRecord, results: Results, metrics: Metrics, scratch: Path
+        self,
+        coordinator: Coordinator,
+        record: HomeRecord,
+        book: AddressBook,
+        results: Results,
+        metrics: Metrics,
+        scratch: Path,
     ) -> None:
         self._sites, self._studies, self._network = (
             coordinator.sites,
             coordinator.studies,
             coordinator.network,
         )
-        self._record, self._outflow = record, Outflow()
+        self._record, self._book, self._outflow = record, book, Outflow()
         self._parts, self._results, self._metrics, self._scratch = (
             coordinator.parts,
             results,
@@ -58,6 +66,7 @@ class Handlers:
             api.HEALTH: lambda _: self._network.health(),
             api.COORDINATORS: lambda _: self._network.coordinators(),
             api.REVOKED: lambda _: self._network.revoked(),
+            api.NETWORK: lambda _: self._book.latest(),
             api.PING: self._ping,
             api.METRICS: self._prometheus,
         }
@@ -75,6 +84,7 @@ class Handlers:
             api.CANCEL: self._cancel,
             api.CLOSE: self._close,
             api.REVOKE: self._revoke,
+            api.CHANGE: self._change,
         }
 
     async def _register(self, call: Call) -> api.Registered:
@@ -169,6 +179,9 @@ class Handlers:
     async def _revoke(self, call: Call) -> None:
         await self._network.revoke(await call.body(api.Revocation), call.caller.name)
         await self._record.save_revocations()
+
+    async def _change(self, call: Call) -> Network:
+        return await self._book.change(await call.body(api.Change))
 
     async def _ping(self, _: Call) -> None:
         self._network.ping()

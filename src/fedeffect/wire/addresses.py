@@ -1,0 +1,81 @@
+"""A network's coordinators and their addresses: what `network.toml` holds, and what members are told."""
+
+from collections.abc import Collection, Sequence
+from itertools import combinations
+
+import msgspec
+
+
+class HomeError(ValueError):
+    """A home's file is missing or wrong."""
+
+
+class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A coordinator. Everybody dials `port`; the other two carry the ledger, between coordinators."""
+
+    name: str
+    host: str
+    port: int = 7443
+    peer_port: int = 7444
+    arbiter_port: int = 7445
+
+    @property
+    def url(self) -> str:
+        return (
+            f"https://[{self.host}]:{self.port}" if ":" in self.host else f"https://{self.host}:{self.port}"
+        )
+
+    @property
+    def sockets(self) -> set[tuple[str, int]]:
+        return {(self.host, port) for port in (self.port, self.peer_port, self.arbiter_port)}
+
+
+class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """`revision` counts the changes to `coordinators`, and `since` gives the one that set each address.
+
+    Those who are `leaving` may have to vote a little longer, so the other coordinators keep their addresses.
+    """
+
+    name: str
+    coordinators: tuple[Replica, ...]
+    revision: int = 0
+    since: dict[str, int] = {}
+    leaving: tuple[Replica, ...] = ()
+
+    def __post_init__(self) -> None:
+        names = [replica.name for replica in self.coordinators]
+        if not names or len(set(names)) != len(names):
+            raise HomeError("a network needs at least one coordinator, each with its own name")
+
+    @property
+    def by_name(self) -> dict[str, Replica]:
+        return {replica.name: replica for replica in self.coordinators}
+
+    def coordinator(self, name: str) -> Replica:
+        for replica in (*self.coordinators, *self.leaving):
+            if replica.name == name:
+                return replica
+        raise HomeError(f"the network {self.name!r} has no coordinator named {name!r}")
+
+    def revised(self, coordinators: Sequence[Replica], voters: Collection[str]) -> "Network":
+        for one, other in combinations(coordinators, 2):
+            if one.sockets & other.sockets:
+                raise HomeError(f"{one.name} and {other.name} would share a port on {one.host}")
+        revision, names = self.revision + 1, {replica.name for replica in coordinators}
+        since = {
+            r.name: self.since.get(r.name, 0) if r in self.coordinators else revision for r in coordinators
+        }
+        before = (*self.coordinators, *self.leaving)
+        leaving = tuple(r for r in before if r.name in voters and r.name not in names)
+        return Network(self.name, tuple(coordinators), revision, since, leaving)
+
+    def updated(self, later: "Network") -> "Network":
+        """An address that has not changed stays as it is here, since a member may reach it by a proxy."""
+        own = {
+            name: replica
+            for name, replica in self.by_name.items()
+            if self.since.get(name, 0) == later.since.get(name, 0)
+        }
+        return msgspec.structs.replace(
+            later, coordinators=tuple(own.get(r.name, r) for r in later.coordinators)
+        )

@@ -1,0 +1,147 @@
+"""The commands in docs/operating.md that grow, move and shrink, run as written while studies go on."""
+
+import re
+import shlex
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import count
+from pathlib import Path
+
+import pyarrow.parquet
+import pytest
+
+from fedeffect.client import Client
+from fedeffect.ledger import find_etcd
+from fedeffect.local.ports import Ports
+from fedeffect.wire import api
+from fedeffect.wire.home import Home
+from tests.end_to_end import hospitals
+from tests.end_to_end.network import COMMAND, PATIENCE_S, eventually
+from tests.end_to_end.test_deploying import enrol, step
+
+MANUAL = (Path(__file__).parents[2] / "docs/operating.md").read_text()
+HOSTS = {f"c{n}.example.org": f"127.0.0.{n}" for n in range(1, 6)} | {"new.example.org": "127.0.0.6"}
+
+pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
+
+
+class Machines:
+    """A folder and a loopback address for each machine."""
+
+    def __init__(self, stack, founders):
+        self.running, ports = {}, stack.enter_context(Ports())
+        stack.callback(lambda: [self.kill(name) for name in list(self.running)])
+        self.port = ports.claim()
+        self.follow(
+            "fedeffect network create trial --authority authority "
+            + " ".join(f"--coordinator {name}={name}.example.org" for name in founders)
+        )
+        for role, name in [
+            ("operator", "operator"),
+            ("analyst", "ada"),
+            ("analyst", "bo"),
+            ("site", "county"),
+        ]:
+            enrol(Path(), role, name)
+        pyarrow.parquet.write_table(hospitals.table("county"), "county/patients.parquet")
+        Path("county/policy.toml").write_text('[columns]\nany = ["age", "payer", "early", "readmitted"]\n')
+        for name in founders:
+            step("coordinator", "found", "--home", enrol(Path(), "coordinator", name))
+            self.start(name)
+        self.start("county", "site")
+        self.operator = stack.enter_context(Client(Path("operator"), patience_s=PATIENCE_S))
+        eventually(self.operator.sites)
+
+    def start(self, name, role="coordinator"):
+        self.running[name] = subprocess.Popen([*COMMAND, role, "--home", name])
+
+    def kill(self, name):
+        self.running[name].kill()
+        self.running.pop(name).wait()
+
+    def follow(self, script, expect=0):
+        for host, address in HOSTS.items():
+            script = script.replace(host, f"{address}:{self.port}")
+        for words in filter(None, (shlex.split(line, comments=True) for line in script.splitlines())):
+            if words[:2] == ["systemctl", "stop"]:
+                self.kill("c3")
+                eventually(lambda: "c3" not in self.operator.call(api.COORDINATORS).reachable)
+            elif words[:3] == ["fedeffect", "coordinator", "--home"]:
+                self.start(words[3])
+            else:
+                said = step(*words[1:], expect=expect)
+        return said
+
+    def await_coordinators(self, *names):
+        def is_over():
+            health = self.operator.call(api.COORDINATORS)
+            return health.reachable == names and health.replicas == len(names) and not health.sick
+
+        eventually(is_over)
+
+
+def documented(heading):
+    return re.search(rf"### {heading}\n.*?```sh\n(.*?)```", MANUAL, re.DOTALL)[1]
+
+
+def test_a_network_grows_moves_and_shrinks_while_studies_run(study, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    digests, is_over = {}, threading.Event()
+
+    def analyse():
+        with Client(Path("ada"), patience_s=PATIENCE_S) as client:
+            for _ in count():
+                result = client.run(study, progress=False)
+                digests[result.id] = result.publication.digest
+                if is_over.wait(0.2):
+                    return
+
+    def one_more_study():
+        before = len(digests)
+        eventually(lambda: len(digests) > before + 1 or analyst.done())
+        assert not analyst.done(), analyst.exception()
+
+    with ExitStack() as stack:
+        machines = Machines(stack, ["c1"])
+        analyst = stack.enter_context(ThreadPoolExecutor(1)).submit(analyse)
+        stack.callback(is_over.set)
+        one_more_study()
+        move = "fedeffect network move c1=new.example.org --authority authority --home operator --out g"
+        assert "grow to three first" in machines.follow(move, expect=2)
+
+        grow, join = documented("Grow").split("\n# ", 1)
+        for added in (("c2", "c3"), ("c4", "c5")):
+            for _ in range(2):
+                machines.follow(grow.replace("c4", added[0]).replace("c5", added[1]))
+            assert "is joining" in step("status", "--home", "operator")
+            for name in added:
+                machines.follow("# " + join.replace("c4", name).replace("HOME", name))
+            eventually(lambda added=added: added[0] in machines.operator.call(api.COORDINATORS).reachable)
+            machines.kill("c1")  # between two steps
+            machines.start("c1")
+            machines.await_coordinators(*sorted(machines.running.keys() - {"county"}))
+            one_more_study()
+
+        assert "stop it first" in machines.follow(move, expect=2)
+        machines.follow(documented("Move").replace("HOME", "c3"))
+        machines.await_coordinators("c1", "c2", "c3", "c4", "c5")
+        step("status", "--home", "bo")  # it still has only the first address
+
+        machines.kill("c2")
+        machines.follow(documented("Shrink"))
+        machines.kill("c1")
+        machines.await_coordinators("c3", "c4", "c5")
+        machines.kill("c4")
+        shutil.rmtree("c4/data")
+        one_more_study()
+        is_over.set()
+        analyst.result()
+
+        assert Home(Path("county")).network().coordinator("c3").host == HOSTS["new.example.org"]
+        with Client(Path("bo"), patience_s=PATIENCE_S) as client:
+            assert {id: client.show(id).publication.digest for id in digests} == digests
+        step("export", next(iter(digests)), "--home", "ada", "--out", "first.bundle")
+        step("audit", "first.bundle")
