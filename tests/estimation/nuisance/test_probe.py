@@ -10,6 +10,7 @@ from scipy.special import expit
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance import probe
+from fedeffect.estimation.nuisance.bias import SIZES
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Model
 from fedeffect.estimation.nuisance.reading import read
@@ -106,7 +107,8 @@ def test_every_path_and_number_of_threads_gives_the_same_bits(trained):
     site = make_site(80_000, 8, layered)
     predictor = nuisance.correct(trained, site)
     threaded = replace(site, workspace=Workspace(Path(), threads=3))
-    assert all(signs := nuisance.remaining_bias(site, predictor))
+    signs = nuisance.remaining_bias(site, predictor)
+    assert all(signs[:SIZES])
     assert signs == nuisance.remaining_bias(threaded, predictor)
     assert_twins(lambda: np.array(nuisance.remaining_bias(site, predictor)))
 

@@ -24,7 +24,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
 MIX, GRAM = Share(0.015), Share(0.03)
-SCORES, SHAPE = Share(0.12, reads_outcome=True), Share(0.01, reads_outcome=True)
+SCORES, SHAPE = Share(0.1, reads_outcome=True), Share(0.01, reads_outcome=True)
 REGRESSIONS = Share(0.05, reads_outcome=True)
 
 _RIDGE = 0.05

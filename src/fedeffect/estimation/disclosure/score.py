@@ -15,19 +15,20 @@ from fedeffect.estimation.disclosure.fourier import fourier
 from fedeffect.estimation.disclosure.knockouts import knockouts
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales, scales
-from fedeffect.estimation.nuisance import probe
+from fedeffect.estimation.nuisance import bias, probe
 from fedeffect.estimation.protocol import Limits
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import summary as at
 from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
 from fedeffect.estimation.score.leading import ROWS as LEADING_ROWS
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 
 OFF_BASIS = Share(0.03, reads_outcome=True)
 EXPLAINED, FOLLOWED = Share(0.01, reads_outcome=True), Share(0.02, reads_outcome=True)
 LOST, SUPPORT, HISTOGRAM = Share(0.03), Share(0.02), Share(0.01)
 BALANCE, PROXIES = Share(0.02), Share(0.01)
+MISFIT = Share(0.03, reads_outcome=True)
 
 VERDICTS = ("released", "levelled", "odd", "filled", "comparable")
 """Arrays that hold no sum: what the rule of 11 withheld, and which columns are miscoded or mostly blank."""
@@ -56,9 +57,7 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)
     sent["sensitivity"] = _sensitivity(site, headline, worth)
-    reach = _BIAS_REACH * math.sqrt(site.influence.max()) / min(site.total, probe.MOST_ROWS)
-    if (signs := arrays["bias"]).any():  # a zero is a figure that the study's design leaves out
-        sent["bias"] = noise.add(BIAS, signs, reach).values.clip(-1e6, 1e6) * (signs != 0)
+    sent["bias"] = _signs_of_bias(noise, bias.Signs(*arrays["bias"]), site, worth).clip(-1e6, 1e6)
     groups = np.split(arrays["knockouts"], [len(request.gaps)])
     sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups]).clip(-1e6, 1e6)
     if "proxies" in arrays:
@@ -78,6 +77,19 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     for name in sent.keys() - set(withheld):
         summary[name][:] = sent[name]
     return Message({}, summary)
+
+
+def _signs_of_bias(noise: Noise, signs: bias.Signs, site: Scales, worth: float) -> Floats:
+    """A zero is a figure that the study's design leaves out."""
+    sizes, misfit = floats(signs[: bias.SIZES]), np.zeros(2)
+    if sizes.any():
+        reach = _BIAS_REACH * math.sqrt(site.influence.max()) / min(site.total, probe.MOST_ROWS)
+        sizes = noise.add(BIAS, sizes, reach).values * (sizes != 0)
+    if signs.misfit:  # it is in standard errors, so one event, or one treatment, moves it by about this much
+        events = min(worth / site.total, site.tilt) * min(float(total(site.patients)), bias.SAMPLE_ROWS)
+        noisy = noise.add(MISFIT, [signs.misfit], 1 / math.sqrt(max(events, 1.0)))
+        misfit = np.r_[noisy.values, noisy.variance]
+    return np.r_[sizes, misfit]
 
 
 def _losses(

@@ -1,6 +1,6 @@
 """From the sites' signs of their models' bias, what to take out of each site's scores and what to allow.
 
-The multiples were fitted to simulated networks: journal/sharp-intervals.md.
+The multiples were fitted to simulated networks: journal/sharp-intervals.md and small-studies.md.
 """
 
 import math
@@ -9,12 +9,23 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedeffect.estimation.nuisance import probe
-from fedeffect.estimation.nuisance.bias import shares_expected
+from fedeffect.estimation.nuisance.bias import LEAST_REACH, SAMPLE_ROWS, SIZES, USUAL_REACH
+from fedeffect.estimation.nuisance.design import Header
 from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.moments import pooled
 from fedeffect.estimation.score.view import SiteSums
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 
+_LEARNED_DOUBT = 1.2
+"""The learned terms' figure is taken out whole, and may be wrong by so many times itself."""
+_FIXED_SHARE, _FIXED_DOUBT, _HINT_DOUBT = 0.8, 1.6, 0.65
+"""Likewise for the fixed terms', while they are all that a search of the usual size has to show. Otherwise
+they are only a hint, and none of it is taken out."""
+_FEW_TERMS = 8
+"""With so many learned terms, the fixed ones are half way to being a hint."""
+_MISFIT_DOUBT, _CHANCE = 0.65, 1.5
+"""Standard errors allowed for each one of the misfit, once chance has had so many of them in quadrature."""
 _REMOVED, _ALLOWED = 3.0, 2.6
 """The bias is from about half of what the probes measure to six times as much."""
 
@@ -22,18 +33,43 @@ _REMOVED, _ALLOWED = 3.0, 2.6
 def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
     """(site, 2): the bias, and a signed allowance for its error."""
     rows, signs = np.array([site.rows for site in sites]), np.array([site.bias for site in sites]).T
-    least, measured = signs[2:]
-    if not (probed := measured != 0).any():
-        largest = np.argmax(np.abs(matvec(signs[:3], rows)))
-        return np.column_stack([matvec(signs[:2].T, shares_expected(request.message)), signs[largest]])
-    # The sites share their models, so each probe measures much the same thing.
+    learned, fixed, least, measured = signs[:SIZES]
+    if measured.any():
+        return np.full((len(sites), 2), _from_probes(sites, rows, measured, least))
+    reach = max(Header.of(request.message).reach, LEAST_REACH)
+    found = int(np.count_nonzero(request.message.arrays["nuisance.worth"]))
+    alone = min(reach / USUAL_REACH, 1.0) / (1 + found / _FEW_TERMS)
+    learned = learned * math.sqrt(max(USUAL_REACH / reach, 1.0))
+    doubts = [_LEARNED_DOUBT * learned, (_HINT_DOUBT + (_FIXED_DOUBT - _HINT_DOUBT) * alone) * fixed, least]
+    means = matvec(doubts, rows / total(rows))
+    largest = np.argmax(np.abs(means))
+    # Every site has the same part of the misfit's allowance, which adds to the network's in quadrature.
+    mean, unfound = float(means[largest]), _unfound(sites, rows, *signs[SIZES:])
+    further = math.copysign(math.sqrt(mean * mean + unfound * unfound) - abs(mean), mean)
+    return np.column_stack([learned + _FIXED_SHARE * alone * fixed, doubts[largest] + further])
+
+
+def _unfound(sites: Sequence[SiteSums], rows: Floats, misfits: Floats, noises: Floats) -> float:
+    """The allowance for the confounding that the sites' residuals still show."""
+    if not (tested := np.minimum(rows, SAMPLE_ROWS) * (misfits != 0)).any():
+        return 0.0
+    weights = tested / (1 + np.maximum(noises, 0.0))
+    misfit = float(dot(weights, misfits)) / math.sqrt(dot(weights, tested))
+    blur = math.sqrt(dot(tested, tested) / dot(weights, tested))  # with noise, a bias shows this much less
+    error = pooled([site.everyone for site in sites]).standard_error
+    return _MISFIT_DOUBT * math.sqrt(max(misfit * misfit - _CHANCE * _CHANCE, 0.0)) * blur * error
+
+
+def _from_probes(sites: Sequence[SiteSums], rows: Floats, measured: Floats, least: Floats) -> list[float]:
+    """The sites share their models, so each probe measures much the same thing."""
+    probed = measured != 0
     read, variance = np.minimum(rows, probe.MOST_ROWS), rows * [site.everyone.variance for site in sites]
     seen, error = _pooled(measured[probed], (probe.FEATURES * variance / read / read)[probed])
     doubt = (
         max(_ALLOWED * abs(seen), float(dot(rows * probed, least) / total(rows * probed))),
         _REMOVED * error,
     )
-    return np.full((len(sites), 2), [_REMOVED * seen, math.sqrt(dot(doubt, doubt))])
+    return [_REMOVED * seen, math.sqrt(dot(doubt, doubt))]
 
 
 def _pooled(measures: Floats, variances: Floats) -> tuple[float, float]:

@@ -3,8 +3,11 @@
 That bias is the confounding in the terms that the search missed. Take the map's terms in order, each less
 its regression on those before it. If the two fitted predictors have coefficients a and b on such a term, of
 unit variance, then it removed a bias of a b. A strong term says nothing of others. A faint one is one of a
-crowd, most of which the search missed, so it counts several times over. Behind a network, a large site
-measures part of the bias with a probe instead. Neither gives a bound.
+crowd, most of which the search missed, so it counts several times over. So does one late in a long map, since
+it shows that more terms would still have helped.
+
+A small study also tests its residuals for what it could not find. Behind a network, a large site measures
+part of the bias with a probe instead. None of these gives a bound.
 """
 
 import math
@@ -15,53 +18,62 @@ import numpy as np
 
 from fedeffect.estimation.nuisance.basis import SPARSE, linear_terms, prior_of
 from fedeffect.estimation.nuisance.deep.features import DeepColumns
-from fedeffect.estimation.nuisance.design import Design, Header
+from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort, Rows
-from fedeffect.estimation.nuisance.likelihood import Gram
+from fedeffect.estimation.nuisance.misfit import importance_of, misfit
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.predictor import Predictor
 from fedeffect.estimation.nuisance.probe import measured_bias
-from fedeffect.estimation.nuisance.reading import log_odds, read
-from fedeffect.estimation.nuisance.sample import BLOCK_ROWS, with_arm
+from fedeffect.estimation.nuisance.reading import Reading, log_odds, projections, read
+from fedeffect.estimation.nuisance.sample import with_arm
 from fedeffect.estimation.nuisance.terms import Map, Term
 from fedeffect.exact import linalg
-from fedeffect.exact.features import FULL_SCALE, accumulate
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.message import Message
 
-# Fitted to simulated networks of 5,000 to 60M rows: journal/sharp-intervals.md.
-_FAINT = 8.0
-"""The chi-square, in both models together, at which a term counts half."""
-_CROWD = 9.0
+# Fitted to simulated networks of 1,000 to 60M rows: journal/sharp-intervals.md and small-studies.md.
+_FAINT = 36.0
+"""A term counts half where the product of its chi-squares in the two models is this."""
+_CROWD = 4.5
 """How many times the faintest terms count."""
-_USUAL_REACH = 30_000
-"""A search of more rows than this leaves less of that crowd, though by how much is unsure."""
-_FIXED_SHARE = 0.25
-"""Faint fixed terms move an estimate this much, if the search was large enough to have replaced them."""
-_OFFSET_SHARE = 1 / 6
+_LATE, _LONG_MAP = 9.0, 30
+"""How many times a term counts if it lies in the later half of the learned ones, and after so many."""
+USUAL_REACH = 30_000
+"""A search of more rows than this leaves less of that crowd, and one of fewer rows more."""
+_OFFSET_SHARE = 0.2
 """Of the faint terms' sizes, the share that a large search allows for even if their signs cancel."""
+_TESTED_REACH = 20_000
+"""A larger search has found what the test of the residuals could."""
 _NOISE, _NOISE_PER_TERM = 300, 20
 """What chance adds to the variance of the log odds of treatment, times the rows fitted."""
 
-_SAMPLE_ROWS, _LEAST_REACH, _MOST_TERMS, _RIDGE = 8192, 1000, 1600, 0.01
-_LOGIT_UNIT, _LARGEST = 2048, 15.0
+SAMPLE_ROWS, LEAST_REACH = 8192, 1000
+_MOST_TERMS, _RIDGE, _LEAST_KNOWN = 1600, 0.01, 0.25
 
 
 class Signs(NamedTuple):
-    """What a site knows of the bias in each row's score."""
+    """What a site knows of the bias in each row's score. The first `SIZES` are in the outcome's units."""
 
-    learned: float = 0.0  # as the faint learned terms imply it
+    learned: float = 0.0  # as the faint and the late learned terms imply it
     fixed: float = 0.0  # as the fixed ones do. They are shrunk rather than missed, and only hint at a crowd
     least: float = 0.0  # the allowance, however the learned terms offset one another
     measured: float = 0.0  # by the probe, or zero if there was none
+    misfit: float = 0.0  # the test of the residuals, or zero if there was none
+    misfit_noise: float = 0.0  # the variance that privacy adds to that
+
+    def scaled(self, unit: float) -> "Signs":
+        return Signs(*(unit * size for size in self[:SIZES]), *self[SIZES:])
+
+
+SIZES = Signs._fields.index("misfit")
 
 
 def remaining_bias(cohort: Cohort, predictor: Predictor) -> Signs:
-    """In the outcome's standardised units. All are zero if nothing predicts the treatment, as in a trial."""
-    design, rows = predictor.design, cohort.read(0, _SAMPLE_ROWS)
+    """In the outcome's standardised units. The sizes are zero if nothing predicts the treatment."""
+    design, rows = predictor.design, cohort.read(0, SAMPLE_ROWS)
     means = predictor.predict(rows).means
     index, reading = selection(means), read(predictor.models, means, rows)
-    if not (confounded := _confounded(design, index)):
+    confounded, is_tested = _confounded(design, index), design.reach < _TESTED_REACH
+    if not confounded and not is_tested:
         return Signs()
     linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
     heads, measured = list[Term](), 0.0
@@ -72,28 +84,29 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> Signs:
     predictors = np.array([index, reading.prognosis])
     coefficients = _decompose(design.columns.compile(terms), rows, predictors, reading.slope)
 
-    reach, propensity = max(design.reach, _LEAST_REACH), means["treatment"]
-    spread, slope, noise = _mean(propensity * (1 - propensity)), _mean(reading.slope), reading.noise + 1e-12
-    squares = reach * linalg.matvec(np.square(coefficients).T, [spread / slope, slope / noise])
-    counts = _CROWD / (1 + np.square(squares / _FAINT))
+    spread, found = means["treatment"] * (1 - means["treatment"]), 0.0
+    if is_tested:
+        residuals = np.array([reading.weight * spread, reading.residual])
+        found = misfit(design, rows, residuals, importance_of(design.columns, terms, coefficients))
+    reach, known = max(design.reach, LEAST_REACH), max(_mean(reading.known.astype(np.float64)), _LEAST_KNOWN)
+    removed = confounded * coefficients[0] * coefficients[1]
+    missed = removed * _crowds(coefficients, reach * known, _mean(spread), reading)
     # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
-    counts[: len(linear)] *= prior_of(design.columns, linear).group == SPARSE
-    missed, first = confounded * counts * coefficients[0] * coefficients[1], len(linear) + len(design.ladders)
-    fixed, learned, shortfall = missed[:first], missed[first + len(heads) :], _shortfall(reach)
-    least = _OFFSET_SHARE * (1 - shortfall) * float(total(np.abs(learned)))
-    guesses = np.flatnonzero(design.worth[: len(learned)] == 0)  # a large search guesses at mere detail
-    learned[guesses] *= math.sqrt(shortfall)
-    return Signs(float(total(learned)), float(total(fixed)) * shortfall, least, measured)
+    missed[: len(linear)] *= prior_of(design.columns, linear).group == SPARSE
+    first, shortfall = len(linear) + len(design.ladders), math.sqrt(USUAL_REACH / max(reach, USUAL_REACH))
+    start, count = first + len(heads), len(design.learned)
+    least = _OFFSET_SHARE * (1 - shortfall) * float(total(np.abs(missed[start:])))
+    missed[start:][np.flatnonzero(design.worth[: len(missed[start:])] == 0)] = 0  # guesses are mostly noise
+    late = removed[start + max(count // 2, _LONG_MAP) : start + count]
+    learned = float(total(missed[start:]) + _LATE * total(late)) / known
+    learned *= math.sqrt(shortfall * math.sqrt(shortfall))
+    return Signs(learned, float(total(missed[:first])) * shortfall, least, measured, found)
 
 
-def shares_expected(request: Message) -> tuple[float, float]:
-    """How much of the learned terms' figure is taken out of an estimate, and how much of the fixed terms'."""
-    reach = Header.of(request).reach
-    return math.sqrt(math.sqrt(_shortfall(reach))), _FIXED_SHARE * min(reach / _USUAL_REACH, 1.0)
-
-
-def _shortfall(reach: int) -> float:
-    return math.sqrt(_USUAL_REACH / max(reach, _USUAL_REACH))
+def _crowds(coefficients: Floats, rows: float, spread: float, reading: Reading) -> Floats:
+    """How many times each term counts, by its chi-squares in a search of so many rows."""
+    strengths = np.square(rows * coefficients[0] * coefficients[1]) * spread / (reading.noise + 1e-12)
+    return _CROWD / (1 + strengths / _FAINT)
 
 
 def selection(means: Mapping[str, Floats]) -> Floats:
@@ -110,15 +123,9 @@ def _decompose(fmap: Map, rows: Rows, predictors: Floats, weight: Floats) -> Flo
     """Two predictors' coefficients on the features, each made orthonormal in turn under `weight`."""
     count, top = len(weight), max(float(weight.max()), 1e-12)
     centred = predictors - linalg.matvec(predictors, weight)[:, None] / max(float(total(weight)), 1e-12)
-    whole = np.rint(centred.clip(-_LARGEST, _LARGEST) * (weight * (_LOGIT_UNIT / top))).astype(np.int16)
-    gram, sums = Gram(len(fmap)), np.zeros((2, len(fmap)), np.int64)
-    for start in range(0, count, BLOCK_ROWS):
-        members = np.arange(start, min(start + BLOCK_ROWS, count))
-        features = fmap.features(with_arm(rows, members, True))
-        gram.add(features, weight[members] / top)
-        sums += accumulate(features, whole[:, members])
-    factor = factorise(gram.matrix(1.0, count), np.full(len(fmap), _RIDGE)) * math.sqrt(top / count)
-    return linalg.solve_lower(factor, sums.T * (top / (count * _LOGIT_UNIT * FULL_SCALE))).T
+    gram, sums = projections(fmap, with_arm(rows, np.arange(count), True), centred, weight / top)
+    factor = factorise(gram, np.full(len(fmap), _RIDGE))
+    return linalg.solve_lower(factor, sums.T).T * math.sqrt(top / count)
 
 
 def _confounded(design: Design, index: Floats) -> float:

@@ -7,9 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import Model, Rows
+from fedeffect.estimation.nuisance.likelihood import Gram
+from fedeffect.estimation.nuisance.sample import BLOCK_ROWS
+from fedeffect.estimation.nuisance.terms import Map
+from fedeffect.exact.features import FULL_SCALE, accumulate, take
 from fedeffect.exact.maths import Floats, logit, total
+from fedeffect.exact.rows import Shorts
 
 _EDGE, _LEAST_CHANCE, _USUAL_SLOPE = 1e-6, 0.005, 0.1
+_UNIT, _LARGEST = 2048, 15.0  # of the values that are summed in 16 bits
 
 
 @dataclass(frozen=True)
@@ -50,6 +56,18 @@ def read(models: Sequence[Model], means: Mapping[str, Floats], rows: Rows) -> Re
     if models[1].link == "identity":
         return Reading(mean, np.ones_like(mean), residual, rows.known[1], weight)
     return Reading(log_odds(mean), mean * (1 - mean), residual, rows.known[1], weight)
+
+
+def projections(fmap: Map, codes: Shorts, values: Floats, weight: Floats) -> tuple[Floats, Floats]:
+    """The features' Gram matrix, and their sums against each row of `values`, under weights of at most 1."""
+    whole = np.rint(values.clip(-_LARGEST, _LARGEST) * (weight * _UNIT)).astype(np.int16)
+    gram, sums = Gram(len(fmap)), np.zeros((len(values), len(fmap)), np.int64)
+    for start in range(0, len(weight), BLOCK_ROWS):
+        members = np.arange(start, min(start + BLOCK_ROWS, len(weight)))
+        features = fmap.features(take(codes, members))
+        gram.add(features, weight[members])
+        sums += accumulate(features, whole[:, members])
+    return gram.matrix(1.0, len(weight)), sums / (_UNIT * FULL_SCALE)
 
 
 def log_odds(chance: Floats) -> Floats:

@@ -91,7 +91,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
         checks=_checks(request, summary, released),
         fourier=_waves(summary, outcome.scale),
-        bias=Signs(*(arrays.get("bias", np.zeros(0)) * outcome.scale).tolist()),
+        bias=Signs(*arrays.get("bias", np.zeros(0)).tolist()).scaled(outcome.scale),
         filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
         knockouts=arrays["knockouts"] * [outcome.scale, 1, outcome.scale]
         if released.get("knockouts")

@@ -1,0 +1,50 @@
+"""Small studies, whose sites can neither search for terms nor send them."""
+
+import numpy as np
+from scipy.special import expit
+
+from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.score.reading import read_summary
+from tests.estimation.pipeline.wards import EXACT, run
+
+STUDY = {"outcome": "y", "covariates": ["a", "b", "c"], "features": None}
+
+
+def network(seed, treats, harms, rows=100):
+    """The treatment does nothing. A pure interaction may bear on it, on the outcome, or on both."""
+    sites = {}
+    for at in range(10):
+        random = np.random.default_rng([seed, at])
+        a, b, c = random.normal(size=(3, rows))
+        both = np.tanh(2 * a * b)
+        treated = random.random(rows) < expit(0.3 * (a + b) + treats * both)
+        y = 0.5 * (a + b) + harms * both + random.normal(size=rows)
+        sites[f"site_{at}"] = {"a": a, "b": b, "c": c, "treated": treated * 1.0, "y": y}
+    return sites
+
+
+def misfits(seeds, *law):
+    done = [run(network(seed, *law), EXACT, **STUDY) for seed in seeds]
+    return np.array(
+        [
+            read_summary(ScoreRequest.read(each.request), summary).bias.misfit
+            for each in done
+            for summary in each.summaries.values()
+        ]
+    )
+
+
+def test_the_misfit_is_standard_normal_where_neither_model_misses_anything():
+    found = misfits(range(6), 0, 0)
+    assert abs(found.mean()) < 0.35 and 0.7 < found.std() < 1.25
+
+
+def test_it_has_the_sign_of_the_bias_and_none_unless_both_models_are_wrong():
+    assert misfits(range(2), 1, 1).mean() > 1 and misfits(range(2), 1, -1).mean() < -1
+    assert abs(misfits(range(4), 0, 1).mean()) < 0.6 and abs(misfits(range(4), 1, 0).mean()) < 0.6
+
+
+def test_intervals_own_up_to_an_interaction_that_no_site_could_find():
+    estimates = [run(network(seed, 0.8, 0.8), **STUDY).estimate for seed in range(12)]
+    assert np.mean([abs(each.effect.estimate) < 1.96 * each.standard_error for each in estimates]) < 0.3
+    assert np.mean([each.effect.low < 0 < each.effect.high for each in estimates]) > 0.8
