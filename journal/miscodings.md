@@ -20,7 +20,7 @@ against the same draw coded rightly, in half-widths of its interval. "Out" is ho
 | Units x 1.2 in the same | 0.8 | 0% | 0.8 | 0% | **Cannot be told** |
 | Units x 1.2 in a cohort on sodium | 2.2 | 0% | 0.02 | 100% | Refused |
 | Units x 1.4 in a skewed confounder; in a cohort on it | 0.07; 0.04 | 0% | 0.02; 0.08 | 0% | No harm was found |
-| Arms swapped, 6 x 500 | 0.7 | 0% | 0.2 | 60% | Refused where the effect is mirrored too |
+| Arms swapped, 6 x 500 | 0.7 | 0% | 0.7 | 0% | **Cannot be told** from another policy |
 | Outcome reversed, AUC 0.73: 3 x 700; 4 x 500; 8 x 400 | 1.4; 0.6; 0.15 | 10%; 50%; 100% | 0.05; 0.15; 0.15 | 100% | Refused |
 | The same at AUC 0.6 | 1.6; 1.1; 0.5 | 0%; 0%; 10% | 0.5; 0.3; 0.3 | 65%; 70%; 45% | **Often too weak to tell** |
 
@@ -56,5 +56,6 @@ A site checked its outcomes against the pooled model, but in a network of three 
 site's score and curvature, so it compares each site with the sum of the *others*. Given that direction, the statistic is standard normal if nothing predicts the site's labels,
 and far above zero at a sound site, so -2.5 is safe. The others must agree among themselves, and a large site has no more than one vote.
 
-Swapped arms and an opposite policy both reverse the treatment's model, but only the first mirrors the effect. Asking merely for the other sign refused a site whose effect was nil. It
-must be nearer to the mirrored effect than to none. That lowered the catch at 6 x 500 from 100% to 60%.
+Swapped arms and an opposite policy both reverse the treatment's model, but only the first mirrors the effect. **I tried that among five sites or more, and took it out.** It caught
+60% at 6 x 500. But several synthetic worlds have a hospital with a contrary policy, and a site's effect from 48 terms is both noisy and confounded: one such site was refused in 1 of 12 draws of `products`. It
+also judged the effect, which these checks must not do. Over 102 draws of the sound worlds, the outcome's test named no site.

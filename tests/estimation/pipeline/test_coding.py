@@ -360,7 +360,7 @@ def test_a_code_for_unknown_in_a_covariate_is_not_taken_for_other_units(code):
 
 
 @pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize(("column", "sizes"), [("died", [700] * 3), ("treated", [600] * 6)])
+@pytest.mark.parametrize(("column", "sizes"), [("died", [700] * 3), ("treated", [400] * 3)])
 def test_a_reversed_flag_is_found_among_a_few_thousand_patients(column, sizes, seed):
     sites = wards(*sizes, seed=seed)
     sites["site_1"][column] = 1 - sites["site_1"][column]

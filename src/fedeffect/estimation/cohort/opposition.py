@@ -6,7 +6,6 @@ compared with the sum of the others, and only where those agree among themselves
 
 import math
 from collections.abc import Mapping
-from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -34,7 +33,6 @@ class _Fit(NamedTuple):
 
     score: Floats
     curvature: Floats
-    effect: float  # the arm's coefficient
 
 
 def opposed_sites(request: Message, summaries: Mapping[str, Message]) -> dict[str, int]:
@@ -42,14 +40,9 @@ def opposed_sites(request: Message, summaries: Mapping[str, Message]) -> dict[st
     if Header.of(request).task != "curvature" or len(summaries) < _LEAST_SITES:
         return {}
     design = Design.of(request)
-    outcomes = _fits(design, summaries, OUTCOME)
-    found = dict.fromkeys(_opposed(outcomes), OUTCOME)
-    is_enough = any(isinstance(each, Prescribing) for each in header_of(request).conventions)
-    for site in _opposed(_fits(design, summaries, TREATMENT)):
-        # An opposite policy leaves the effect as it is, and swapped arms mirror that too.
-        usual = median_low([fit.effect for name, fit in outcomes.items() if name != site] or [0.0])
-        if is_enough or (site in outcomes and 2 * outcomes[site].effect * usual < -usual * usual):
-            found.setdefault(site, TREATMENT)
+    found = dict.fromkeys(_opposed(_fits(design, summaries, OUTCOME)), OUTCOME)
+    if any(isinstance(each, Prescribing) for each in header_of(request).conventions):
+        found |= dict.fromkeys(_opposed(_fits(design, summaries, TREATMENT)), TREATMENT)
     return {site_mark(site): model for site, model in sorted(found.items())}
 
 
@@ -67,14 +60,11 @@ def _fits(design: Design, summaries: Mapping[str, Message], model: int) -> dict[
             continue
         scale = arrays["dispersion"][model] * (1 - 1 / design.plan.folds)  # each fold's sums lack that fold
         curvature = triangle.square(arrays["factor"][entries], arrays["steps"][part]) / scale
-        score, effect = total(arrays["score"][:, part], 0) / design.plan.folds / scale, 0.0
+        score = total(arrays["score"][:, part], 0) / design.plan.folds / scale
         for at in arms:
-            both = [at, *plain]
-            factor = factorise(curvature[np.ix_(both, both)], np.ones(len(both)))
-            effect = float(linalg.solve_factored(factor, score[both])[0])
             slopes = curvature[at] / max(curvature[at, at], 1e-9)
             score, curvature = score - slopes * score[at], curvature - np.outer(slopes, curvature[at])
-        fits[site] = _Fit(score[plain], curvature[np.ix_(plain, plain)], effect)
+        fits[site] = _Fit(score[plain], curvature[np.ix_(plain, plain)])
     return fits
 
 
