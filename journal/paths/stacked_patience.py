@@ -46,7 +46,7 @@ STANDSTILL_SHARE, STANDSTILL_GRACES = 1 / 6, 4
 class Pace:
     """How one round is going. Times are this coordinator's own, and are passed in."""
 
-    def __init__(self, task: str, rows: Mapping[str, int], wait_s: float, now: float) -> None:
+    def __init__(self, task: str, rows: Mapping[str, int], wait_s: float, now: float, **_) -> None:
         """`rows` has every site that the round asks."""
         self._task, self._rows, self._opened = task, rows, now
         self._grace_s = min(max(wait_s / 4, GRACE_S[0]), GRACE_S[1])
@@ -75,12 +75,12 @@ class Pace:
         doing = {site: presence.doing(site, self._task, now) for site in silent}
         self._started.update((site, now) for site in silent if doing[site] not in ("computing", "sending"))
         online = [site for site in silent if doing[site] in ("computing", "sending", "queued")]
-        self._at_work = {site for site in online if not presence.is_slow(site, now)}
+        self._at_work = {site for site in online if not presence.overdue_s(site, now - 30)}
         judged = [site for site in online if not self._is_excused(site, presence, now)]
         if self._is_jammed(judged, now):
             self._at_work |= self._named.intersection(online)
             while self._named:
-                presence._slow.pop(self._named.pop(), None)
+                presence._overdue.pop(self._named.pop(), None)
             if self._at_work:
                 return True
         expected = [self._expects(site, doing[site] == "queued", presence, now) for site in judged]
@@ -114,11 +114,11 @@ class Pace:
     def _expects(self, site: str, queued: bool, presence: Presence, now: float) -> bool:
         known_slow, open_s = site not in self._at_work, now - self._opened
         if self._is_late(site, KNOWN_SLOW_GRACE_S if known_slow else self._grace_s, now):
-            if not presence.is_slow(site, now):
+            if not presence.overdue_s(site, now - 30):
                 taken_s = now - self._started.get(site, self._opened)
                 log.info("straggler", extra={"site": site, "task": self._task, "seconds": round(taken_s, 1)})
                 self._named.add(site)
-            presence.found_slow(site, now)
+            presence.found_overdue(site, 1, now)
             return False
         if known_slow:
             return open_s < max(KNOWN_SLOW_GRACE_S, KNOWN_SLOW_SLOWER * self._usual_s(site, now))

@@ -16,6 +16,7 @@ from tests.simulation.loop import now
 STEPS = ("profile", "map", "curvature", "fit", "score")
 SLICE_S = 0.25
 PAIR = 1.15
+SITES = {}
 NONE = api.Refusal(status="not_estimable", reason="It has no eligible patients.", cohort_rows=0)
 
 
@@ -56,6 +57,7 @@ class WeekSite(ToySite):
 
     def __init__(self, world, name, rows, cohorts, cost):
         super().__init__(world, name, rows)
+        SITES[name] = self
         self.cohorts, self.cost, self.pace = cohorts, cost, 1.0
         self.scheduler, self._in_hand, self._tasks = Scheduler(), [], set()
 
@@ -94,7 +96,8 @@ class WeekSite(ToySite):
         rows = self.cohorts[int(task.title)][self.name]
         left_s = self.cost * cost_s(task.step, rows, self.rows) * self.world.random.uniform(0.85, 1.15)
         while left_s > 1e-6 and job.wanted:
-            job.paused = job.must_pause(self._in_hand)
+            job.paused = job.must_pause(self._in_hand, now())
+            job.moved_at = job.moved_at if job.paused else now()
             rate = not job.paused and self.pace * min(1, PAIR / sum(not j.paused for j in self._in_hand))
             await asyncio.sleep(step_s := min(SLICE_S, left_s / rate) if rate else SLICE_S)
             left_s -= rate * step_s

@@ -51,6 +51,13 @@ RULES = {
     "keeping-places": _keeping_places,
     "stacked-patience": stacked_patience.installed,
     "no-stragglers": partial(patch.object, stragglers, "GRACE_S", (math.inf, math.inf)),
+    "slow-sites-known": partial(
+        patch.object, Presence, "overdue_s", lambda _, site, since: 99 * (week_model.SITES[site].pace < 0.5)
+    ),
+    "backlog-in-turn": partial(
+        patch.object, Job, "urgency", property(lambda job: (not job.is_blocking, job.task.final))
+    ),
+    "slowness-forgotten": partial(patch.object, stragglers, "FORGOTTEN_S", 30),
     "short-grace": partial(patch.object, stragglers, "GRACE_S", (2, 2)),
     "offline-in-2-s": partial(patch.object, Presence, "_offline_s", 2.0),
     "four-barriers": partial(patch.object, week_model, "STEPS", ("profile", "map", "curvature", "score")),

@@ -151,6 +151,23 @@ def test_a_slow_site_costs_one_grace_period_and_not_one_a_round(simulated):
         await net.analyst.until(study, lambda status: status.versions == 2)
 
 
+def test_a_slow_site_is_remembered_between_studies_and_cleared_once_it_recovers(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(FIVE | {"slow": {"rows": 1000, "took_s": 20}})
+        waits = []
+        for seed in range(2):
+            began = now()
+            await net.analyst.until(await net.analyst.submit(f"k{seed}", seed=seed), within_s=60)
+            waits.append(now() - began)
+            await asyncio.sleep(120)
+        assert waits[0] > 20 + GRACE_S[1] > waits[1]
+        net.sites["slow"].took_s = net.sites["s1"].took_s
+        for seed in (2, 3):
+            status = await net.analyst.until(await net.analyst.submit(f"k{seed}", seed=seed))
+        assert status.missed_planning == ()
+
+
 def test_a_few_fast_machines_do_not_make_stragglers_of_the_rest(simulated):
     @simulated(replicas=1)
     async def _(net):

@@ -33,6 +33,16 @@ def test_analysts_share_time_and_not_turns():
     assert abs(spent["ann"] - spent["bob"]) <= 10
 
 
+def test_a_backlog_goes_smallest_first_but_starves_nobody():
+    scheduler, sizes = Scheduler(), {"a": 900, "b": 10, "c": 500}
+    backlog = [task(s, s, final=True, need="blocking", rows=rows) for s, rows in sizes.items()]
+    scheduler.update(backlog, 0)
+    assert [finish(scheduler, 1).study for _ in sizes] == ["b", "c", "a"]
+    small = [task(f"b{i}", "b", final=True, need="blocking", rows=10) for i in range(50)]
+    scheduler.update([*small, task("large", "a", final=True, need="blocking", rows=900)], 0)
+    assert "large" in [finish(scheduler, 1).study for _ in range(int(LAG_S) + 2)]
+
+
 def test_time_away_earns_no_credit():
     scheduler, first = Scheduler(), [task(f"a{i}") for i in range(60)]
     scheduler.update(first, 0)

@@ -36,7 +36,11 @@ class Live:
         asked = {site: seats[site].rows for site in rounds.asked(stage.round, seats)} if stage.round else {}
         self.silent = {site for site in asked if site not in self.answers}
         self.stragglers = StragglerDetector(
-            task_name(id, stage.round.number if stage.round else 0), asked, self.rule.wait_s, now
+            task_name(id, stage.round.number if stage.round else 0),
+            asked,
+            self.rule.wait_s,
+            now,
+            final=bool(stage.round and stage.round.final),
         )
         self.has_place = not self.published
         self.need: rounds.Need = "spare" if self.published else "usual"
@@ -124,6 +128,7 @@ class Live:
             final=self.stage.round.final,
             late=self.published,
             need=self.need,
+            rows=self.seats[site].rows,
             pin=self.seats[site].pin,
             dry_run=self.submitted.dry_run,
         )

@@ -20,7 +20,11 @@ POLLS_A_SECOND = 300
 SITES_A_BEAT_SECOND = 270
 SITES_A_STEP_SECOND = 20_000
 STEP_S = (0.005, 0.1)
-SLOW_FOR_S = 30.0
+FORGOTTEN_S = 600.0
+"""Longer than most gaps between studies, so that each need not find a slow site anew
+(journal/harsh-week.md)."""
+MOST_OVERDUE_S = 20.0
+"""Three prompt answers, which is one study, then clear any site."""
 PROMPT_S = 0.5
 """A coordinator that has had a site's call in hand for longer than this is keeping the site waiting."""
 KEPT_FOR_S = 1.0
@@ -77,7 +81,8 @@ class Presence:
         """The position of each site's latest sighting, oldest first."""
         self.position = 0
         self._answered: dict[str, float] = {}
-        self._slow: dict[str, float] = {}
+        self._overdue: dict[str, tuple[float, float]] = {}
+        """The seconds that each site has spent on overdue tasks, and when it last had one."""
         self._calls: dict[object, tuple[str, float]] = {}
         self._kept: dict[str, float] = {}
         self._awaited: dict[str, float] = {}
@@ -144,8 +149,13 @@ class Presence:
     def answered(self, site: str, now: float) -> None:
         self._answered[site] = now
 
-    def found_slow(self, site: str, now: float) -> None:
-        self._slow[site] = now
+    def found_overdue(self, site: str, seconds: float, now: float) -> None:
+        self._overdue[site] = min(self.overdue_s(site, now - FORGOTTEN_S) + seconds, MOST_OVERDUE_S), now
+
+    def found_prompt(self, site: str) -> None:
+        """It takes a few prompt answers to clear a site, since a slow one can be lucky with a short task."""
+        seconds, at = self._overdue.get(site, (0.0, -math.inf))
+        self._overdue[site] = seconds / 2, at
 
     @contextmanager
     def attending(self, site: str, since: float) -> Iterator[None]:
@@ -202,8 +212,10 @@ class Presence:
     def is_online(self, site: str, now: float) -> bool:
         return site in self._heard and now - self._heard[site][0] < self._offline_s
 
-    def is_slow(self, site: str, now: float) -> bool:
-        return now - self._slow.get(site, -math.inf) < SLOW_FOR_S
+    def overdue_s(self, site: str, since: float) -> float:
+        """Zero unless it has had an overdue task since then."""
+        seconds, at = self._overdue.get(site, (0.0, -math.inf))
+        return seconds if at > since else 0.0
 
     def last_moved(self, site: str) -> float:
         """When it last answered any round, or was waiting for a coordinator."""

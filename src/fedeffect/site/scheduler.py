@@ -10,6 +10,7 @@ one after another, where taking turns round by round would make them all finish 
 Among analysts whose tags are about level, need decides: first a study that waits for this site alone, and
 within each need the rounds that shape the models, which are short and hold up every other site. Spare work,
 which no pending study waits for, runs only while there is nothing else, and pauses when something comes.
+A backlog of studies that wait for this site alone goes smallest first, so that the fewest wait long.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -74,6 +75,11 @@ class Job:
     def is_blocking(self) -> bool:
         return self.task.need == "blocking"
 
+    @property
+    def urgency(self) -> tuple[bool, bool, int]:
+        """The lowest goes first."""
+        return not self.is_blocking, self.task.final, self.task.rows if self.is_blocking else 0
+
     def must_pause(self, in_hand: Sequence["Job"], now: float) -> bool:
         """Only while all the others get on: a stalled one may be waiting for a lock that this holds."""
         ahead = takewhile(lambda job: job is not self, by_precedence(in_hand))
@@ -134,7 +140,7 @@ class Scheduler:
             return None
         least = min(map(self._tag, ready))
         level = (job for job in ready if self._tag(job) <= least + LAG_S)
-        job = min(level, key=lambda job: (not job.is_blocking, job.task.final, self._tag(job)))
+        job = min(level, key=lambda job: (*job.urgency, self._tag(job)))
         would_slow = job.task.final and not job.is_blocking and any(each.is_blocking for each in working)
         if would_slow or (beside and any(each.alone for each in (job, *beside))):
             return None

@@ -135,6 +135,7 @@ class Task(Wire, frozen=True):
     `pin` echoes the pin of the site's earlier answers to this study, if it gave any, so that even a site
     that has lost its disk can refuse to mix two versions of its table.
     `need` is `blocking` if the study waits for this site alone, and `spare` if no answer can hasten it.
+    `rows` is the site's cohort, or the bound on it while the site has not said.
     """
 
     study: str
@@ -148,6 +149,7 @@ class Task(Wire, frozen=True):
     pin: str | None = None
     dry_run: bool = False
     need: Literal["blocking", "usual", "spare"] = "usual"
+    rows: int = 0
 
 
 class Work(Wire, frozen=True):
