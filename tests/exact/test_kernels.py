@@ -118,6 +118,7 @@ def test_features(rng, features, rows, models):
         rng.random(models) < 0.5,
         rng.choice([1, 0.3], models),
     )
+    assert_twins(lambda: feature_map.predict_shorts(fmap, codes, coefficients, 128 * units))
     labels, known = (
         rng.choice([0, 1, 0.3], (models, rows)).astype(np.float32),
         rng.random((models, rows)) < 0.8,

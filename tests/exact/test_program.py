@@ -42,7 +42,13 @@ def everything(given):
     curved = np.stack([tracing.exp(100 * given["pair"][0]), tracing.log(np.abs(given["pair"][1]) * 1e-9)])
     totals = tracing.runs(values[:2], given["last"])
     summed = {"values": values, "squares": totals * totals, "rows": given["flag"] * 0 + 1}
-    return Outputs(summed, {"values": values, "curved": curved}, {"codes": given["codes"] * 3})
+    summed |= {"flagged": flags(given) * values[0], "weighed": given["codes"] * values[1]}
+    kept = {"values": values, "curved": curved}
+    return Outputs(summed, kept, {"codes": given["codes"] * 3}, crossed=given["codes"])
+
+
+def flags(given):
+    return np.stack([given["lots"] < 20 * count for count in range(14)])
 
 
 @pytest.fixture(params=[path for path in native.PATHS if path != "numpy"])
@@ -62,6 +68,9 @@ def test_a_traced_function_does_what_its_code_says(rows):
     assert (found.kept_short["codes"] == given["codes"] * 3).all()
     assert found.summed["values"].tolist() == np.rint(values * ONE).sum(1).tolist()
     assert found.summed["rows"] == rows * ONE
+    assert found.summed["flagged"].tolist() == np.rint(flags(given) * values[0] * ONE).sum(1).tolist()
+    assert found.summed["weighed"].tolist() == (given["codes"] @ np.rint(values[1] * ONE)).tolist()
+    assert (found.crossed == given["codes"].astype(int) @ given["codes"].T).all()
     patient = np.cumsum(given["last"]) - given["last"]
     squares = [np.square(np.bincount(patient, row)).sum() for row in values[:2]]
     assert found.summed["squares"].astype(float) / ONE == pytest.approx(squares, abs=1e-4)
@@ -75,7 +84,7 @@ def test_every_path_gives_the_bits_of_numpy(path, rows):
     for name in (path, "numpy"):
         native.use(name)
         outputs = function(inputs(rows, rows))
-        arrays = (*outputs.kept.values(), *outputs.kept_short.values())
+        arrays = (*outputs.kept.values(), *outputs.kept_short.values(), outputs.crossed)
         found.append((str(outputs.summed), [array.tobytes() for array in arrays]))
     assert found[0] == found[1]
 
@@ -85,6 +94,24 @@ def test_sums_are_exact_at_ties_and_beyond_64_bits(path, size):
     given = {"x": np.full(5000, size)}
     function = Function(lambda rows: Outputs(rows, {}, {}), given)
     assert function(given).summed["x"] == 5000 * round(size * ONE)
+
+
+@pytest.mark.parametrize("size", [2.0**-27, 2.0**5 + 2**-26, 2.0**13 + 2**-26, 2.0**24, -(2.0**26)])
+@pytest.mark.parametrize("largest", [2047, -2048, 3000])
+def test_sums_with_a_factor_in_common_are_exact_at_any_size(path, size, largest):
+    given = {"x": np.full(5000, size), "codes": np.tile(np.int16([[largest], [1], [-7]]), 5000)}
+    function = Function(lambda rows: Outputs({"x": rows["codes"] * rows["x"]}, {}, {}, rows["codes"]), given)
+    assert Op.SUM_WHOLE in function.program.steps[:, 0]
+    found = function(given)
+    assert found.summed["x"].tolist() == [5000 * code * round(size * ONE) for code in (largest, 1, -7)]
+    assert found.crossed[0].tolist() == [5000 * code * largest for code in (largest, 1, -7)]
+
+
+def test_only_the_arrays_that_are_asked_for_are_kept():
+    function, given = Function(everything, inputs(3)), inputs(700)
+    whole, some = function(given), function(given, only=("curved",))
+    assert (list(some.kept), some.kept_short, str(some.summed)) == (["curved"], {}, str(whole.summed))
+    assert (some.kept["curved"] == whole.kept["curved"]).all()
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])

@@ -4,8 +4,8 @@
 Every step is one rounded operation on doubles, and sums are of whole numbers, so all paths agree to the bit.
 """
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import Any
 
@@ -18,6 +18,9 @@ from fedeffect.exact.maths import Floats
 
 ONE = float(1 << 26)
 """Each row's term is rounded to a whole multiple of 1 / ONE before it is summed."""
+
+CROSSED_LIMIT = 2047.0
+"""The kernels cross whole numbers up to this size. Their products add up without rounding."""
 
 WHOLE = 1.5 * 2**52
 """Adding it rounds a double to a whole number, which is then its lowest bits."""
@@ -45,8 +48,10 @@ class Op(IntEnum):
     LOOK_UP = 16  # tables[place + (a, rounded, modulo b)], for a constant b that is a power of two
     RUN = 17  # where b is not 0, the sum of a since the row after it was last so; and otherwise 0
     SUM = 18  # adds a b to sum `place`
-    KEEP = 19  # writes a to row `place` of the doubles that are returned
-    KEEP_SHORT = 20  # likewise a's lowest 16 bits, once it is rounded
+    SUM_WHOLE = 19  # likewise, but rounds b first; a is a whole number within the constant c of zero
+    CROSS = 20  # a, rounded, is column `place` of the matrix whose Gram matrix is returned
+    KEEP = 21  # writes a to row `place` of the doubles that are returned
+    KEEP_SHORT = 22  # likewise a's lowest 16 bits, once it is rounded
 
 
 @dataclass(frozen=True)
@@ -54,6 +59,7 @@ class Results:
     sums: NDArray[Any]  # Python integers, in steps of 1 / ONE
     numbers: Floats
     shorts: NDArray[np.int16]
+    gram: NDArray[np.int64]
 
 
 @dataclass(frozen=True)
@@ -64,19 +70,28 @@ class Program:
 
     @cached_property
     def _counts(self) -> list[int]:
-        """Of the rows of doubles that it keeps, of the rows of shorts, and of the sums."""
+        """Of the rows of doubles that it keeps, the rows of shorts, the sums, and the crossed columns."""
         ops, places = self.steps[:, 0], self.steps[:, 5]
-        return [int(places[ops == op].max(initial=-1)) + 1 for op in (Op.KEEP, Op.KEEP_SHORT, Op.SUM)]
+        kinds = ops == Op.KEEP, ops == Op.KEEP_SHORT, (ops == Op.SUM) | (ops == Op.SUM_WHOLE), ops == Op.CROSS
+        return [int(places[kind].max(initial=-1)) + 1 for kind in kinds]
+
+    def without(self, numbers: Iterable[slice], shorts: Iterable[slice]) -> "Program":
+        """The same, but it leaves these rows of its results unwritten."""
+        ops, places, needed = self.steps[:, 0], self.steps[:, 5], np.ones(len(self.steps), bool)
+        for op, spans in ((Op.KEEP, numbers), (Op.KEEP_SHORT, shorts)):
+            for span in spans:
+                needed &= (ops != op) | (places < span.start) | (places >= span.stop)
+        return replace(self, steps=self.steps[needed])
 
     def run(self, numbers: Floats, shorts: NDArray[np.int16], octets: NDArray[np.uint8]) -> Results:
         """The kernel gives up on a term of 2^25 or more, and NumPy then sums the block in larger integers."""
-        rows, (doubles, narrow, sums) = numbers.shape[1], self._counts
+        rows, (doubles, narrow, sums, crossed) = numbers.shape[1], self._counts
         kept = np.empty((doubles, rows)), np.empty((narrow, rows), np.int16)
-        halves = np.zeros((2, sums), np.int64)
+        halves, gram = np.zeros((2, sums), np.int64), np.zeros((crossed, crossed), np.int64)
         given = self.steps, self.constants, self.tables, numbers, shorts, octets
-        if native.kernels and not native.kernels.run_program(*native.dense(*given), *kept, halves):
-            return Results(halves[0].astype(object) * 2**32 + halves[1].astype(object), *kept)
-        results = Results(np.zeros(halves.shape[1], object), *kept)
+        if native.kernels and not native.kernels.run_program(*native.dense(*given), *kept, halves, gram):
+            return Results(halves[0].astype(object) * 2**32 + halves[1].astype(object), *kept, gram)
+        results = Results(np.zeros(halves.shape[1], object), *kept, gram)
         with np.errstate(all="ignore"):
             self._in_numpy((numbers, shorts, octets), results)
         return results
@@ -84,6 +99,7 @@ class Program:
     def _in_numpy(self, inputs: tuple[NDArray[Any], ...], results: Results) -> None:
         rows = inputs[0].shape[1]
         held = {-1 - at: np.broadcast_to(value, rows) for at, value in enumerate(self.constants)}
+        crossed = np.zeros((len(results.gram), rows))
         for op, target, first, second, third, place in self.steps.tolist():
             a, b, c = held[first], held[second], held[third]
             if op <= Op.BYTE:
@@ -92,12 +108,17 @@ class Program:
                 held[target] = self.tables[place + (_low_bits(a) & int(self.constants[-1 - second]) - 1)]
             elif op == Op.SUM:
                 results.sums[place] += _exact_sum(a * b)
+            elif op == Op.SUM_WHOLE:
+                results.sums[place] += _exact_sum(a * (np.rint(b * ONE) / ONE))
+            elif op == Op.CROSS:
+                crossed[place] = np.rint(a)
             elif op == Op.KEEP:
                 results.numbers[place] = a
             elif op == Op.KEEP_SHORT:
                 results.shorts[place] = _low_bits(a)
             else:
                 held[target] = ARITHMETIC[op](a, b, c)
+        results.gram[:] = crossed @ crossed.T
 
 
 def _low_bits(values: Floats) -> NDArray[np.int64]:

@@ -8,8 +8,9 @@ values, or mix rows except by `runs`. The functions here take ordinary arrays to
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import reduce
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -17,10 +18,13 @@ from numpy.typing import NDArray
 
 from fedeffect.exact import maths
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.program import ARITHMETIC, WHOLE, Op, Program
+from fedeffect.exact.program import ARITHMETIC, CROSSED_LIMIT, WHOLE, Op, Program
 
 Arrays = Mapping[str, NDArray[Any]]
+_Places = dict[str, tuple[slice, tuple[int, ...]]]  # of each array that is kept: its rows, and its shape
 _INPUTS = {"float64": Op.NUMBER, "int16": Op.SHORT, "uint8": Op.BYTE, "bool": Op.BYTE}
+_TOGETHER = range(3, 11)
+"""So many sums with a factor in common are added as a group. More would not fit a processor's registers."""
 
 
 @dataclass(eq=False, slots=True)
@@ -80,6 +84,8 @@ def _apply(op: Op, *given: Any) -> Value:
             return _apply(op, shared[0], _apply(op, *shared[1:]))
     elif (op, operands[-1]) in ((Op.SUBTRACT, 0), (Op.DIVIDE, 1)):
         return operands[0]
+    elif (op, operands[0]) == (Op.LESS, 0) and _is_truth(operands[1]):
+        return operands[1]
     elif op == Op.SELECT and (type(operands[0]) is float or operands[1] == operands[2]):
         return operands[1 if operands[0] else 2]
     is_truth = op in (Op.LESS, Op.EQUAL) or (
@@ -221,11 +227,15 @@ _LN2 = 0.6931471805599453
 
 @dataclass(frozen=True)
 class Outputs:
-    """Arrays whose last axis runs over the rows, by name."""
+    """Arrays whose last axis runs over the rows, by name.
+
+    `crossed` has columns of whole numbers within CROSSED_LIMIT of zero, and comes back as their Gram matrix.
+    """
 
     summed: Arrays
     kept: Arrays
     kept_short: Arrays
+    crossed: NDArray[Any] = field(default_factory=lambda: np.zeros((0, 1)))
 
 
 class Function:
@@ -244,33 +254,47 @@ class Function:
             [name for name, array in example.items() if _INPUTS[array.dtype.name] == op]
             for op in (Op.NUMBER, Op.SHORT, Op.BYTE)
         ]
-        ends: list[_Node] = []
-        self._summed = _summed(graph, outputs.summed, ends)
+        crossed = _values(outputs.crossed)
+        ends = [graph.node(Op.CROSS, column, place=at) for at, column in enumerate(crossed)]
+        self._summed = _summed(graph, outputs.summed, set(crossed), ends)
         self._kept = _kept(graph, Op.KEEP, outputs.kept, ends)
         self._kept_short = _kept(graph, Op.KEEP_SHORT, outputs.kept_short, ends)
         self.program = _assemble(graph, ends)
+        self._versions: dict[tuple[str, ...] | None, tuple[Program, _Places, _Places]] = {
+            None: (self.program, self._kept, self._kept_short)
+        }
 
-    def __call__(self, inputs: Arrays) -> Outputs:
-        """The sums lose their last axis, and are Python integers in steps of 1 / ONE."""
+    def __call__(self, inputs: Arrays, only: tuple[str, ...] | None = None) -> Outputs:
+        """The sums lose their last axis, and are Python integers in steps of 1 / ONE.
+
+        Of the arrays that the function keeps, `only` names those to be written.
+        """
+        program, *kept = self._narrowed(only)
         count = next(iter(inputs.values())).shape[-1]
         stacks: list[Any] = [
             _stacked([inputs[name] for name in names], dtype, count)
             for names, dtype in zip(self._inputs, (np.float64, np.int16, np.uint8), strict=True)
         ]
-        results = self.program.run(*stacks)
+        results = program.run(*stacks)
         return Outputs(
             {name: results.sums[places] for name, places in self._summed.items()},
-            {name: results.numbers[at].reshape(*shape, count) for name, (at, shape) in self._kept.items()},
-            {
-                name: results.shorts[at].reshape(*shape, count)
-                for name, (at, shape) in self._kept_short.items()
-            },
+            {name: results.numbers[at].reshape(*shape, count) for name, (at, shape) in kept[0].items()},
+            {name: results.shorts[at].reshape(*shape, count) for name, (at, shape) in kept[1].items()},
+            results.gram,
         )
+
+    def _narrowed(self, only: tuple[str, ...] | None) -> tuple[Program, _Places, _Places]:
+        if only is not None and only not in self._versions:
+            both = self._kept, self._kept_short
+            numbers, shorts = ({name: each[name] for name in only if name in each} for each in both)
+            unwanted = ([at for name, (at, _) in each.items() if name not in only] for each in both)
+            self._versions[only] = self.program.without(*unwanted), numbers, shorts
+        return self._versions[only]
 
 
 def _stacked(arrays: list[NDArray[Any]], dtype: type, count: int) -> NDArray[Any]:
     parts: list[NDArray[Any]] = [
-        array.reshape(math.prod(array.shape[:-1]), count).view(dtype) for array in arrays
+        array.reshape(math.prod(array.shape[:-1]), count).view(dtype) for array in arrays if array.size
     ]
     return parts[0] if len(parts) == 1 else np.concatenate([np.empty((0, count), dtype), *parts])
 
@@ -279,9 +303,7 @@ def _values(array: NDArray[Any]) -> list[Value]:
     return [each if isinstance(each, _Node) else float(each) for each in array.ravel().tolist()]
 
 
-def _kept(
-    graph: _Graph, op: Op, arrays: Arrays, ends: list[_Node]
-) -> dict[str, tuple[slice, tuple[int, ...]]]:
+def _kept(graph: _Graph, op: Op, arrays: Arrays, ends: list[_Node]) -> _Places:
     found, start = {}, 0
     for name, array in arrays.items():
         ends += [graph.node(op, value, place=at) for at, value in enumerate(_values(array), start)]
@@ -289,17 +311,37 @@ def _kept(
     return found
 
 
-def _summed(graph: _Graph, arrays: Arrays, ends: list[_Node]) -> dict[str, NDArray[np.intp]]:
-    """Each term's place among the sums. Equal terms share one."""
+def _summed(
+    graph: _Graph, arrays: Arrays, whole: set[Value], ends: list[_Node]
+) -> dict[str, NDArray[np.intp]]:
+    """Each term's place among the sums. Equal terms share one.
+
+    Terms that multiply one value by several flags, or by several `whole` numbers, become one node.
+    """
+    terms = {name: _values(array) for name, array in arrays.items()}
+    groups: dict[tuple[Value, float], dict[Value, Value]] = {}
+    for term in chain(*terms.values()):
+        if isinstance(term, _Node) and term.op == Op.MULTIPLY and float not in map(type, term.operands):
+            for value, factor in (term.operands, term.operands[::-1]):
+                if _is_truth(factor) or factor in whole:
+                    groups.setdefault((value, 1.0 if _is_truth(factor) else CROSSED_LIMIT), {})[term] = factor
+                    break
     places: dict[Value, int] = {}
-    found = {}
-    for name, array in arrays.items():
-        at = [places.setdefault(term, len(places)) for term in _values(array)]
-        found[name] = np.array(at, np.intp).reshape(array.shape[:-1])
-    for term, place in places.items():
-        factors = term.operands if isinstance(term, _Node) and term.op == Op.MULTIPLY else (term, 1.0)
-        ends.append(graph.node(Op.SUM, *factors, place=place))
-    return found
+    for shared, factors in groups.items():
+        for start in range(0, len(factors), _TOGETHER[-1]):
+            if len(some := list(factors)[start : start + _TOGETHER[-1]]) in _TOGETHER:
+                ends.append(
+                    graph.node(Op.SUM_WHOLE, *shared, *(factors[term] for term in some), place=len(places))
+                )
+                places |= {term: at for at, term in enumerate(some, len(places))}
+    for term in chain(*terms.values()):
+        if term not in places:
+            pair = term.operands if isinstance(term, _Node) and term.op == Op.MULTIPLY else (term, 1.0)
+            ends.append(graph.node(Op.SUM, *pair, place=places.setdefault(term, len(places))))
+    return {
+        name: np.array([places[term] for term in terms[name]], np.intp).reshape(array.shape[:-1])
+        for name, array in arrays.items()
+    }
 
 
 def _in_order(ends: Iterable[_Node]) -> Iterator[_Node]:
@@ -352,6 +394,9 @@ def _assemble(graph: _Graph, ends: list[_Node]) -> Program:
         ]
         if node.op < Op.SUM:
             registers[node], count = (free.pop(), count) if free else (count, count + 1)
-        steps.append([node.op, registers.get(node, 0), *[*operands, -1, -1, -1][:3], node.place])
+        if node.op == Op.SUM_WHOLE:
+            steps += [[node.op, 0, a, *operands[:2], at] for at, a in enumerate(operands[2:], node.place)]
+        else:
+            steps.append([node.op, registers.get(node, 0), *[*operands, -1, -1, -1][:3], node.place])
     tables = np.frombuffer(b"".join(graph.tables), np.float64)
     return Program(np.array(steps, np.int32).reshape(-1, 6), np.array([*constants]), tables)

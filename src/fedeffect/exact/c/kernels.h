@@ -49,11 +49,11 @@ typedef struct {
 /* The steps of program.py, in its order. */
 enum {
     LOAD_NUMBER, LOAD_SHORT, LOAD_BYTE, ADD, SUBTRACT, MULTIPLY, DIVIDE, MULTIPLY_ADD, LESSER, GREATER, LESS, EQUAL,
-    SELECT, ROOT, POWER, EXPONENT, LOOK_UP, RUN_TOTAL, SUM, KEEP, KEEP_SHORT, OPS
+    SELECT, ROOT, POWER, EXPONENT, LOOK_UP, RUN_TOTAL, SUM, SUM_WHOLE, CROSS, KEEP, KEEP_SHORT, OPS
 };
 
 typedef struct {
-    Size length, registers, constant_count, rows, sums;
+    Size length, registers, constant_count, rows, sums, crossed;
     const int32_t (*steps)[6];
     const double *constants, *tables, *numbers;
     const int16_t *shorts;
@@ -61,11 +61,14 @@ typedef struct {
     double *kept;
     int16_t *kept_shorts;
     int64_t *halves; /* (2, sums): each sum is 2**32 times the first, plus the second */
+    int64_t *gram;
 } Program;
 
 typedef struct {
     Status (*features)(const FeatureMap *, Codes, int8_t *block);
     Status (*predict_codes)(const FeatureMap *, Codes, const int16_t *coefficients, Size models, int64_t *total);
+    Status (*predict_shorts)(const FeatureMap *, Codes, const int16_t *coefficients, const double *scales, Size models,
+                             int16_t *found);
     Status (*accumulate_codes)(const FeatureMap *, Codes, const int16_t *residuals, Size models, int64_t *total);
     Status (*regression_pass)(const FeatureMap *, Codes, const int16_t *coefficients, const double *units, Size models,
                               const Labels *, int64_t *loss, int64_t *score, double *predictor);

@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 14, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 15, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -103,6 +103,13 @@ FUNCTION(predict_codes, MAP_AND_CODES "hmf qmr!") {
     Codes codes;
     if (!read_map(call, &map, &codes)) return OUT_OF_RANGE;
     return kernels->predict_codes(&map, codes, ARRAY(8), SIZE('m'), ARRAY(9));
+}
+
+FUNCTION(predict_shorts, MAP_AND_CODES "hmf dm hmr!") {
+    FeatureMap map;
+    Codes codes;
+    if (!read_map(call, &map, &codes)) return OUT_OF_RANGE;
+    return kernels->predict_shorts(&map, codes, ARRAY(8), ARRAY(9), SIZE('m'), ARRAY(10));
 }
 
 FUNCTION(accumulate_codes, MAP_AND_CODES "hmr qmf!") {
@@ -273,18 +280,20 @@ static int step_fits(const Call *call, const Program *program, const int32_t ste
     if (op < 0 || op >= OPS || place < 0 || step[1] < 0 || step[1] >= program->length) return 0;
     for (int k = 2; k < 5; k++)
         if (step[k] < -program->constant_count || step[k] >= program->length) return 0;
+    if (op == SUM_WHOLE && (step[2] < 0 || step[3] < 0)) return 0;
     if (op == LOOK_UP) {
         const double size = step[3] < 0 ? program->constants[-1 - step[3]] : 0;
         return size >= 1 && size <= SIZE('t') - place;
     }
     static const char axes[OPS] = {[LOAD_NUMBER] = 'n', [LOAD_SHORT] = 'h', [LOAD_BYTE] = 'b',
-                                   [SUM] = 's',         [KEEP] = 'k',       [KEEP_SHORT] = 'j'};
+                                   [SUM] = 's',         [SUM_WHOLE] = 's',  [CROSS] = 'x',
+                                   [KEEP] = 'k',        [KEEP_SHORT] = 'j'};
     return !axes[op] || place < SIZE((int)axes[op]);
 }
 
-FUNCTION(run_program, "il6 dc dt dnr hhr Bbr dkr! hjr! q2s!") {
-    Program program = {SIZE('l'), 1,        SIZE('c'), SIZE('r'), SIZE('s'), ARRAY(0), ARRAY(1),
-                       ARRAY(2),  ARRAY(3), ARRAY(4),  ARRAY(5),  ARRAY(6),  ARRAY(7), ARRAY(8)};
+FUNCTION(run_program, "il6 dc dt dnr hhr Bbr dkr! hjr! q2s! qxx!") {
+    Program program = {SIZE('l'), 1,        SIZE('c'), SIZE('r'), SIZE('s'), SIZE('x'), ARRAY(0), ARRAY(1),
+                       ARRAY(2),  ARRAY(3), ARRAY(4),  ARRAY(5),  ARRAY(6),  ARRAY(7),  ARRAY(8), ARRAY(9)};
     for (Size s = 0; s < program.length; s++) {
         if (!step_fits(call, &program, program.steps[s])) return OUT_OF_RANGE;
         for (int k = 1; k < 5; k++)
@@ -384,7 +393,8 @@ static PyMethodDef methods[] = {
     METHOD(take),      METHOD(take_bytes), METHOD(look_up), METHOD(tally),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
     METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values), METHOD(pair_counts),
-    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program), {NULL},
+    METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program),
+    METHOD(predict_shorts), {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -1,11 +1,14 @@
 /* The twin of program.py: every step runs over one tile of rows, so that the registers stay in cache. */
 
-enum { SLICE = 512, SLICE_VECTORS = SLICE / DOUBLES, SLICES_PER_FLUSH = 4 }; /* 2048 terms under 2**51 fit in 63 bits */
+enum { SLICE_VECTORS = 64, SLICE = SLICE_VECTORS * DOUBLES };
+enum { SLICES_PER_FLUSH = 2048 / SLICE }; /* 2048 terms under 2**51 fit in 63 bits */
+enum { SLICES_PER_GRAM = GRAM_ROWS / SLICE, MOST_TOGETHER = 10 };
 
 /* A double of this size has steps of 2**-26. So adding it rounds to those, and leaves their count in the low bits. */
 #define ROUNDER 0x1.8p26
 
 VECTOR(uint64_t, Raw);
+typedef double Two __attribute__((vector_size(16), may_alias));
 
 /* A constant is one vector, with a stride of 0. */
 typedef struct {
@@ -17,8 +20,15 @@ typedef struct {
     int32_t op, place;
     Doubles *target;
     Operand a, b, c;
-    double run; /* so far, of a run that crosses tiles */
+    double run;   /* so far, of a run that crosses tiles */
+    int together; /* how many SUM_WHOLE steps from here on have the same b */
 } Step;
+
+/* What the steps add to. `beyond` gathers the bits that only too large a term would set. */
+typedef struct {
+    Raw *sums, beyond;
+    Stretch *staged;
+} Totals;
 
 INLINE Doubles blend(Longs mask, Doubles set, Doubles clear) { return (Doubles)((mask & (Longs)set) | (~mask & (Longs)clear)); }
 INLINE double entry_of(Operand operand, Size row) { return ((const double *)operand.at)[row * operand.stride]; }
@@ -45,6 +55,15 @@ INLINE Raw raw(Doubles x) { return (Raw)x; }
         if (third.stride) WITH_FIRST_TWO(1, statement) else WITH_FIRST_TWO(0, statement)                      \
     }
 
+/* Written into the low bits of WHOLE, a number with no sign needs no conversion. */
+#define LOAD_WHOLE(source, offset, unpacked)                                                                  \
+    if (count == SLICE) {                                                                                     \
+        _Pragma("GCC unroll 8") for (int j = 0; j < SLICE_VECTORS; j++)                                       \
+            target[j] = (Doubles)(unpacked((source) + at + j * DOUBLES) ^ (WHOLE_BITS + (offset))) - (WHOLE + (offset)); \
+        break;                                                                                                \
+    }                                                                                                         \
+    LOAD(source)
+
 #define LOAD(source)                                                                                          \
     for (Size i = 0; i < count; i++) values[i] = (source)[at + i];                                            \
     for (Size i = count; i < SLICE; i++) values[i] = 0;                                                        \
@@ -67,7 +86,55 @@ INLINE Raw sum_tile(Operand first, Operand second, Size count, Raw *beyond) {
     return sum;
 }
 
-INLINE void run_step(const Program *program, Step *step, Size row, Size count, Raw *sums, Raw *beyond) {
+/* Whole numbers times a rounded b are exact, and so are their sums as doubles while those stay under 2**25. That
+ * takes two operations for each product. Returns 0, having added nothing, if b is too large for it. */
+INLINE int sum_as_doubles(const Step *step, const int together, Raw *sums) {
+    const Doubles rounder = ROUNDER - (Doubles){0};
+    Doubles lanes[MOST_TOGETHER] = {0}, size = {0};
+    double largest = 0;
+    for (int j = 0; j < SLICE_VECTORS; j++) {
+        const Doubles b = step->b.at[j] + rounder - rounder;
+        size += (Doubles)((Longs)b & INT64_MAX);
+        EACH(k, together) lanes[k] += step[k].a.at[j] * b;
+    }
+    EACH(k, together) largest = entry_of(step[k].c, 0) > largest ? entry_of(step[k].c, 0) : largest;
+    const Longs small = size * largest < 0x1p24;
+    int64_t sound = -1;
+    EACH(i, DOUBLES) sound &= small[i];
+    if (sound) EACH(k, together) sums[step[k].place] += raw(lanes[k] + rounder) - raw(rounder);
+    return sound != 0;
+}
+
+KERNEL void sum_together(const Step *step, Size count, Totals *totals) {
+    EACH(more, MOST_TOGETHER)
+        if (step->together == more + 1 && count == SLICE && sum_as_doubles(step, more + 1, totals->sums)) return;
+    Doubles rounded[SLICE_VECTORS];
+    for (int j = 0; j < SLICE_VECTORS; j++) rounded[j] = step->b.at[j] + ROUNDER - ROUNDER;
+    for (const Step *each = step; each < step + step->together; each++)
+        totals->sums[each->place] += sum_tile(each->a, (Operand){rounded, 1}, count, &totals->beyond);
+}
+
+/* Four vectors become one of shorts. That mixes the rows, but alike for every column. */
+INLINE void stage_shorts(Operand a, Size count, Shorts *staged, Raw *beyond) {
+    const Doubles raiser = WHOLE + GRAM_LIMIT - (Doubles){0};
+    Doubles padded[SLICE_VECTORS];
+    if (count < SLICE) {
+        for (Size i = 0; i < SLICE; i++) padded[i / DOUBLES][i % DOUBLES] = i < count ? entry_of(a, i) : 0;
+        a = (Operand){padded, 1};
+    }
+    Raw seen = {0};
+    for (int j = 0; j < SLICE_VECTORS / 4; j++) {
+        Raw four = {0};
+        EACH(k, 4) {
+            const Raw raised = raw(a.at[(4 * j + k) * a.stride] + raiser) ^ WHOLE_BITS;
+            seen |= raised, four |= raised << 16 * k;
+        }
+        staged[j] = (Shorts)((Halves)four - GRAM_LIMIT);
+    }
+    *beyond |= (Raw)(seen >= 2 * GRAM_LIMIT);
+}
+
+INLINE void run_step(const Program *program, Step *step, Size row, Size count, Totals *totals) {
     const Operand first = step->a, second = step->b, third = step->c;
     const Doubles zero = {0}, one = zero + 1;
     const Size at = step->place * program->rows + row;
@@ -76,8 +143,8 @@ INLINE void run_step(const Program *program, Step *step, Size row, Size count, R
     _Alignas(64) uint64_t low[SLICE];
     switch (step->op) {
     case LOAD_NUMBER: LOAD(program->numbers);
-    case LOAD_SHORT: LOAD(program->shorts);
-    case LOAD_BYTE: LOAD(program->bytes);
+    case LOAD_SHORT: LOAD_WHOLE(program->shorts, 0x8000, long_halves);
+    case LOAD_BYTE: LOAD_WHOLE(program->bytes, 0, long_bytes);
     case ADD: EVERY_VECTOR(target[j] = a + b) break;
     case SUBTRACT: EVERY_VECTOR(target[j] = a - b) break;
     case MULTIPLY: EVERY_VECTOR(target[j] = a * b) break;
@@ -97,7 +164,8 @@ INLINE void run_step(const Program *program, Step *step, Size row, Size count, R
         const uint64_t mask = (uint64_t)entry_of(second, 0) - 1;
         const double *table = program->tables + step->place;
         for (int j = 0; j < SLICE_VECTORS; j++) ((Raw *)low)[j] = raw(first.at[j * first.stride] + WHOLE) & mask;
-        _Pragma("GCC unroll 8") for (Size i = 0; i < SLICE; i++) values[i] = table[low[i]];
+        __asm__("" : : "r"(low) : "memory"); /* or the compiler would pick the places out of vectors */
+        _Pragma("GCC unroll 4") for (Size i = 0; i < SLICE / 2; i++) ((Two *)values)[i] = (Two){table[low[2 * i]], table[low[2 * i + 1]]};
         break;
     }
     case RUN_TOTAL: {
@@ -110,7 +178,11 @@ INLINE void run_step(const Program *program, Step *step, Size row, Size count, R
         step->run = run;
         break;
     }
-    case SUM: sums[step->place] += sum_tile(first, second, count, beyond); break;
+    case SUM: totals->sums[step->place] += sum_tile(first, second, count, &totals->beyond); break;
+    case SUM_WHOLE: sum_together(step, count, totals); break;
+    case CROSS:
+        stage_shorts(first, count, totals->staged[step->place].part + row % GRAM_ROWS / (WIDTH / 2), &totals->beyond);
+        break;
     case KEEP:
         if (first.stride) memcpy(program->kept + at, first.at, count * sizeof(double));
         else for (Size i = 0; i < count; i++) program->kept[at + i] = entry_of(first, 0);
@@ -140,22 +212,30 @@ INLINE Operand operand_of(int32_t index, const Doubles *registers, const Doubles
 KERNEL Status run_program(const Program *program, Size *too_large) {
     Doubles *registers = zeros(program->registers * SLICE * sizeof(double));
     Doubles *constants = scratch(program->constant_count * sizeof *constants);
-    Raw *sums = zeros(program->sums * sizeof *sums), beyond = {0};
+    Totals totals = {zeros(program->sums * sizeof(Raw)), {0}, zeros(round_up(program->crossed, 4) * sizeof(Stretch))};
     Step *steps = scratch(program->length * sizeof *steps);
-    const Status status = registers && constants && sums && steps ? DONE : NO_MEMORY;
+    const Status status = registers && constants && totals.sums && totals.staged && steps ? DONE : NO_MEMORY;
     for (Size k = 0; status == DONE && k < program->constant_count; k++) constants[k] = program->constants[k] - (Doubles){0};
     for (Size s = 0; status == DONE && s < program->length; s++) {
         const int32_t *given = program->steps[s];
         steps[s] = (Step){given[0], given[5], registers + given[1] * SLICE_VECTORS, operand_of(given[2], registers, constants),
-                          operand_of(given[3], registers, constants), operand_of(given[4], registers, constants), 0};
+                          operand_of(given[3], registers, constants), operand_of(given[4], registers, constants), 0, 1};
     }
+    for (Size s = 0; status == DONE && s < program->length; s += steps[s].together)
+        for (Step *step = steps + s, *next = step + 1; next < steps + program->length && step->together < MOST_TOGETHER &&
+                                                       step->op == SUM_WHOLE && next->op == SUM_WHOLE && next->b.at == step->b.at;
+             next++)
+            step->together++;
     for (Size row = 0; status == DONE && row < program->rows; row += SLICE) {
         const Size count = least(SLICE, program->rows - row);
-        for (Step *step = steps; step < steps + program->length; step++) run_step(program, step, row, count, sums, &beyond);
-        if ((row / SLICE + 1) % SLICES_PER_FLUSH == 0 || row + count == program->rows)
-            flush_sums(sums, program->sums, program->halves);
+        const Size done = row / SLICE + 1, is_last = row + count == program->rows;
+        for (Step *step = steps; step < steps + program->length; step += step->together) run_step(program, step, row, count, &totals);
+        if (done % SLICES_PER_FLUSH == 0 || is_last) flush_sums(totals.sums, program->sums, program->halves);
+        if (done % SLICES_PER_GRAM == 0 || is_last)
+            add_gram(totals.staged, program->crossed, (row % GRAM_ROWS + SLICE) / (WIDTH / 2), program->gram);
     }
-    EACH(i, DOUBLES) *too_large |= beyond[i] >> 52 != 0;
-    free(registers), free(constants), free(sums), free(steps);
+    mirror_lower(program->gram, program->crossed);
+    EACH(i, DOUBLES) *too_large |= totals.beyond[i] >> 52 != 0;
+    free(registers), free(constants), free(totals.sums), free(totals.staged), free(steps);
     return status;
 }

@@ -2,17 +2,19 @@
 #include "sums.h"
 
 #include "curvature.h"
+#include "maths.h"
+#include "whole.h"
+
 #include "feature_map.h"
 #include "layers.h"
 #include "linalg.h"
-#include "maths.h"
 #include "program.h"
 #include "regression.h"
 #include "rows.h"
-#include "whole.h"
 
 const Kernels KERNELS = {
-    features, predict_codes, accumulate_codes, regression_pass, predict, accumulate, curvature, weigh, histogram,
+    features, predict_codes, predict_shorts, accumulate_codes, regression_pass,
+    predict, accumulate, curvature, weigh, histogram,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logarithm, logistic_errors, encode,
     take, look_up, decode, spread_bits, take_bits, number_values, pair_counts,
     short_product, short_gram,

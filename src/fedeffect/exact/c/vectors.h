@@ -11,6 +11,7 @@
  *   add_quads           likewise for its four bytes, the first operand's being unsigned (optional)
  *   shuffle_window      copies 16 bytes in the given order (optional)
  *   widened             bytes read as shorts
+ *   long_bytes, long_halves   bytes, or shorts, with no sign, read as 64-bit lanes
  *   lane_sums           the sum of the lanes of each of four vectors
  */
 #include <float.h>
@@ -34,6 +35,7 @@ VECTOR(int64_t, Longs);
 VECTOR(float, Floats);
 VECTOR(double, Doubles);
 
+typedef int32_t Word __attribute__((aligned(1), may_alias));
 typedef int32_t Four __attribute__((vector_size(16), aligned(1), may_alias));
 
 enum { LANES = WIDTH / 4, DOUBLES = WIDTH / 8 };

@@ -37,37 +37,53 @@ KERNEL Status short_product(const int16_t *left, Size lefts, const double *right
     return DONE;
 }
 
-enum { GRAM_LIMIT = 2048, GRAM_ROWS = 256 }; /* 256 products of two such numbers fit in 32 bits */
+/* A lane of 32 bits can hold 256 products of two numbers within GRAM_LIMIT of zero. */
+enum { GRAM_LIMIT = 2048, GRAM_VECTORS = 64, GRAM_ROWS = GRAM_VECTORS * WIDTH / 2 };
 
-/* The lower triangle, by tiles of four rows. */
+/* The spare vector keeps the stretches out of one another's places in the cache. */
+typedef struct {
+    Shorts part[GRAM_VECTORS + 1];
+} Stretch;
+
+/* Add to the lower triangle, by tiles of four rows. There must be stretches enough to fill the last tile. */
+KERNEL void add_gram(const Stretch *staged, Size count, Size vectors, int64_t *sums) {
+    for (Size top = 0; top < count; top += ACROSS)
+        for (Size start = 0; start < top + ACROSS; start += 4) {
+            Ints lanes[ACROSS][4] = {0};
+            for (Size i = 0; i < vectors; i++) EACH(j, ACROSS) EACH(k, 4)
+                lanes[j][k] = add_pairs(lanes[j][k], staged[top + j].part[i], staged[start + k].part[i]);
+            EACH(j, ACROSS) {
+                Ints high[4], low[4];
+                EACH(k, 4) high[k] = lanes[j][k] >> 16, low[k] = lanes[j][k] & 0xFFFF;
+                const Four highs = lane_sums(high), lows = lane_sums(low);
+                EACH(k, 4) if (top + j < count && start + k < count)
+                    sums[(top + j) * count + start + k] += (int64_t)highs[k] * 65536 + lows[k];
+            }
+        }
+}
+
+INLINE void mirror_lower(int64_t *sums, Size count) {
+    for (Size f = 0; f < count; f++)
+        for (Size g = 0; g < f; g++) sums[g * count + f] = sums[f * count + g];
+}
+
 KERNEL Status short_gram(const int16_t *values, Size count, Size rows, int64_t *sums) {
-    const Size tall = round_up(count, 4);
-    int16_t(*staged)[GRAM_ROWS] = zeros(tall * sizeof *staged);
+    Stretch *staged = zeros(round_up(count, 4) * sizeof *staged);
     if (!staged) return NO_MEMORY;
     uint16_t highest = 0;
     for (Size row = 0; row < rows; row += GRAM_ROWS) {
         const Size some = least(GRAM_ROWS, rows - row);
         for (Size f = 0; f < count; f++) {
+            memset(staged + f, 0, sizeof *staged), memcpy(staged + f, values + f * rows + row, some * sizeof *values);
             for (Size i = 0; i < some; i++) {
-                const uint16_t raised = (uint16_t)((staged[f][i] = values[f * rows + row + i]) + GRAM_LIMIT);
+                const uint16_t raised = (uint16_t)(values[f * rows + row + i] + GRAM_LIMIT);
                 highest = raised > highest ? raised : highest;
             }
-            memset(staged[f] + some, 0, (GRAM_ROWS - some) * sizeof **staged);
         }
         if (highest > 2 * GRAM_LIMIT) break;
-        for (Size top = 0; top < count; top += ACROSS)
-            for (Size start = 0; start < top + ACROSS; start += 4) {
-                Ints lanes[ACROSS][4] = {0};
-                for (int i = 0; i < GRAM_ROWS; i += WIDTH / 2) EACH(j, ACROSS) EACH(k, 4) lanes[j][k] =
-                    add_pairs(lanes[j][k], *(Shorts *)(staged[top + j] + i), *(Shorts *)(staged[start + k] + i));
-                EACH(j, ACROSS) {
-                    const Four found = lane_sums(lanes[j]);
-                    EACH(k, 4) if (top + j < count && start + k < count) sums[(top + j) * count + start + k] += found[k];
-                }
-            }
+        add_gram(staged, count, round_up(some, WIDTH / 2) / (WIDTH / 2), sums);
     }
-    for (Size f = 0; f < count; f++)
-        for (Size g = 0; g < f; g++) sums[g * count + f] = sums[f * count + g];
+    mirror_lower(sums, count);
     free(staged);
     return highest > 2 * GRAM_LIMIT ? OUT_OF_RANGE : DONE;
 }
