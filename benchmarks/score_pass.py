@@ -26,9 +26,8 @@ from fedeffect.site import memory
 
 STEPS = {
     "read": "cohort.encoded.EncodedCohort.block",
-    "predict": "nuisance.Predictor.predict",
+    "predict": "nuisance.Predictor.packed",
     "rows": "score.row_sums.RowSums.__call__",
-    "gram": "score.scoring.gram",
     "fourier": "score.fourier_sums.FourierSums.add",
 }
 

@@ -19,6 +19,11 @@ Coder = tuple[str, Callable[[Values], Codes]]
 _ROWS, _BYTES = 1 << 17, 1 << 23  # the most places that are held at once
 
 
+def stretches_held(workspace: Workspace) -> int:
+    """One for each of a few threads, and one to spare, so that none drops what another is using."""
+    return 1 + min(workspace.threads, 4)
+
+
 class Columns:
     def __init__(self, coders: Sequence[Coder], table: Table, workspace: Workspace) -> None:
         self._coders, self._table = coders, table
@@ -36,7 +41,7 @@ class Columns:
                 offset += len(tables[-1])
         self._tables = np.concatenate(tables)
         self._step = min(_ROWS, 1 << (_BYTES // max(int(self._plans[:, 1].sum()), 1)).bit_length() - 1)
-        self._held = lru_cache(maxsize=2)(self._read)
+        self._held = lru_cache(maxsize=stretches_held(workspace))(self._read)
 
     @property
     def are_listed(self) -> bool:

@@ -1,8 +1,11 @@
 """A site's encoded cohort: written once for a study, then read in blocks by every round."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from functools import lru_cache
+from itertools import pairwise
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -10,7 +13,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort import rates, spill
-from fedeffect.estimation.cohort.columns import Columns
+from fedeffect.estimation.cohort.columns import Columns, stretches_held
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
 from fedeffect.estimation.cohort.membership import Membership
@@ -51,6 +54,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
 _FORMAT = 5
+_LEAST_RUNS = 8  # with fewer, one thread would often be left waiting for the other
 
 
 def problem(question: Question, encoding: Encoding) -> Problem:
@@ -91,6 +95,9 @@ class Block:
     plain: Codes  # the covariates in `Encoding.plain`, on their own scale; then the `crowded` ones' rates
     matched: Mask  # false where a rare level of a crowded category happens to hold only this row's arm
 
+    def model_codes(self) -> Codes:
+        return np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes
+
     def labelled(self, models: Sequence[Model]) -> Rows:
         survival = any(model.name == "censored" for model in models)
         special = {
@@ -106,8 +113,7 @@ class Block:
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
         known[len(leading) :] = np.vstack([self.controls_known, ~blank])
-        codes = np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes
-        return Rows(codes, self.treated, labels, known, self.lots, self.first)
+        return Rows(self.model_codes(), self.treated, labels, known, self.lots, self.first)
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -122,6 +128,14 @@ def _line(encoding: Encoding, index: int) -> Codes:
     values = np.clip(np.rint(column.standard_values() * CODE_UNIT / 2), -CODE_LIMIT, CODE_LIMIT)
     line[np.arange(-CODE_LIMIT, CODE_LIMIT + 1)] = values
     return line
+
+
+def _table_rows(field: Callable[[int], NDArray[Any]]) -> NDArray[np.int64]:
+    """Where a chunk's rows lie in the table."""
+    first, last = field(SPAN)[0].tolist()
+    rows = np.flatnonzero(unpack(field(KEPT)[0], 0, last - first))
+    rows += first
+    return rows
 
 
 class EncodedCohort:
@@ -148,24 +162,31 @@ class EncodedCohort:
         self._places = np.where(flags, np.cumsum(flags), np.cumsum(~flags)) - 1  # in FLAGS, or in CODES
         self._described = len(encoding.described)
         self._has_repeats = self.rows > self.census.eligible_patients
-        self._latest: tuple[int, NDArray[np.int64]] = (
-            -1,
-            np.zeros(0, np.int64),
-        )  # a chunk's start, and its rows
+        self._table_rows = lru_cache(maxsize=stretches_held(workspace))(_table_rows)
 
     def read(self, start: int, stop: int) -> Rows:
         self.checkpoint()
         return self.block(start, stop).labelled(self.models)
 
-    def spans(self) -> Iterator[blocks.Span]:
-        """Blocks that never split a patient. They are long, so that threads seldom wait for the GIL."""
-        start, length = 0, 2 * blocks.block_rows(self._described)
-        while start < self.rows:
-            stop = min(start + length, self.rows)
-            while self._has_repeats and stop < self.rows and not self.block(stop, stop + 1, ()).first[0]:
-                stop += 1
-            yield start, stop
-            start = stop
+    def runs(self) -> list[list[blocks.Span]]:
+        """Blocks that never split a patient, in runs for one thread each.
+
+        They are long, so that threads seldom wait for the GIL. A large cohort's runs end where its stored
+        chunks do, so that no two threads read the same bytes.
+        """
+        length, stops, runs, start = 2 * blocks.block_rows(self._described), self._stored.stops, [], 0
+        for stop in stops:
+            if stop - start >= length // 2 or start < stop == self.rows:
+                count = -((start - stop) // length)
+                cuts = {self._next_patient(start + (stop - start) * at // count) for at in range(count + 1)}
+                runs.append(list(pairwise(sorted(cuts))))
+                start = stop
+        return runs if len(runs) >= _LEAST_RUNS else [[span] for run in runs for span in run]
+
+    def _next_patient(self, row: int) -> int:
+        while self._has_repeats and row < self.rows and not self.block(row, row + 1, ()).first[0]:
+            row += 1
+        return row
 
     def block(self, start: int, stop: int, columns: Sequence[int] | None = None) -> Block:
         """With `columns`, only those covariates are read, in that order."""
@@ -221,15 +242,13 @@ class EncodedCohort:
             for place, at in others.items():
                 codes[at, rows] = stored[place]
         elif others:
-            (first, last), (held, kept) = piece.whole(SPAN)[0].tolist(), self._latest
-            if held != first:
-                kept = np.flatnonzero(unpack(piece.whole(KEPT)[0], 0, last - first)) + first
-                self._latest = first, kept
+            kept = self._table_rows(piece.whole)
             self._columns.fill(codes, rows.start, others, kept[piece.start : piece.stop])
 
     def close(self) -> None:
         self._stored.close()
         self._columns.close()
+        self._table_rows.cache_clear()
 
 
 @contextmanager
@@ -255,5 +274,9 @@ def encoded_cohort(
         packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
         chunks = blocks.each_block(packer.chunk, packer.spans(), workspace)
         spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, encoder)))
-    with closing(EncodedCohort(question, encoding, spill.Spill(path), table, workspace, columns)) as cohort:
+    with closing(
+        EncodedCohort(
+            question, encoding, spill.Spill(path, stretches_held(workspace)), table, workspace, columns
+        )
+    ) as cohort:
         yield cohort

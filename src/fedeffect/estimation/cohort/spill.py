@@ -57,21 +57,21 @@ def _pieces(chunks: Iterable[Fields], note: bytes) -> Iterator[NDArray[Any] | by
 class Spill:
     """Holds only the latest chunks, and of those only the fields that were asked for."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, held: int = 2) -> None:
         sums = checked.Checksums.stored_in(path)
         self._read, end = partial(sums.read, path), sums.size - _TRAILER
         length = int.from_bytes(self._read(end, _TRAILER).data, "little")
         index = msgspec.msgpack.decode(self._read(end - length, length).data, type=_Index)
         self._fields, self._chunks, self.note = index.fields, index.chunks, index.note
-        self._stops = [chunk.stop for chunk in index.chunks]
-        self._held = lru_cache(maxsize=2)(lambda chunk: cache(partial(self._field, chunk)))
+        self.stops = [chunk.stop for chunk in index.chunks]
+        self._held = lru_cache(maxsize=held)(lambda chunk: cache(partial(self._field, chunk)))
 
     def close(self) -> None:
         self._held.cache_clear()
 
     def pieces(self, start: int, stop: int) -> Iterator[tuple[slice, "Piece"]]:
         """The chunks that a range crosses, each with its place in the range."""
-        for chunk in self._chunks[bisect_right(self._stops, start) :]:
+        for chunk in self._chunks[bisect_right(self.stops, start) :]:
             low, high = max(start, chunk.start), min(stop, chunk.stop)
             if low >= stop:
                 return

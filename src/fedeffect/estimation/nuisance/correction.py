@@ -11,6 +11,7 @@ from fedeffect.estimation.nuisance.constant import or_constant
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Likelihood
+from fedeffect.estimation.nuisance.merging import with_merged
 from fedeffect.estimation.nuisance.newton import Descent, Fit, fit
 from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.predictor import Predictor
@@ -28,8 +29,8 @@ def correct(request: Message, cohort: Cohort) -> Predictor:
     design = Design.of(request)
     predictor = _corrected(design, cohort)
     if own := local.own_terms(predictor, cohort):
-        return _corrected(replace(design, own=own), cohort)
-    return predictor
+        predictor = _corrected(replace(design, own=own), cohort)
+    return with_merged(predictor, cohort)
 
 
 def _corrected(design: Design, cohort: Cohort) -> Predictor:

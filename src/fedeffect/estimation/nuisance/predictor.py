@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,32 +12,47 @@ from fedeffect.estimation.nuisance.bends import CHANCE_STEPS, STRAIGHT, Bend
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import Model, Rows
 from fedeffect.estimation.nuisance.likelihood import Linear
-from fedeffect.estimation.nuisance.sample import with_arm
 from fedeffect.estimation.nuisance.terms import Map, Term
+from fedeffect.exact.feature_map import predict_shorts
+from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats, logit, total
-from fedeffect.exact.tracing import Arrays, Function, Outputs, look_up
+from fedeffect.exact.rows import Shorts
+from fedeffect.exact.tracing import look_up
 
 _PRODUCTS_PER_MOVE = 55
 """Moving one code of a row takes as long as so many products with coefficients. See journal/score-pass.md."""
 
+_PLAIN_STEPS = 1024  # to a standard deviation, for an output that is not a chance
+
 
 @dataclass(frozen=True)
-class _Fold:
-    outputs: Linear  # a row for each model, or two if it is by arm
-    chances: Sequence[Floats | None]  # for each of those rows that is logistic, its bent link as a table
+class Fold:
+    """One version of the models. It has an output for each of them, or two if it is by arm."""
+
+    fmap: Map
+    coefficients: Floats  # (outputs, features)
+    chances: Sequence[Floats | None]  # for each output that is logistic, its bent link as a table
+
+    @cached_property
+    def outputs(self) -> tuple[Shorts, Floats]:
+        """Whole coefficients, and what turns their sums into steps of a prediction."""
+        linear = Linear(self.coefficients)
+        steps = [_PLAIN_STEPS if table is None else CHANCE_STEPS for table in self.chances]
+        return linear.whole, linear.unit[:, 0] * steps
 
 
 @dataclass(frozen=True)
 class Predictions:
     means: dict[str, Floats]  # by model: for each row, or (2, rows) for control and treated if it is by arm
-    packed: Sequence[NDArray[Any]] = ()  # the same, with each chance as a 16-bit place in its table
 
 
 @dataclass(frozen=True)
 class Predictor:
     design: Design
-    fmap: Map
-    folds: Sequence[_Fold]
+    terms: Sequence[Term]
+    folds: Sequence[Fold]
+    merged: Sequence[tuple[int, Fold]] = ()
+    """For rows that no fold was fitted on: each version with its first row. They share their chances."""
 
     @classmethod
     def of(
@@ -54,68 +69,71 @@ class Predictor:
         bases = (tuple(atom for atom in terms[at] if atom != arm) for at in needed)
         place = np.array([places.setdefault(base, len(places)) for base in bases], np.intp)
         signs = np.array([[-1 if arm in terms[at] else 1 for at in needed], [1] * len(needed)])
-        made = []
+        made, fmap = [], design.columns.compile(list(places))
         for coefficients, bends in folds:
             rows, chances = [], list[Floats | None]()
             for model, row, bend in zip(models, coefficients[:, needed], bends, strict=True):
                 rows += [np.bincount(place, row * sign, len(places)) for sign in signs[1 - model.by_arm :]]
                 table = (bend or STRAIGHT).chances() if model.link == "logistic" else None
                 chances += [table] * (1 + model.by_arm)
-            made.append(_Fold(Linear(np.array(rows, np.float64)), chances))
-        return cls(design, design.columns.compile(list(places)), made)
+            made.append(Fold(fmap, np.array(rows, np.float64), chances))
+        return cls(design, list(places), made)
 
     @property
     def models(self) -> Sequence[Model]:
         return self.design.models
 
+    @property
+    def fmap(self) -> Map:
+        return self.folds[0].fmap
+
     def predict(self, rows: Rows) -> Predictions:
-        inputs: Arrays = {"sums": self._sums(rows), "fold": rows.lots % len(self.folds)}
-        found = self._links(inputs)
-        outputs = found.kept["means"]
-        packed = [found.kept_short.get(str(at), output) for at, output in enumerate(outputs)]
-        return Predictions(self._by_model(outputs), packed)
+        return Predictions(self.means(self._by_lot(rows.codes, rows.lots)))
 
-    def unpacked(self, packed: NDArray[np.uint8], lots: NDArray[np.uint8]) -> Predictions:
-        """From the bytes of `Predictions.packed`."""
-        outputs, folds = np.empty((len(self._tables), len(lots))), (lots % len(self.folds)).astype(np.intp)
-        for output, table in zip(outputs, self._tables, strict=True):
-            if table is None:
-                output[:], packed = packed[: 8 * len(lots)].view(np.float64), packed[8 * len(lots) :]
-            else:
-                places, packed = packed[: 2 * len(lots)].view(np.int16), packed[2 * len(lots) :]
-                length = len(table) // len(self.folds)
-                table.take(folds * length + (places + length // 2), out=output, mode="clip")
-        return Predictions(self._by_model(outputs))
+    def packed(self, start: int, codes: Shorts, lots: NDArray[np.uint8]) -> Shorts:
+        """(outputs, rows), for the cohort's rows from `start`: a place in a table of chances, or steps."""
+        cuts = [*(min(max(first - start, 0), len(lots)) for first, _ in self.merged), len(lots)]
+        parts = [self._by_lot(codes[:, : cuts[0]], lots[: cuts[0]])] if cuts[0] else []
+        for (_, version), (low, high) in zip(self.merged, pairwise(cuts), strict=True):
+            if low < high:
+                parts.append(self._placed(_steps([version], codes[:, low:high]), np.int16(len(self.folds))))
+        return np.hstack(parts) if len(parts) > 1 else parts[0]
 
-    def _by_model(self, outputs: Floats) -> dict[str, Floats]:
-        means, at = {}, 0
-        for model in self.models:
-            means[model.name] = outputs[at : at + 2] if model.by_arm else outputs[at]
-            at += 1 + model.by_arm
-        return means
-
-    def _sums(self, rows: Rows) -> Floats:
-        """(1, outputs, rows), each row's from its own fold; or (2, outputs, rows), from both folds, where the
-        extra products cost less than sorting the rows into folds would."""
-        wholes, everyone = [fold.outputs.whole for fold in self.folds], np.arange(len(rows.lots))
+    def _by_lot(self, codes: Shorts, lots: NDArray[np.uint8]) -> Shorts:
+        own = lots % len(self.folds)
         if self._predicts_both:
-            beyond = self.fmap.units is not None or (self.fmap.outer.covariate >= len(rows.codes)).any()
-            both = self.fmap.predict(
-                with_arm(rows, everyone, True) if beyond else rows.codes, np.vstack(wholes)
-            )
-            return both.astype(np.float64).reshape(2, len(wholes[0]), -1)
-        sums, own = np.empty((1, len(wholes[0]), len(everyone))), rows.lots % len(wholes)
-        for number, whole in enumerate(wholes):
-            members = np.flatnonzero(own == number)
-            for output, row in zip(
-                sums[0], self.fmap.predict(with_arm(rows, members, True), whole), strict=True
-            ):
-                output[members] = row
-        return sums
+            first, second = np.split(_steps(self.folds, codes), 2)
+            steps = first + (second - first) * own
+        else:
+            steps = np.empty((len(self._tables), len(own)), np.int16)
+            for number, fold in enumerate(self.folds):
+                members = np.flatnonzero(own == number)
+                for output, row in zip(steps, _steps([fold], take(codes, members)), strict=True):
+                    output[members] = row
+        return self._placed(steps, own.astype(np.int16))
+
+    def means(self, packed: Shorts) -> dict[str, Floats]:
+        """It may be traced."""
+        outputs = [
+            row * (1 / _PLAIN_STEPS) if table is None else look_up(table, row)
+            for row, table in zip(packed, self._tables, strict=True)
+        ]
+        return {
+            model.name: np.stack([outputs.pop(0), outputs.pop(0)]) if model.by_arm else outputs.pop(0)
+            for model in self.models
+        }
+
+    def _placed(self, steps: Shorts, fold: Shorts | np.int16) -> Shorts:
+        for row, table in zip(steps, self.folds[0].chances, strict=True):
+            if table is not None:
+                row.clip(-(len(table) // 2), len(table) // 2, out=row)
+                row += fold * len(table) + len(table) // 2
+        return steps
 
     @cached_property
     def _predicts_both(self) -> bool:
-        outputs, covariates = len(self.folds[0].chances), len(self.design.plan.problem.covariates)
+        """Whether the extra products cost less than sorting the rows into folds would."""
+        outputs, covariates = len(self._tables), len(self.design.plan.problem.covariates)
         return len(self.folds) == 2 and outputs * len(self.fmap) < _PRODUCTS_PER_MOVE * (
             covariates + 4 * outputs
         )
@@ -123,27 +141,9 @@ class Predictor:
     @cached_property
     def _tables(self) -> list[Floats | None]:
         """For each output that is a chance, its folds' tables end to end."""
-        by_output = zip(*(fold.chances for fold in self.folds), strict=True)
+        versions = [*self.folds, *(version for _, version in self.merged[:1])]
+        by_output = zip(*(fold.chances for fold in versions), strict=True)
         return [None if tables[0] is None else np.concatenate(tables) for tables in by_output]
-
-    @cached_property
-    def _links(self) -> Function:
-        def linked(rows: Arrays) -> Outputs:
-            fold, sums, means = rows["fold"], rows["sums"], []
-            places = {}
-            sums = np.where(fold, sums[1], sums[0]) if self._predicts_both else sums[0]
-            units = sum((fold == number) * each.outputs.unit for number, each in enumerate(self.folds))
-            for at, predictor in enumerate(sums * units):
-                if (table := self._tables[at]) is not None:
-                    length = len(table) // len(self.folds)
-                    reach = length // 2
-                    places[str(at)] = place = np.rint(np.clip(predictor * CHANCE_STEPS, -reach, reach))
-                    predictor = look_up(table, place + (fold * length + reach))
-                means.append(predictor)
-            return Outputs({}, {"means": np.stack(means)}, places)
-
-        shape = (1 + self._predicts_both, len(self.folds[0].chances), 0)
-        return Function(linked, {"sums": np.empty(shape), "fold": np.empty(0, np.uint8)})
 
     def guiding(self, rows: Rows) -> Floats:
         """The guiding models' linear predictors, averaged over the arms."""
@@ -153,3 +153,17 @@ class Predictor:
                 mean = total(means[model.name], axis=0) / 2 if model.by_arm else means[model.name]
                 found.append(logit(mean) if model.link == "logistic" else mean)
         return np.array(found)
+
+
+def as_treated(fmap: Map, codes: Shorts) -> Shorts:
+    """Some maps read the arm, or columns that are numbered after it."""
+    if fmap.units is None and (fmap.outer.covariate < len(codes)).all():
+        return codes
+    return np.vstack([codes, np.ones(codes.shape[1], np.int16)])
+
+
+def _steps(folds: Sequence[Fold], codes: Shorts) -> Shorts:
+    """The outputs of each fold in turn. They share a map."""
+    fmap = folds[0].fmap
+    whole, scales = map(np.concatenate, zip(*(fold.outputs for fold in folds), strict=True))
+    return predict_shorts(fmap.outer, fmap.extended(as_treated(fmap, codes)), whole, scales)

@@ -1,6 +1,6 @@
 """Each row's predictions, kept on disk for a later study that differs only in subgroups or modifiers.
 
-Predicting is about a third of the pass, and keeping the results takes two bytes a row for each chance.
+Predicting is about a third of the pass, and keeping the results takes two bytes a row for each output.
 There is a file for each block of rows, and any that cannot be written or read is simply computed.
 """
 
@@ -15,8 +15,9 @@ import numpy as np
 from fedeffect import checked
 from fedeffect.estimation.cohort import common
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
-from fedeffect.estimation.nuisance import Predictions, Predictor
+from fedeffect.estimation.nuisance import Predictor
 from fedeffect.exact.message import sha256
+from fedeffect.exact.rows import Shorts
 
 MOST_STUDIES = 16
 """About 50 MB each at 8M rows. journal/site-scheduling.md has what they save, and what they cost."""
@@ -33,8 +34,11 @@ class KeptPredictions:
             with suppress(OSError):
                 self._folder = _claim(cohort.workspace.common / f"{_PREFIX}{sha256(key.encode())[:32]}")
 
-    def block(self, start: int, stop: int, needed: Sequence[int] | None) -> tuple[Block, Predictions]:
-        """Only the covariates `needed` are sure to be read. None is all of them, and the proxies."""
+    def block(self, start: int, stop: int, needed: Sequence[int] | None) -> tuple[Block, Shorts]:
+        """With its packed predictions.
+
+        Only the covariates `needed` are sure to be read. None is all of them, and the proxies.
+        """
         path = self._folder / f"{self._folder.name}-{start}-{stop}" if self._folder else None
         if path and (packed := _read(path)) is not None:
             block = self._cohort.block(start, stop, needed)
@@ -42,12 +46,12 @@ class KeptPredictions:
                 codes = np.zeros((max(needed, default=-1) + 1, stop - start), np.int16)
                 codes[list(needed)] = block.codes
                 block = replace(block, codes=codes)
-            return block, self._predictor.unpacked(packed, block.lots)
+            return block, packed.view(np.int16).reshape(-1, stop - start)
         block = self._cohort.block(start, stop)
-        predictions = self._predictor.predict(block.labelled(self._cohort.models))
+        predictions = self._predictor.packed(start, block.model_codes(), block.lots)
         if path:
             with suppress(OSError):
-                checked.write(path, predictions.packed)
+                checked.write(path, [predictions])
         return block, predictions
 
 

@@ -6,6 +6,7 @@ import numpy as np
 
 from fedeffect.estimation.cohort.encoded import Block
 from fedeffect.estimation.cohort.selection import Census
+from fedeffect.estimation.nuisance import Predictor
 from fedeffect.estimation.request import ScoreRequest
 from fedeffect.estimation.score import checks, estimands
 from fedeffect.estimation.score.barred import Barred, bounded
@@ -32,24 +33,39 @@ class Scored:
 
 class RowSums:
     def __init__(
-        self, request: ScoreRequest, census: Census, survey: Survey, scorer: Scorer, closed: Barred
+        self,
+        request: ScoreRequest,
+        census: Census,
+        survey: Survey,
+        predictor: Predictor,
+        scorer: Scorer,
+        closed: Barred,
     ) -> None:
         self._request, self._census, self._survey, self._scorer = request, census, survey, scorer
-        self._closed, self._traced = closed, BlockFunction(self._outputs)
+        self._predictor, self._closed = predictor, closed
+        self._traced = BlockFunction(self._outputs)
 
-    def __call__(self, block: Block, means: Means) -> tuple[dict[str, Integers], Scored]:
+    def __call__(self, block: Block, packed: Shorts) -> tuple[dict[str, Integers], Floats]:
+        """The sums, and each row's score."""
+        found = self._traced(self._inputs(block, packed), only=("effect",))
+        return _sums(found), found.kept["effect"]
+
+    def with_rows(self, block: Block, packed: Shorts) -> tuple[dict[str, Integers], Scored]:
+        found = self._traced(self._inputs(block, packed))
+        return _sums(found), Scored(**found.kept_short, **found.kept)
+
+    def _inputs(self, block: Block, packed: Shorts) -> Arrays:
         """Blocks in which no patient has two rows get a shorter program, with the same results."""
-        inputs = row_inputs(block, means)
+        inputs = row_inputs(block, {}) | {"packed": packed}
         inputs["codes"] = block.codes[self._request.basis.covariates]
         if self._closed:
-            inputs["unseen"] = self._closed.among(block, means["treatment"])
+            inputs["unseen"] = self._closed.among(block, self._predictor.means(packed)["treatment"])
         if not block.first.all():
             inputs["last"] = np.append(block.first[1:], True)
-        found = self._traced(inputs)
-        return dict(found.summed), Scored(**found.kept_short, **found.kept)
+        return inputs
 
-    def _outputs(self, block: Block, means: Means, rows: Arrays) -> Outputs:
-        request, basis = self._request, self._request.basis
+    def _outputs(self, block: Block, _: Means, rows: Arrays) -> Outputs:
+        request, basis, means = self._request, self._request.basis, self._predictor.means(rows["packed"])
         scores, unseen = self._scorer(block, means), rows.get("unseen", np.zeros((2, 1), bool))
         if self._closed:
             scores = bounded(scores, unseen, risk=request.question.outcome_type != "continuous")
@@ -74,4 +90,8 @@ class RowSums:
             "weight": in_own_arm(scores.inverse, block.treated),
             "propensity": scores.propensity,
         }
-        return Outputs(summed, kept, {"psi": psi})
+        return Outputs(summed, kept, {"psi": psi}, crossed=psi)
+
+
+def _sums(found: Outputs) -> dict[str, Integers]:
+    return {**found.summed, "gram": found.crossed}

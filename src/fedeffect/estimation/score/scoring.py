@@ -1,6 +1,8 @@
-"""A site's part in the Score round: one pass in which every cohort row is scored and summed."""
+"""A site's part in the Score round: its own fits, one pass over every row, and some samples' figures."""
 
 from collections.abc import Callable
+from dataclasses import replace
+from itertools import chain, zip_longest
 from typing import TypeVar
 
 import numpy as np
@@ -10,17 +12,17 @@ from fedeffect.estimation.cohort.encoded import EncodedCohort
 from fedeffect.estimation.protocol import Draft, Limits, Workspace
 from fedeffect.estimation.proximal.score import ProximalScorer
 from fedeffect.estimation.request import ScoreRequest, core_of
-from fedeffect.estimation.score import barred, baseline, checks, knockout, leading, release
+from fedeffect.estimation.score import barred, baseline, knockout, leading, release
 from fedeffect.estimation.score.fixed import Integers, add_up
 from fedeffect.estimation.score.fourier_sums import FourierSums
 from fedeffect.estimation.score.kept_predictions import KeptPredictions
+from fedeffect.estimation.score.row_pass import RowPass
 from fedeffect.estimation.score.row_sums import RowSums
 from fedeffect.estimation.score.scores import plain_scorer
 from fedeffect.estimation.score.survey import take_survey
 from fedeffect.estimation.score.survival import fit_hazards, survival_scorer
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.program import ONE
-from fedeffect.exact.whole import gram
 
 T = TypeVar("T")
 
@@ -34,41 +36,52 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         return workspace.memo.recall((name, core), make)
 
     predictor = recall("models", lambda: nuisance.correct(request.message, cohort))
+    if request.question.proxies:  # the bridges are fitted to the folds' own errors
+        predictor = replace(predictor, merged=())
     proximal = ProximalScorer(request, cohort, predictor, limits) if request.question.proxies else None
     scorer = proximal or plain_scorer(cohort, survey)
     if request.times:
         scorer = survival_scorer(cohort, recall("hazards", lambda: fit_hazards(predictor, cohort)), survey)
     closed, causes = recall("barred", lambda: _barred(request, cohort, predictor))
-    row_sums, first_rows = RowSums(request, cohort.census, survey, scorer, closed), {}
-    kept = KeptPredictions(predictor, cohort, repr(core))
-    in_bases = sorted({*request.basis.covariates, *(axis.source for axis in request.basis.fourier.axes)})
     fourier = FourierSums.if_allowed(request.basis.fourier, cohort.rows, limits)
-
-    def sum_block(start: int, stop: int) -> dict[str, Integers]:
-        reads_all = proximal or closed or start < leading.ROWS
-        block, predictions = kept.block(start, stop, None if reads_all else in_bases)
-        sums, scored = row_sums(block, predictions.means)
-        sums["gram"] = gram(scored.psi)
-        if fourier:
-            fourier.add(block.codes, scored.effect)
-        if start < leading.ROWS:
-            sums["balance"] = checks.balance_sums(
-                block, scored.weight, request.encoding, leading.ROWS - start
-            )
-            first_rows[start] = leading.kept(block, scored, request)
-        return sums
-
-    sums = add_up(blocks.each_block(sum_block, cohort.spans(), workspace))
-    sums |= {name: sums[name] / ONE for name in sums.keys() - {"gram", "balance"}}
-    sums |= leading.measure(request, survey, cohort.rows, [first_rows[start] for start in sorted(first_rows)])
+    row_pass = RowPass(
+        request,
+        KeptPredictions(predictor, cohort, repr(core)),
+        RowSums(request, cohort.census, survey, predictor, scorer, closed),
+        fourier,
+        reads_all=bool(proximal or closed),
+    )
+    measures: dict[str, Callable[[], Floats]] = {
+        "bias": lambda: recall("bias", lambda: np.array(nuisance.remaining_bias(cohort, predictor))),
+        "knockouts": lambda: recall(
+            f"gaps {request.gaps}", lambda: knockout.measure(request, cohort, predictor)
+        ),
+        "baseline": lambda: recall("baseline", lambda: baseline.measure(request.encoding, cohort, predictor)),
+    }
+    sums = _side_by_side(row_pass, cohort, measures, workspace)
+    sums |= leading.measure(request, survey, cohort.rows, row_pass.first_rows())
     sums["barred by"] = causes
-    sums["bias"] = recall("bias", lambda: np.array(nuisance.remaining_bias(cohort, predictor)))
-    sums["knockouts"] = recall(f"gaps {request.gaps}", lambda: knockout.measure(request, cohort, predictor))
-    sums["baseline"] = recall("baseline", lambda: baseline.measure(request.encoding, cohort, predictor))
     if proximal:
         sums["proxies"] = proximal.evidence
     draft = release.draft(request, cohort, survey, sums, limits)
     return fourier.added_to(draft) if fourier else draft
+
+
+def _side_by_side(
+    row_pass: RowPass, cohort: EncodedCohort, measures: dict[str, Callable[[], Floats]], workspace: Workspace
+) -> dict[str, Floats]:
+    """The measures mostly hold the GIL and the pass mostly does not, so each goes beside one of its runs."""
+    measured = {}
+
+    def work(job: str | list[blocks.Span]) -> list[dict[str, Integers]]:
+        if not isinstance(job, str):
+            return row_pass.sums(job)
+        measured[job] = measures[job]()
+        return []
+
+    jobs = [job for pair in zip_longest(cohort.runs(), measures) for job in pair if job]
+    sums = add_up(chain.from_iterable(blocks.each(work, jobs, workspace)))
+    return sums | {name: sums[name] / ONE for name in sums.keys() - {"gram", "balance"}} | measured
 
 
 def _barred(

@@ -37,10 +37,10 @@ class BlockFunction:
     def __init__(self, function: Callable[[Block, Means, Arrays], Outputs]) -> None:
         self._function, self._traced = function, dict[tuple[str, ...], Function]()
 
-    def __call__(self, inputs: Arrays) -> Outputs:
+    def __call__(self, inputs: Arrays, only: tuple[str, ...] | None = None) -> Outputs:
         if (names := tuple(inputs)) not in self._traced:
             self._traced[names] = Function(self._outputs, inputs)
-        return self._traced[names](inputs)
+        return self._traced[names](inputs, only)
 
     def _outputs(self, rows: Arrays) -> Outputs:
         given: dict[str, Any] = {field.name: rows.get(field.name) for field in fields(Block)}

@@ -1,0 +1,53 @@
+"""Rows that no fold was fitted on get one short model, which is as good as a fold's."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.nuisance import plan
+from fedeffect.estimation.nuisance.merging import pruned
+from tests.estimation.nuisance import network
+
+
+@pytest.mark.parametrize("link", ["logistic", "identity"])
+def test_the_merged_models_are_shorter_and_no_worse_on_later_rows(monkeypatch, link):
+    monkeypatch.setattr(plan, "FIT_ROWS", 16_384)
+    sites = network.make_sites([40_000, 9000, 9000], network.rule, link)
+    site = sites["site 0"]
+    predictor = nuisance.correct(network.share(network.problem(link), sites).message, site)
+    (first, _), (second, short) = predictor.merged
+    assert first == 16_384 and len(short.fmap) < 0.8 * len(predictor.fmap)
+    rows, truth = site.all_rows, np.vstack([site.propensity, site.means])
+    by_fold = np.vstack([*predictor.predict(rows).means.values()])
+    merged = np.vstack([*predictor.means(predictor.packed(0, rows.codes, rows.lots)).values()])
+    assert (merged[:, :first] == by_fold[:, :first]).all()
+    assert ((merged - truth)[:, second:].std(1) < 1.05 * (by_fold - truth)[:, second:].std(1)).all()
+    cuts = [0, 7, first + 1, second - 1, site.rows]
+    parts = [predictor.packed(a, rows.codes[:, a:b], rows.lots[a:b]) for a, b in pairwise(cuts)]
+    assert (np.hstack(parts) == predictor.packed(0, rows.codes, rows.lots)).all()
+
+
+def test_dropped_terms_stay_in_the_outcome_on_average_and_never_enlarge_a_weight(monkeypatch):
+    monkeypatch.setattr(plan, "FIT_ROWS", 8192)
+    sites = network.make_sites([16_192, 9000], network.rule)
+    predictor = nuisance.correct(network.share(network.problem(), sites).message, sites["site 0"])
+    (first, long), (second, short) = predictor.merged
+    dropped = ~long.coefficients[0].astype(bool)
+    assert dropped.sum() >= len(long.fmap) - len(short.fmap) > 0
+    mean = np.mean([fold.coefficients for fold in predictor.folds], axis=0)
+    on_average = long.coefficients * (second - first) / 8000
+    assert on_average[1:, dropped] == pytest.approx(1.5 * mean[1:, dropped], abs=0.02)
+
+
+def test_faint_terms_are_dropped_up_to_the_noise_that_the_mean_took_out():
+    coefficients, departure = np.r_[np.ones(10), np.full(200, 0.02)][None], np.full((1, 210), 0.01)
+    assert len(pruned(np.eye(210), coefficients, np.array([departure, -departure]))[0]) == 210 - 52
+
+
+def test_a_kept_term_stands_in_for_its_twin():
+    moments = np.array([[1, 0, 0], [0, 1, 0.9999], [0, 0.9999, 1]])
+    kept, coefficients = pruned(moments, np.array([[0.5, 0.3, 0.2]]), np.full((2, 1, 3), 0.01))
+    assert kept.tolist() == [0, 1]
+    assert coefficients == pytest.approx(np.array([[0.5, 0.5]]), abs=1e-3)
