@@ -1,11 +1,10 @@
 """A site's encoded cohort: written once for a study, then read in blocks by every round."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cache
 from itertools import pairwise
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -13,6 +12,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort import rates, spill
+from fedeffect.estimation.cohort.chunks import Chunks, Piece
 from fedeffect.estimation.cohort.columns import Columns, stretches_held
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Codes, Encoding, Number
@@ -22,9 +22,8 @@ from fedeffect.estimation.cohort.packing import (
     CODES,
     FACTS,
     FLAGS,
-    KEPT,
     MEASURES,
-    SPAN,
+    ROWS,
     Packer,
     coders,
     is_flag,
@@ -48,12 +47,12 @@ from fedeffect.estimation.request import Header
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import hash64
-from fedeffect.exact.rows import look_up, spread_bits, unpack
+from fedeffect.exact.rows import look_up, spread_bits
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-_FORMAT = 5
+_FORMAT = 6
 _LEAST_RUNS = 8  # with fewer, one thread would often be left waiting for the other
 
 
@@ -119,6 +118,7 @@ class Block:
 class _Note(msgspec.Struct, frozen=True):
     census: Census
     encoder: Encoder
+    stops: list[int]  # of its chunks
 
 
 def _line(encoding: Encoding, index: int) -> Codes:
@@ -130,14 +130,6 @@ def _line(encoding: Encoding, index: int) -> Codes:
     return line
 
 
-def _table_rows(field: Callable[[int], NDArray[Any]]) -> NDArray[np.int64]:
-    """Where a chunk's rows lie in the table."""
-    first, last = field(SPAN)[0].tolist()
-    rows = np.flatnonzero(unpack(field(KEPT)[0], 0, last - first))
-    rows += first
-    return rows
-
-
 class EncodedCohort:
     def __init__(
         self,
@@ -146,23 +138,36 @@ class EncodedCohort:
         stored: spill.Spill,
         table: Table,
         workspace: Workspace,
-        columns: Columns | None,
+        packer: Packer | None,
     ) -> None:
+        """`packer` is the one that has just stored the leading chunks, if any has."""
         self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
         note = msgspec.msgpack.decode(stored.note, type=_Note)
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
         self.models = problem(question, encoding).models
-        self._question, self._stored = question, stored
-        self._columns = columns or Columns(coders(note.encoder), table, workspace)
+        self._question = question
+        self._columns = columns = (
+            packer.columns if packer else Columns(coders(note.encoder), table, workspace)
+        )
+        rows = self.rows
+
+        @cache
+        def packing() -> Packer:
+            return packer or Packer(
+                question, note.encoder, Membership(question, table), rows, columns, table, workspace
+            )
+
+        self._chunks = Chunks(
+            note.stops, stored, lambda at: packing().chunk(*packing().spans[at]), stretches_held(workspace)
+        )
         self._lines = {index: _line(encoding, index) for index in encoding.plain}
         self._is_flag = list(map(is_flag, encoding.described)) + [False] * len(encoding.crowded)
         flags = np.array(self._is_flag, bool)
         self._places = np.where(flags, np.cumsum(flags), np.cumsum(~flags)) - 1  # in FLAGS, or in CODES
         self._described = len(encoding.described)
         self._has_repeats = self.rows > self.census.eligible_patients
-        self._table_rows = lru_cache(maxsize=stretches_held(workspace))(_table_rows)
 
     def read(self, start: int, stop: int) -> Rows:
         self.checkpoint()
@@ -174,7 +179,7 @@ class EncodedCohort:
         They are long, so that threads seldom wait for the GIL. A large cohort's runs end where its stored
         chunks do, so that no two threads read the same bytes.
         """
-        length, stops, runs, start = 2 * blocks.block_rows(self._described), self._stored.stops, [], 0
+        length, stops, runs, start = 2 * blocks.block_rows(self._described), self._chunks.stops, [], 0
         for stop in stops:
             if stop - start >= length // 2 or start < stop == self.rows:
                 count = -((start - stop) // length)
@@ -199,7 +204,7 @@ class EncodedCohort:
         codes = np.empty((len(chosen), stop - start), np.int16)
         facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
         small, outcome = np.zeros((2, stop - start), np.uint8), np.empty(stop - start)
-        for rows, piece in self._stored.pieces(start, stop):
+        for rows, piece in self._chunks.pieces(start, stop):
             facts[:, rows] = piece.bits(FACTS)
             small[: 1 + bool(question.follow_up), rows] = piece.values(BYTES)
             outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
@@ -230,7 +235,7 @@ class EncodedCohort:
         )
 
     def _fill(
-        self, codes: Codes, rows: slice, piece: spill.Piece, flags: dict[int, int], others: dict[int, int]
+        self, codes: Codes, rows: slice, piece: Piece, flags: dict[int, int], others: dict[int, int]
     ) -> None:
         """`flags` and `others` map places in their fields to rows of `codes`."""
         if flags:
@@ -242,13 +247,11 @@ class EncodedCohort:
             for place, at in others.items():
                 codes[at, rows] = stored[place]
         elif others:
-            kept = self._table_rows(piece.whole)
-            self._columns.fill(codes, rows.start, others, kept[piece.start : piece.stop])
+            self._columns.fill(codes, rows.start, others, piece.values(ROWS)[0])
 
     def close(self) -> None:
-        self._stored.close()
+        self._chunks.close()
         self._columns.close()
-        self._table_rows.cache_clear()
 
 
 @contextmanager
@@ -262,7 +265,7 @@ def encoded_cohort(
         canonical_json([_FORMAT, question, header.conventions, encoding, limits.min_cell, table.rows])
     )
     path = workspace.folder / f"cohort-{name[:32]}"
-    columns = None
+    packer = None
     if not path.exists():
         vetted = vet(header, table, limits, workspace.memo)
         members = Membership(question, table)
@@ -272,11 +275,8 @@ def encoded_cohort(
         encoder = Encoder.of(question, encoding, sample, fence, vetted, limits, workspace)
         columns = Columns(coders(encoder), table, workspace)
         packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
-        chunks = blocks.each_block(packer.chunk, packer.spans(), workspace)
-        spill.create(path, chunks, msgspec.msgpack.encode(_Note(census, encoder)))
-    with closing(
-        EncodedCohort(
-            question, encoding, spill.Spill(path, stretches_held(workspace)), table, workspace, columns
+        spill.create(
+            path, packer.leading(workspace), msgspec.msgpack.encode(_Note(census, encoder, packer.stops()))
         )
-    ) as cohort:
+    with closing(EncodedCohort(question, encoding, spill.Spill(path), table, workspace, packer)) as cohort:
         yield cohort

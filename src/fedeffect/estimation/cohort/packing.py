@@ -1,10 +1,13 @@
 """How a range of table rows becomes one chunk of the encoded cohort."""
 
+from collections.abc import Iterator
 from functools import partial
+from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.columns import Coder, Columns
 from fedeffect.estimation.cohort.common import Common
@@ -19,18 +22,19 @@ from fedeffect.estimation.nuisance.inputs import LOTS
 from fedeffect.estimation.nuisance.plan import FIT_ROWS
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.random import hash64, mix
-from fedeffect.exact.rows import Bytes, take_bits, unpack
+from fedeffect.exact.rows import Bytes, count_bits, take_bits, unpack
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-BYTES, FACTS, MEASURES, FLAGS, CODES, SPAN, KEPT = range(7)
+BYTES, FACTS, MEASURES, FLAGS, CODES, SPAN, KEPT, ROWS = range(8)
 """A chunk's fields. BYTES has the lot and, for survival, how follow-up ended. MEASURES has an outcome that is
 not binary. FACTS has bits: treated, first row, outcome known, event, each subgroup, and for each control
 whether it holds and is known. FLAGS has a bit a flag, and CODES two bytes for each of `coders`.
 
 Looking a code up in the table's own files takes about as long as reading it back, unless the cohort is
-sparse. So most chunks have no CODES. Their rows follow from SPAN, a range of the table, and its KEPT bits."""
+sparse. So most chunks have no CODES. Their ROWS in the table are not stored, as they follow from SPAN, a
+range of the table, and its KEPT bits."""
 
 _CHUNK_BYTES = 1 << 24
 _SPARSE = 3  # table rows to a cohort row
@@ -64,7 +68,7 @@ class Packer:
     ) -> None:
         """`rows` is the size of the cohort."""
         self._question, self._encoder, self._members, self._table = question, encoder, members, table
-        self._columns, self._coders = columns, len(coders(encoder))
+        self.columns, self._coders = columns, len(coders(encoder))
         self._lots = _lot_places(question.seed, table)
         flags = [each for each in encoder.encoding.described if isinstance(each, Category) and is_flag(each)]
         self._flags = list(blocks.each(lambda flag: flag_masks(flag, table), flags, workspace))
@@ -77,9 +81,11 @@ class Packer:
         ]
         self._thinning = table.rows / rows
         # Models read the leading rows many times over, and the rest are read once, to be scored.
-        is_cheap = self._columns.are_listed and self._thinning < _SPARSE
-        self._stored_rows = 0 if is_cheap else 1.02 * FIT_ROWS * self._thinning
+        is_cheap = self.columns.are_listed and self._thinning < _SPARSE
+        self._leading_rows = 1.02 * FIT_ROWS * self._thinning
+        self._stored_rows = 0 if is_cheap else self._leading_rows
 
+    @cached_property
     def spans(self) -> list[blocks.Span]:
         """Whole words of bits. A sparse cohort's are longer, so that its blocks cross few of them."""
         bits = 16 + len(self._flags) + len(self._subgroups) + 2 * len(self._controls)
@@ -87,6 +93,15 @@ class Packer:
         rows = min(8 * blocks.BLOCK_ROWS * min(self._thinning, 2), _CHUNK_BYTES / row_bytes)
         step = max(64, 1 << int(rows).bit_length() - 1)
         return [(start, min(start + step, self._table.rows)) for start in range(0, self._table.rows, step)]
+
+    def stops(self) -> list[int]:
+        """The cohort row at which each span ends."""
+        return list(accumulate(count_bits(self._members.read(*span)[0].kept) for span in self.spans))
+
+    def leading(self, workspace: Workspace) -> Iterator[Fields]:
+        """The chunks to be stored."""
+        spans = [span for span in self.spans if span[0] < self._leading_rows]
+        return (fields[:ROWS] for fields in blocks.each_block(self.chunk, spans, workspace))
 
     def chunk(self, start: int, stop: int) -> Fields:
         members, first = self._members.read(start, stop)
@@ -102,20 +117,14 @@ class Packer:
             else _lots(self._question.seed, self._table, start, stop)
         )
         ending, measures = self._outcomes(start, stop, rows)
+        small = np.vstack([lots.take(rows), *ending])
+        rows += start
         codes = np.empty((self._coders, len(rows) * is_stored), np.int16)
         if is_stored:
-            self._columns.fill(codes, 0, {at: at for at in range(self._coders)}, rows + start)
+            self.columns.fill(codes, 0, {at: at for at in range(self._coders)}, rows)
         fact_bits, flag_bits = np.split(bits, [len(bits) - len(self._flags)])
         span = np.array([[start, stop]], np.int64)
-        return [
-            np.vstack([lots.take(rows), *ending]),
-            fact_bits,
-            measures,
-            flag_bits,
-            codes,
-            span,
-            kept[None],
-        ]
+        return [small, fact_bits, measures, flag_bits, codes, span, kept[None], rows[None]]
 
     def _outcomes(
         self, start: int, stop: int, rows: NDArray[np.intp]
