@@ -1,6 +1,6 @@
 """A site's encoded cohort: written once for a study, then read in blocks by every round."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import cache
@@ -193,15 +193,20 @@ class EncodedCohort:
             row += 1
         return row
 
-    def block(self, start: int, stop: int, columns: Sequence[int] | None = None) -> Block:
-        """With `columns`, only those covariates are read, in that order."""
+    def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
+        """With `only`, the codes of other covariates mean nothing, and there are no proxies."""
         question, stop = self._question, min(stop, self.rows)
-        wanted = range(self._described) if columns is None else columns
-        chosen = [*wanted, *range(self._described, len(self._is_flag))]  # the rates say who is matched
-        flags = {int(self._places[index]): at for at, index in enumerate(chosen) if self._is_flag[index]}
-        others = {int(self._places[index]): at for at, index in enumerate(chosen) if not self._is_flag[index]}
+        crowded_places = range(self._described, len(self._is_flag))  # their rates say who is matched
+        wanted = (
+            range(self._described)
+            if only is None
+            else {*only, *self._lines} & set(range(len(question.covariates)))
+        )
+        chosen = sorted({*wanted, *crowded_places})
+        flags = {int(self._places[index]): index for index in chosen if self._is_flag[index]}
+        others = {int(self._places[index]): index for index in chosen if not self._is_flag[index]}
         groups, controls = len(question.subgroups), len(question.negative_controls)
-        codes = np.empty((len(chosen), stop - start), np.int16)
+        codes = np.empty((len(self._is_flag), stop - start), np.int16)
         facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
         small, outcome = np.zeros((2, stop - start), np.uint8), np.empty(stop - start)
         for rows, piece in self._chunks.pieces(start, stop):
@@ -209,17 +214,19 @@ class EncodedCohort:
             small[: 1 + bool(question.follow_up), rows] = piece.values(BYTES)
             outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
             self._fill(codes, rows, piece, flags, others)
-        codes, crowded = codes[: len(wanted)], codes[len(wanted) :]
-        proxies, plain = np.empty((0, stop - start)), codes[:0]
-        if columns is None:
-            proxies = self._measures.labels(codes[len(question.covariates) :])
-            codes = codes[: len(question.covariates)]
-            plain = np.empty((len(self._lines) + len(crowded), stop - start), np.int16)
-            plain[len(self._lines) :] = crowded
-            for row, (index, line) in zip(plain, self._lines.items(), strict=False):
-                look_up(line, codes[index], row)
+        count, crowded, proxies = (
+            len(question.covariates),
+            codes[self._described :],
+            np.empty((0, stop - start)),
+        )
+        if only is None:
+            proxies = self._measures.labels(codes[count : self._described])
+        plain = np.empty((len(self._lines) + len(crowded), stop - start), np.int16)
+        plain[len(self._lines) :] = crowded
+        for row, (index, line) in zip(plain, self._lines.items(), strict=False):
+            look_up(line, codes[index], row)
         return Block(
-            codes,
+            codes[:count],
             facts[0],
             facts[1],
             facts[2],

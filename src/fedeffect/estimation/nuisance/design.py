@@ -1,6 +1,7 @@
 """The shared map and coefficients, and their form in a request."""
 
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any, Literal
 
 import msgspec
@@ -65,12 +66,14 @@ class Design:
     waves: Waves | None = None
     own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
 
-    @classmethod
-    def of(cls, request: Message) -> "Design":
+    @staticmethod
+    @lru_cache(maxsize=1)
+    def of(request: Message) -> "Design":
+        """Cached, since several steps of a round need it."""
         header = Header.of(request)
         arrays = {name: request.arrays[f"nuisance.{name}"] for name in ("terms", "directions", "units")}
         learned = unpack(arrays, Columns(header.plan.problem.covariates))
-        return cls(
+        return Design(
             header.task,
             header.plan,
             learned,

@@ -99,6 +99,13 @@ class Predictor:
                 parts.append(self._placed(_steps([version], codes[:, low:high]), np.int16(len(self.folds))))
         return np.hstack(parts) if len(parts) > 1 else parts[0]
 
+    def covariates(self, start: int) -> set[int]:
+        """The rows of the codes that `packed` may read, from the cohort's row `start` on."""
+        if self.design.deep:
+            return set(range(len(self.design.plan.problem.covariates)))
+        fmap = self.merged[-1][1].fmap if self.merged and self.merged[-1][0] <= start else self.fmap
+        return {int(row) for part in (fmap.outer, fmap.units) if part for row in part.covariate}
+
     def _by_lot(self, codes: Shorts, lots: NDArray[np.uint8]) -> Shorts:
         own = lots % len(self.folds)
         if self._predicts_both:
@@ -126,7 +133,7 @@ class Predictor:
     def _placed(self, steps: Shorts, fold: Shorts | np.int16) -> Shorts:
         for row, table in zip(steps, self.folds[0].chances, strict=True):
             if table is not None:
-                row.clip(-(len(table) // 2), len(table) // 2, out=row)
+                np.minimum(np.maximum(row, -(len(table) // 2)), len(table) // 2, out=row)
                 row += fold * len(table) + len(table) // 2
         return steps
 

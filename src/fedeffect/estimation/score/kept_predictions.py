@@ -1,18 +1,18 @@
 """Each row's predictions, kept on disk for a later study that differs only in subgroups or modifiers.
 
 Predicting is about a third of the pass, and keeping the results takes two bytes a row for each output.
-There is a file for each block of rows, and any that cannot be written or read is simply computed.
+There is a file for each run of blocks, and any that cannot be written or read is simply computed.
 """
 
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
 from fedeffect import checked
+from fedeffect.estimation.blocks import Span
 from fedeffect.estimation.cohort import common
 from fedeffect.estimation.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.nuisance import Predictor
@@ -34,25 +34,27 @@ class KeptPredictions:
             with suppress(OSError):
                 self._folder = _claim(cohort.workspace.common / f"{_PREFIX}{sha256(key.encode())[:32]}")
 
-    def block(self, start: int, stop: int, needed: Sequence[int] | None) -> tuple[Block, Shorts]:
-        """With its packed predictions.
+    def blocks(self, run: Sequence[Span], needed: Sequence[int] | None) -> Iterator[tuple[Block, Shorts]]:
+        """Each with its packed predictions.
 
         Only the covariates `needed` are sure to be read. None is all of them, and the proxies.
         """
-        path = self._folder / f"{self._folder.name}-{start}-{stop}" if self._folder else None
-        if path and (packed := _read(path)) is not None:
-            block = self._cohort.block(start, stop, needed)
-            if needed is not None:
-                codes = np.zeros((max(needed, default=-1) + 1, stop - start), np.int16)
-                codes[list(needed)] = block.codes
-                block = replace(block, codes=codes)
-            return block, packed.view(np.int16).reshape(-1, stop - start)
-        block = self._cohort.block(start, stop)
-        predictions = self._predictor.packed(start, block.model_codes(), block.lots)
+        (first, _), (_, last) = run[0], run[-1]
+        path = self._folder / f"{self._folder.name}-{first}-{last}" if self._folder else None
+        if path and (stored := _read(path)) is not None:
+            packed = stored.view(np.int16).reshape(-1, last - first)
+            for start, stop in run:
+                yield self._cohort.block(start, stop, needed), packed[:, start - first : stop - first]
+            return
+        made = []
+        for start, stop in run:
+            only = None if needed is None else {*needed, *self._predictor.covariates(start)}
+            block = self._cohort.block(start, stop, only)
+            made.append(self._predictor.packed(start, block.model_codes(), block.lots))
+            yield block, made[-1]
         if path:
             with suppress(OSError):
-                checked.write(path, [predictions])
-        return block, predictions
+                checked.write(path, [np.hstack(made)])
 
 
 def _read(path: Path) -> checked.Bytes | None:

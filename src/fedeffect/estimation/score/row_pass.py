@@ -1,7 +1,7 @@
 """The pass in which every cohort row is read, predicted, scored and summed."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.blocks import Span
@@ -12,6 +12,7 @@ from fedeffect.estimation.score.fixed import Integers
 from fedeffect.estimation.score.fourier_sums import FourierSums
 from fedeffect.estimation.score.kept_predictions import KeptPredictions
 from fedeffect.estimation.score.row_sums import RowSums, Scored
+from fedeffect.exact.maths import Floats
 
 
 @dataclass(frozen=True)
@@ -23,29 +24,31 @@ class RowPass:
     row_sums: RowSums
     fourier: FourierSums | None
     reads_all: bool  # whether scoring needs covariates that are in no basis
-    _first_rows: dict[int, tuple[Block, Scored]] = field(default_factory=dict)
 
     def sums(self, run: Sequence[Span]) -> list[dict[str, Integers]]:
-        return [self._block(start, stop) for start, stop in run]
-
-    def first_rows(self) -> list[tuple[Block, Scored]]:
-        """For `leading.measure`, once they have been summed."""
-        return [self._first_rows[start] for start in sorted(self._first_rows)]
-
-    def _block(self, start: int, stop: int) -> dict[str, Integers]:
-        wanted = leading.ROWS - start
-        block, packed = self.predictions.block(
-            start, stop, None if self.reads_all or wanted > 0 else self._in_bases
-        )
-        if wanted > 0:
-            sums, scored = self.row_sums.with_rows(block, packed)
-            sums["balance"] = checks.balance_sums(block, scored.weight, self.request.encoding, wanted)
-            self._first_rows[start], effect = leading.kept(block, scored, self.request), scored.effect
-        else:
+        found = []
+        for block, packed in self.predictions.blocks(run, None if self.reads_all else self._in_bases):
             sums, effect = self.row_sums(block, packed)
+            found.append(sums)
+            self._add_waves(block, effect)
+        return found
+
+    def leading_sums(
+        self, run: Sequence[Span]
+    ) -> tuple[list[dict[str, Integers]], list[tuple[Block, Scored]]]:
+        """For the blocks with the leading rows, which are also kept for `leading.measure`."""
+        found, kept = [], []
+        for (block, packed), (start, _) in zip(self.predictions.blocks(run, None), run, strict=True):
+            sums, scored = self.row_sums.with_rows(block, packed)
+            balance = checks.balance_sums(block, scored.weight, self.request.encoding, leading.ROWS - start)
+            found.append(sums | {"balance": balance})
+            kept.append(leading.kept(block, scored, self.request))
+            self._add_waves(block, scored.effect)
+        return found, kept
+
+    def _add_waves(self, block: Block, effect: Floats) -> None:
         if self.fourier:
             self.fourier.add(block.codes, effect)
-        return sums
 
     @cached_property
     def _in_bases(self) -> list[int]:

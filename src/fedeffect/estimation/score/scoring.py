@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from itertools import chain, zip_longest
 from typing import TypeVar
 
@@ -19,12 +20,13 @@ from fedeffect.estimation.score.kept_predictions import KeptPredictions
 from fedeffect.estimation.score.row_pass import RowPass
 from fedeffect.estimation.score.row_sums import RowSums
 from fedeffect.estimation.score.scores import plain_scorer
-from fedeffect.estimation.score.survey import take_survey
+from fedeffect.estimation.score.survey import Survey, take_survey
 from fedeffect.estimation.score.survival import fit_hazards, survival_scorer
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.program import ONE
 
 T = TypeVar("T")
+_Job = Callable[[], list[dict[str, Integers]]]
 
 
 def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
@@ -58,8 +60,7 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         ),
         "baseline": lambda: recall("baseline", lambda: baseline.measure(request.encoding, cohort, predictor)),
     }
-    sums = _side_by_side(row_pass, cohort, measures, workspace)
-    sums |= leading.measure(request, survey, cohort.rows, row_pass.first_rows())
+    sums = _side_by_side(row_pass, cohort, survey, measures)
     sums["barred by"] = causes
     if proximal:
         sums["proxies"] = proximal.evidence
@@ -68,19 +69,29 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
 
 
 def _side_by_side(
-    row_pass: RowPass, cohort: EncodedCohort, measures: dict[str, Callable[[], Floats]], workspace: Workspace
+    row_pass: RowPass, cohort: EncodedCohort, survey: Survey, measures: dict[str, Callable[[], Floats]]
 ) -> dict[str, Floats]:
     """The measures mostly hold the GIL and the pass mostly does not, so each goes beside one of its runs."""
-    measured = {}
+    runs, measured = cohort.runs(), dict[str, Floats]()
 
-    def work(job: str | list[blocks.Span]) -> list[dict[str, Integers]]:
-        if not isinstance(job, str):
-            return row_pass.sums(job)
-        measured[job] = measures[job]()
+    def sum_leading() -> list[dict[str, Integers]]:
+        sums, kept = row_pass.leading_sums([span for span in chain(*runs) if span[0] < leading.ROWS])
+        measured.update(leading.measure(row_pass.request, survey, cohort.rows, kept))
+        return sums
+
+    def measure(name: str) -> list[dict[str, Integers]]:
+        measured[name] = measures[name]()
         return []
 
-    jobs = [job for pair in zip_longest(cohort.runs(), measures) for job in pair if job]
-    sums = add_up(chain.from_iterable(blocks.each(work, jobs, workspace)))
+    later = ([span for span in run if span[0] >= leading.ROWS] for run in runs)
+    summing: list[_Job] = [sum_leading, *(partial(row_pass.sums, run) for run in later if run)]
+    jobs: list[_Job] = [
+        job
+        for pair in zip_longest(summing, [partial(measure, name) for name in measures])
+        for job in pair
+        if job
+    ]
+    sums = add_up(chain.from_iterable(blocks.each(lambda job: job(), jobs, cohort.workspace)))
     return sums | {name: sums[name] / ONE for name in sums.keys() - {"gram", "balance"}} | measured
 
 

@@ -36,7 +36,7 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
     def count(start: int, stop: int) -> Counts:
         """By arm, flag and side: the patients with an outcome, and then the rows."""
         block = cohort.block(start, stop, sources)
-        codes = dict(zip(sources, block.codes, strict=True))
+        codes = {source: block.codes[source] for source in sources}
         marks = [*(basis.flag(column, codes, block.subgroups) for column in basis.flag_columns)]
         arms, counted = (~block.treated, block.treated), block.first & block.known
         patients = [
