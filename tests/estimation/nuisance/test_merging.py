@@ -41,13 +41,13 @@ def test_dropped_terms_stay_in_the_outcome_on_average_and_never_enlarge_a_weight
     assert on_average[1:, dropped] == pytest.approx(1.5 * mean[1:, dropped], abs=0.02)
 
 
-def test_faint_terms_are_dropped_up_to_the_noise_that_the_mean_took_out():
-    coefficients, departure = np.r_[np.ones(10), np.full(200, 0.02)][None], np.full((1, 210), 0.01)
-    assert len(pruned(np.eye(210), coefficients, np.array([departure, -departure]))[0]) == 210 - 52
+def test_the_faintest_terms_are_dropped_up_to_what_is_allowed():
+    coefficients = np.r_[np.ones(10), np.full(100, 0.02), np.full(100, 0.01)][None]
+    assert pruned(np.eye(210), coefficients, np.array([0.0141]))[0].tolist() == list(range(100))
 
 
 def test_a_kept_term_stands_in_for_its_twin():
     moments = np.array([[1, 0, 0], [0, 1, 0.9999], [0, 0.9999, 1]])
-    kept, coefficients = pruned(moments, np.array([[0.5, 0.3, 0.2]]), np.full((2, 1, 3), 0.01))
+    kept, coefficients = pruned(moments, np.array([[0.5, 0.3, 0.2]]), np.array([1e-4]))
     assert kept.tolist() == [0, 1]
     assert coefficients == pytest.approx(np.array([[0.5, 0.5]]), abs=1e-3)

@@ -27,6 +27,8 @@ _MOST_TERMS = 1500  # more would need more rows, and take longer to factor than 
 
 _LEAST_ROWS = 1.4  # times those fitted. With fewer, merging takes longer than it saves
 _ONE_IN, _GAIN = 8, 12  # half as much again, since the penalties have shrunk faint terms
+_MOST_LOGITS, _MOST_DEVIATIONS = 0.055, 0.015
+"""The most that is dropped from a model, as a root mean square. Enlarged, it adds 0.4% to the variance."""
 _WEIGHING = ("treatment", "observed", "censored")  # the models whose inverse the score takes
 
 
@@ -42,7 +44,10 @@ def with_merged(predictor: Predictor, cohort: Cohort) -> Predictor:
     ]
     if len(fmap) > _MOST_TERMS:
         return replace(predictor, merged=[(fitted, Fold(fmap, mean, chances))])
-    kept, short = pruned(_second_moments(predictor, cohort), mean, versions - mean)
+    moments, departures = _second_moments(predictor, cohort), versions - mean
+    noise = total(total(linalg.matmul(departures, moments) * departures), 0) / len(folds)
+    most = np.square([_MOST_DEVIATIONS if table is None else _MOST_LOGITS for table in chances])
+    kept, short = pruned(moments, mean, np.minimum(noise + 1e-12, most))
     long = np.zeros_like(mean)
     long[:, kept] = short
     gains = [_GAIN * (m.name not in _WEIGHING) for m in predictor.models for _ in range(1 + m.by_arm)]
@@ -55,13 +60,12 @@ def with_merged(predictor: Predictor, cohort: Cohort) -> Predictor:
     )
 
 
-def pruned(moments: Floats, coefficients: Floats, departures: Floats) -> tuple[Index, Floats]:
+def pruned(moments: Floats, coefficients: Floats, allowed: Floats) -> tuple[Index, Floats]:
     """The features to keep, and their coefficients. Feature 0 is the constant.
 
-    `departures` is (folds, outputs, features). With the features in order of their worth, one factor gives
-    the regression on every leading set of them, and what each such set leaves out.
+    `allowed` is the mean square that each output may lose. With the features in order of their worth, one
+    factor gives the regression on every leading set of them, and what each such set leaves out.
     """
-    allowed = total(total(linalg.matmul(departures, moments) * departures), 0) / len(departures) + 1e-12
     worth = total(coefficients * coefficients / allowed[:, None], 0) * (
         linalg.diagonal(moments) - moments[0] * moments[0]
     )
