@@ -171,9 +171,11 @@ def total(terms: Floats, axis: int) -> Floats:
 def look_up(table: NDArray[Any], places: NDArray[Any]) -> Floats:
     """The entry at each place, rounded, and modulo the first power of two that is no less than the length."""
     size = 1 << (len(table) - 1).bit_length()
-    padded = np.pad(maths.floats(table), (0, size - len(table)))
+    padded = np.zeros(size)
+    padded[: len(table)] = table
     if not isinstance(places, Traced):
-        return padded[np.rint(places).astype(np.intp) & size - 1]
+        whole = places if places.dtype.kind in "iu" else np.rint(places)
+        return padded.take(whole.astype(np.intp) & size - 1)
 
     def entry(place: Value) -> Value:
         if not isinstance(place, _Node):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import fields
+from itertools import pairwise
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from fedeffect.estimation.nuisance import Predictor
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT
 from fedeffect.estimation.score.baseline_terms import ColumnTerms, column_terms, sampled_rows, term_count
 from fedeffect.estimation.score.scores import in_own_arm, inverse_propensities
+from fedeffect.exact.grids import CELLS, tally
 from fedeffect.exact.maths import Floats, floats, total
 
 _WEIGHT_UNIT = 256  # weights are whole multiples of one part in this, so that their sums are exact
@@ -21,18 +23,23 @@ _LEAST_FILLED = 0.99
 def measure(encoding: Encoding, cohort: EncodedCohort, predictor: Predictor) -> Floats:
     """Each term's mean: (before and after weighting, arms, terms)."""
     columns = column_terms(encoding)
-    counts = [np.zeros((2, 2, _bins(terms.column))) for terms in columns]
+    starts = np.cumsum([0, *(2 * _bins(terms.column) for terms in columns)]).tolist()
+    cells = np.zeros((starts[-1] + CELLS, 2))  # each column's grid begins where the last one's bins end
     for block in _sample(cohort, blocks.block_rows(len(columns))) if columns else ():
         propensity = predictor.predict(block.labelled(cohort.models)).means["treatment"]
         inverse = inverse_propensities(propensity, cohort.census)
         weights = np.rint(_WEIGHT_UNIT * in_own_arm(inverse, block.treated))
-        for terms, codes, histograms in zip(columns, block.codes, counts, strict=True):
-            size = histograms.shape[-1]
-            cells = (_bin_of(terms.column, codes) + block.treated * np.int16(size)).astype(np.intp)
-            histograms[0] += np.bincount(cells, None, 2 * size).reshape(2, size)
-            histograms[1] += np.bincount(cells, weights, 2 * size).reshape(2, size)
+        for terms, codes, start in zip(columns, block.codes, starts, strict=False):
+            strides = np.array([[1, _bins(terms.column)]], np.int16)
+            tally(
+                np.stack([_bin_of(terms.column, codes), block.treated]),
+                strides,
+                weights,
+                cells[None, start : start + CELLS],
+            )
     means = np.zeros((2, 2, term_count(encoding)))
-    for terms, histograms in zip(columns, counts, strict=True):
+    for terms, (start, stop) in zip(columns, pairwise(starts), strict=True):
+        histograms = cells[start:stop].T.reshape(2, 2, -1).copy()
         means[..., terms.whole] = (
             total(histograms[:, :, None] * _values(terms)) / total(histograms)[..., None]
         )
