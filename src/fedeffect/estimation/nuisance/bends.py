@@ -12,10 +12,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
+from fedeffect.estimation.nuisance.likelihood import Likelihood
 from fedeffect.exact import linalg
+from fedeffect.exact.grids import CELLS, tally
 from fedeffect.exact.layers import Singles
 from fedeffect.exact.maths import Floats, exp, expit, log, total
+from fedeffect.exact.rows import Shorts
 
 CHANCE_STEPS = 128
 
@@ -50,14 +52,13 @@ STRAIGHT = Bend(np.zeros(len(_GRID)))
 def fit_bends(likelihood: Likelihood, predictors: Sequence[Singles]) -> list[Bend | None]:
     """From the predictors in each of the sample's chunks. None for a model that is not logistic."""
     logistic = np.flatnonzero(likelihood.logistic)
-    rows, events = np.zeros((2, len(likelihood.models), len(_GRID)))
+    cells = np.zeros((len(likelihood.models), CELLS, 2))
     for chunk, predictor in zip(likelihood.sample.chunks(), predictors, strict=True):
         for m in logistic:
-            bins = _bins(predictor[m].clip(-_END, _END))
-            rows[m] += np.bincount(bins, chunk.known[m], len(_GRID))
-            events[m] += np.bincount(
-                bins, np.rint(chunk.labels[m] * chunk.known[m] * _LABEL_UNIT), len(_GRID)
-            )
+            places = np.stack([_bins(predictor[m].clip(-_END, _END)), chunk.known[m]])
+            labels = np.rint(chunk.labels[m] * _LABEL_UNIT).astype(np.float64)
+            tally(places, np.array([[1, len(_GRID)]], np.int16), labels, cells[m : m + 1])
+    rows, events = np.moveaxis(cells[:, len(_GRID) : 2 * len(_GRID)], -1, 0).copy()  # where the label is known
     bends: list[Bend | None] = [None] * len(rows)
     for m in logistic:
         ones = events[m] / _LABEL_UNIT
@@ -65,8 +66,8 @@ def fit_bends(likelihood: Likelihood, predictors: Sequence[Singles]) -> list[Ben
     return bends
 
 
-def _bins(predictor: Floats | Singles) -> Index:
-    return (np.rint(predictor * _STEPS) + _END * _STEPS).astype(np.intp)
+def _bins(predictor: Floats | Singles) -> Shorts:
+    return (np.rint(predictor * _STEPS) + _END * _STEPS).astype(np.int16)
 
 
 def _lift(rows: Floats, events: Floats) -> Floats:

@@ -1,6 +1,6 @@
 """Counts who is in each subgroup and flag, and applies the rule of 11 to them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -46,6 +46,8 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
 
     tally = np.zeros((2, 2, flags + len(question.negative_controls), 2), np.int64)
     spans = ((start, start + _ROWS) for start in range(0, cohort.rows if tally.size else 0, _ROWS))
+    if not question.negative_controls:  # the first block is usually enough, so none is begun ahead
+        workspace = replace(workspace, threads=1)
     for counts in blocks.each_block(count, spans, workspace):
         tally += counts
         if not question.negative_controls and (tally[0] >= limits.min_cell).all():
