@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.estimation.nuisance import newton
 from fedeffect.estimation.nuisance.design import Design
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
 from fedeffect.estimation.nuisance.terms import directions_of
@@ -157,3 +158,17 @@ def test_degenerate_rows_give_finite_predictions(link, rows):
         fitted = predictions(shared, odd)
         assert all(np.isfinite(values).all() for values in fitted.means.values())
         assert np.isfinite(allowance(shared.message, odd))
+
+
+def test_a_factor_moved_to_another_centre_is_the_one_that_it_would_have_had():
+    rng = np.random.default_rng(0)
+    features, variance = rng.normal(size=(200, 30)), rng.uniform(0.01, 1, 31)
+    prior = newton.Prior(np.zeros(31, int), variance)
+
+    def posterior(centre):
+        joint = np.column_stack([features, features @ centre])
+        quadratic = newton.Quadratic(np.zeros(31), 0.0, np.zeros(31), joint.T @ joint, None)
+        return quadratic.posterior(prior, variance, 2.0, 0)
+
+    first, second = rng.normal(size=(2, 30))
+    assert posterior(first).about(second).factor == pytest.approx(posterior(second).factor, abs=1e-5)

@@ -58,7 +58,9 @@ def fit_bends(likelihood: Likelihood, predictors: Sequence[Singles]) -> list[Ben
             places = np.stack([_bins(predictor[m].clip(-_END, _END)), chunk.known[m]])
             labels = np.rint(chunk.labels[m] * _LABEL_UNIT).astype(np.float64)
             tally(places, np.array([[1, len(_GRID)]], np.int16), labels, cells[m : m + 1])
-    rows, events = np.moveaxis(cells[:, len(_GRID) : 2 * len(_GRID)], -1, 0).copy()  # where the label is known
+    rows, events = np.moveaxis(
+        cells[:, len(_GRID) : 2 * len(_GRID)], -1, 0
+    ).copy()  # where the label is known
     bends: list[Bend | None] = [None] * len(rows)
     for m in logistic:
         ones = events[m] / _LABEL_UNIT

@@ -7,7 +7,7 @@ case a = -1, so a borrowed model is kept only as far as the site's rows favour i
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -48,6 +48,19 @@ class Posterior:
     factor: Floats  # Cholesky factor of curvature + dispersion / variance
     variance: Floats
     dispersion: float
+
+    def about(self, centre: Floats) -> "Posterior":
+        """With the factor's last row, the slope's, for another centre. The mode is not kept up to date.
+
+        The slope is nearly a combination of the other coordinates, so even a near centre's row would mislead.
+        With curvature H = L L' - P, that row is L' c - L^-1 P c, and what is left is c' P c - |L^-1 P c|^2.
+        """
+        factor, penalty = self.factor.copy("K"), self.dispersion / self.variance
+        lower, pull = factor[:-1, :-1], penalty[:-1] * centre
+        solved = linalg.solve_lower(lower, pull[:, None])[:, 0]
+        factor[-1, :-1] = matvec(lower.T, centre) - solved
+        factor[-1, -1] = np.sqrt(max(dot(centre, pull) - dot(solved, solved), 0.0) + penalty[-1])
+        return replace(self, factor=factor)
 
 
 @dataclass(frozen=True)
@@ -226,6 +239,8 @@ class Descent:
             posterior = self._given[min(len(self._posteriors), len(self._given) - 1)]
             if not self._copying:
                 posterior = quadratic.posterior(self._prior, posterior.variance, posterior.dispersion, 0)
+            elif self._centre.any():
+                posterior = posterior.about(self._centre)
         self._posteriors = [*self._posteriors * (len(self._at) < _MOST_RECORDED), posterior]
         self._factor, self._variance, self.dispersion = (
             posterior.factor,
