@@ -133,8 +133,9 @@ class Predictor:
     def _placed(self, steps: Shorts, fold: Shorts | np.int16) -> Shorts:
         for row, table in zip(steps, self.folds[0].chances, strict=True):
             if table is not None:
-                np.minimum(np.maximum(row, -(len(table) // 2)), len(table) // 2, out=row)
-                row += fold * len(table) + len(table) // 2
+                if max(-int(row.min(initial=0)), row.max(initial=0)) > (reach := len(table) // 2):  # seldom
+                    row.clip(-reach, reach, out=row)
+                row += fold * len(table) + reach
         return steps
 
     @cached_property
