@@ -17,12 +17,17 @@ def terms(block: Block, by_patient: ByPatient, *, survival: bool) -> dict[str, F
     A subgroup has its patients with an event in each arm, and then its treated rows.
     """
     arms = np.stack([~block.treated, block.treated])
-    events = arms * (block.ending == Ending.EVENT if survival else block.outcome == 1)
-    found: dict[str, NDArray[Any]] = {"events": by_patient(events) > 0}
+    events = arms & (block.ending == Ending.EVENT if survival else block.outcome == 1)
+
+    def patients(rows: NDArray[Any]) -> NDArray[Any]:
+        """Where no patient has two rows, there is nothing to work out."""
+        return rows if (each := by_patient(rows)) is rows else each > 0
+
+    found = {"events": patients(events)}
     if survival:
         found |= {"event rows": events, "time at risk": arms * block.outcome}
     for index, inside in enumerate(block.subgroups):
-        found[f"tally {index}"] = np.vstack([by_patient(events * inside) > 0, block.treated & inside])
+        found[f"tally {index}"] = np.vstack([patients(events & inside), block.treated & inside])
     return found
 
 
