@@ -50,7 +50,9 @@ def test_spread_bits(size):
 
 @pytest.mark.parametrize("size", [*SIZES, 70_000])
 def test_pair_counts(size):
-    masks = np.random.default_rng(size).random((4, size)) < np.array([[0.1], [0.5], [1.0], [1.0]])
+    masks = np.random.default_rng(size).random((6, size)) < np.array(
+        [[0.1], [0.5], [1.0], [1.0], [0.3], [0.9]]
+    )
     assert_twins(lambda: rows.pair_counts(rows.pack(masks)))
     np.testing.assert_array_equal(rows.pair_counts(rows.pack(masks)), np.tril(1 * masks @ masks.T))
 

@@ -2,9 +2,14 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from fedeffect.estimation import first_step
+from fedeffect.estimation.cohort import common
+from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.site import catalogue
+from fedeffect.study.memory import MemoryTable
 from tests.site.harness import Hospital, patients, question, until
 
 
@@ -35,3 +40,16 @@ async def test_a_new_table_is_registered_before_a_study_counts_it(site):
     calls = site.script.sent("register", "summary")
     assert [call.route for call in calls] == ["register", "register", "summary"]
     assert registered(site)["rows"] == 1100
+
+
+def test_a_large_tables_registration_is_kept_for_the_next_start_unless_it_is_damaged(tmp_path, monkeypatch):
+    monkeypatch.setattr(common, "LEAST_ROWS", 0)
+    table, workspace = MemoryTable.of({"age": np.arange(900) % 90}), Workspace(tmp_path, common=tmp_path)
+    first = catalogue.registration(table, ["age"], ["age"], Limits(), workspace)
+    with monkeypatch.context() as patch:
+        patch.setattr(table.__class__, "read", None)
+        assert catalogue.registration(table, ["age"], ["age"], Limits(), workspace) == first
+    (kept,) = tmp_path.glob("registration-*")
+    kept.write_bytes(kept.read_bytes().replace(b"900", b"901"))
+    assert catalogue.registration(table, ["age"], ["age"], Limits(), workspace) == first
+    assert catalogue.registration(table, ["age"], ["age"], Limits(min_cell=20), workspace) != first

@@ -1,14 +1,45 @@
-"""What a site can say of its table when it registers, so that a misspelt study is refused before any work."""
+"""What a site can say of its table when it registers: its columns, so that a misspelt study is refused
+before any work, and its standing profile.
+"""
 
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
 import numpy as np
 
+from fedeffect import checked
+from fedeffect.estimation.cohort.common import Common
+from fedeffect.estimation.cohort.pairs import count_pairs
 from fedeffect.estimation.cohort.selection import first_rows
+from fedeffect.estimation.cohort.standing import standing_profile
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.study.check import Offer
 from fedeffect.study.table import Labels, Table, spans
+from fedeffect.wire import api
 
 MOST_LEVELS = 32
 """Text with more values than this, or with only one, is not a category that a study would misspell."""
 LONGEST_LEVEL = 64
+
+
+def registration(
+    table: Table, allowed: Sequence[str], selecting: Sequence[str], limits: Limits, workspace: Workspace
+) -> api.Registration:
+    """Of the `allowed` columns, with pairs for those `selecting`. A large table's is kept for a restart."""
+    common = Common.of(table, workspace)
+    path = common and common.path("registration", [api.PROTOCOL, allowed, selecting, limits])
+    if path:
+        with suppress(checked.Damaged, msgspec.DecodeError):
+            return msgspec.json.decode(checked.read(path).data, type=api.Registration)
+    offers = {name: offer(table, name, limits.min_cell) for name in sorted(table.kinds)}
+    columns = tuple(api.Column(name=name, **msgspec.structs.asdict(each)) for name, each in offers.items())
+    profile = standing_profile(table, allowed, limits, workspace)
+    pairs = count_pairs(table, {name: profile[name] for name in selecting}, limits, workspace)
+    found = api.Registration(rows=table.rows, columns=columns, profile=profile, pairs=pairs)
+    if path:
+        checked.write(path, [msgspec.json.encode(found)])
+    return found
 
 
 def offer(table: Table, column: str, min_cell: int) -> Offer:

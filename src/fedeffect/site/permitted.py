@@ -10,7 +10,7 @@ from fedeffect.study.check import check_at_site
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
-from fedeffect.study.table import Values, fold
+from fedeffect.study.table import Listed, Values, fold
 
 
 class Permitted:
@@ -38,3 +38,6 @@ class Permitted:
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return self._snapshot.flag(column, start, stop) if fold(column) in self.kinds else None
+
+    def listed(self, column: str) -> Listed | None:
+        return self._snapshot.listed(column) if fold(column) in self.kinds else None

@@ -15,7 +15,7 @@ from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import COMPARISONS, ColumnMismatch, Condition
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.formulas import Column, Formula, Operation, names, spelt
-from fedeffect.study.table import Kind, Labels, Table, Values, is_blank, read_columns, to_precision
+from fedeffect.study.table import Kind, Labels, Listed, Table, Values, is_blank, read_columns, to_precision
 
 _TICKS = 86_400_000  # to a day. Differences of dates are rounded to these, so that whole days stay whole
 _DECADES = np.array([float(f"1e{power}") for power in range(-15, 8)])
@@ -99,6 +99,9 @@ class WithDerived:
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return None if column in self._derived else self._table.flag(column, start, stop)
+
+    def listed(self, column: str) -> Listed | None:
+        return None if column in self._derived else self._table.listed(column)
 
 
 def _operands(operation: Operation, kind_of: Callable[[str], Kind]) -> list[Typed]:

@@ -3,11 +3,13 @@
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Literal, Protocol
+from pathlib import Path
+from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedeffect.checked import Checksums
 from fedeffect.exact.random import Keys
 from fedeffect.study.dates import TEMPORAL
 
@@ -65,6 +67,15 @@ def to_precision(numbers: ArrayLike) -> NDArray[np.floating]:
     return np.where(np.isinf(given), np.nan, np.where(large, given.astype(np.float64), single))
 
 
+class Listed(NamedTuple):
+    """A column as a list of values, and a file with each row's place in the list, in one or two bytes."""
+
+    values: Values
+    counts: NDArray[np.int64]  # the rows at each place
+    path: Path
+    sums: Checksums
+
+
 class Table(Protocol):
     """Rows are sorted by key: a hash of the patient's identifier, or else of the row's content.
 
@@ -87,6 +98,9 @@ class Table(Protocol):
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         """A short cut past `read` for a column that the table keeps as bits, and None for any other."""
+
+    def listed(self, column: str) -> Listed | None:
+        """Likewise, for a column that it keeps as places."""
 
 
 def spans(table: Table, block_rows: int = BLOCK_ROWS) -> Iterator[tuple[int, int]]:

@@ -11,6 +11,9 @@ import pytest
 from fedeffect.checked import Damaged
 from fedeffect.estimation.cohort.encoding import Category
 from fedeffect.estimation.cohort.packing import flag_masks
+from fedeffect.estimation.cohort.pairs import count_pairs
+from fedeffect.estimation.cohort.standing import standing_profile
+from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.rows import unpack
 from fedeffect.site.database import Database
 from fedeffect.site.pins import Pins, token
@@ -72,8 +75,14 @@ def test_an_earlier_releases_snapshot_is_verified_on_opening_and_on_reading(tmp_
     assert snapshots.open(folder.name) is None
 
 
+@pytest.mark.parametrize("listed_from", [1, 650, 10**6])
 @pytest.mark.parametrize("identifiers", [None, 700, 10**9])
-def test_columns_that_outgrow_their_type_midway_keep_every_value(tmp_path, monkeypatch, identifiers):
+def test_columns_that_outgrow_their_type_midway_keep_every_value(
+    tmp_path, monkeypatch, identifiers, listed_from
+):
+    monkeypatch.setattr(spill, "LEAST_LISTED_ROWS", listed_from)
+    monkeypatch.setattr(spill, "MOST_LISTED", 300)
+    monkeypatch.setattr(spill, "_ROOM", 512)
     monkeypatch.setattr(readers, "_PIECE_ROWS", 101)
     monkeypatch.setattr(readers, "_PIECE_ROWS_OF_TEXT", 37)
     monkeypatch.setattr(spill, "_BLOCK_ROWS", 64)
@@ -84,12 +93,38 @@ def test_columns_that_outgrow_their_type_midway_keep_every_value(tmp_path, monke
     for index, late in enumerate([np.nan, 2, 127, 128, -1, 0.5, 257, 2.0**40]):
         columns[f"late {index}"] = np.where(np.arange(rows) == 510 + 70 * index, late, columns["flag 0"])
     columns["blank at first"] = np.where(np.arange(rows) < 300, np.nan, columns["flag 1"])
+    columns |= {f"{count} values": np.arange(rows) % count / 8 for count in (256, 257, 300, 301, 900)}
     columns["ward"] = np.array([f"ward {row // 5}" for row in range(rows)])
     if identifiers:
         columns["patient_id"] = random.integers(identifiers, size=rows)
     snapshot = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
     assert_same_rows(snapshot, MemoryTable.of(columns))
     assert sum(file.stat().st_size for file in snapshot.folder.glob("flags-*")) == 3 * rows
+
+
+def test_a_listed_column_is_the_same_from_any_order_and_type_and_gives_the_same_profile(tmp_path):
+    random, rows = np.random.default_rng(5), spill.LEAST_LISTED_ROWS + 1
+    columns = {
+        "patient_id": np.arange(rows),
+        "lab": np.where(random.random(rows) < 0.1, np.nan, random.lognormal(0, 0.5, rows).round(2)),
+        "pulse": random.normal(110, 20, rows).round(),
+        "stage": random.choice([1, 2, 4, np.nan], rows),
+        "payer": random.choice(["a", "b", ""], rows),
+        "raw": random.random(rows),
+    }
+    other = columns | {"lab": np.where(np.isnan(columns["lab"]), -np.nan, columns["lab"]).astype("float32")}
+    table = snapshot_of(write_parquet(tmp_path / "a.parquet", columns))
+    backwards = write_parquet(tmp_path / "b.parquet", {name: cells[::-1] for name, cells in other.items()})
+    assert snapshot_of(backwards).version == table.version
+    assert [name for name in table.kinds if not table.listed(name)] == ["raw"]
+
+    def registered(table):
+        profile = standing_profile(
+            table, sorted(table.kinds), exact := Limits(mu=np.inf), Workspace(tmp_path)
+        )
+        return profile, count_pairs(table, profile, exact, Workspace(tmp_path))
+
+    assert registered(table) == registered(MemoryTable.of(columns))
 
 
 def test_keys_that_differ_only_in_their_last_bits_are_still_sorted():

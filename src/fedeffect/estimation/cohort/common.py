@@ -15,7 +15,7 @@ from fedeffect import checked
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
-from fedeffect.study.table import Table, Values
+from fedeffect.study.table import Listed, Table, Values
 
 LEAST_ROWS = 50_000
 """With fewer, opening a file takes about as long as the work that it saves."""
@@ -68,3 +68,6 @@ class WithCommon:
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return self._table.flag(column, start, stop)
+
+    def listed(self, column: str) -> Listed | None:
+        return self._table.listed(column)

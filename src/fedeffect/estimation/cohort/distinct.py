@@ -1,7 +1,7 @@
 """A column as its few distinct values, and each row's place among them, kept for every study of the table.
 
 Ages, scores and laboratory results are recorded to a fixed precision. So a study encodes a few hundred
-values, and looks up a byte or two for each row of its cohort.
+values, and looks up a byte or two for each row of its cohort. A snapshot stores most such columns so.
 """
 
 from dataclasses import dataclass
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect import checked
+from fedeffect.estimation.cohort import common as common_files
 from fedeffect.estimation.cohort.common import Common
 from fedeffect.exact.rows import Bytes, Numbering
 from fedeffect.study.table import Labels, Table, Values
@@ -38,12 +39,16 @@ class Places:
 @dataclass(frozen=True)
 class Distinct:
     values: Values
-    counts: NDArray[np.int64]  # the rows with each
     places: Places
+    counts: NDArray[np.int64]  # the rows at each
 
     @classmethod
     def of(cls, column: str, table: Table) -> "Distinct | None":
         """None for a small table, or a column with too many values."""
+        if table.rows >= common_files.LEAST_ROWS and (listed := table.listed(column)):
+            return cls(
+                listed.values, Places(listed.path, listed.sums, listed.sums.size // table.rows), listed.counts
+            )
         if not (common := Common.behind(table)):
             return None
         if not (listing := common.path("values", column)).exists():
@@ -53,8 +58,8 @@ class Distinct:
             return None
         numbers, places = values.view(np.float64), Places.at(common.path("places", column), table.rows)
         if table.kinds[column] == "text" and isinstance(first := table.read(column, 0, 1), Labels):
-            return cls(Labels(numbers.astype(np.int32), first.levels), counts, places)
-        return cls(numbers, counts, places)
+            return cls(Labels(numbers.astype(np.int32), first.levels), places, counts)
+        return cls(numbers, places, counts)
 
 
 def _list(column: str, table: Table, common: Common) -> list[NDArray[np.generic]]:

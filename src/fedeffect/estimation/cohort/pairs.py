@@ -19,14 +19,13 @@ from numpy.typing import NDArray
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.common import Common, WithCommon
 from fedeffect.estimation.cohort.description import FEW_VALUES, Count
-from fedeffect.estimation.cohort.distinct import Distinct
 from fedeffect.estimation.cohort.masks import stored_flag
 from fedeffect.estimation.cohort.standing import StandingProfile, Tally, is_worth_keeping, noise_room, raised
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.rows import Words, decode, pack, pair_counts
+from fedeffect.exact.rows import Words, pack, pair_counts
 from fedeffect.study.conditions import Mask
-from fedeffect.study.table import Labels, Table, Values, is_blank
+from fedeffect.study.table import Labels, Table, Values
 
 MOST_INDICATORS = 384
 """The time to count them, and their size, grow with their square: journal/cohort-bounds.md."""
@@ -34,7 +33,6 @@ MOST_INDICATORS = 384
 _VALUES_PER_PAIR = 30  # ten times what a summary's matrix needs behind each entry
 _MOST_CUTS, _THINNEST_TAIL = 24, 0.01
 _ROWS = 1 << 17
-_EVERY_ROW = np.arange(_ROWS, dtype=np.int32)
 _RATIOS = np.r_[np.cumprod(np.full(255, 1.06)) / 2048, np.inf]
 _NO_COUNT = 255
 
@@ -184,32 +182,22 @@ class _Reader:
     def __init__(self, table: Table, indicators: Sequence[Indicator]) -> None:
         self._table, self._indicators, self._column = table, indicators, indicators[0].column
         self._flag = stored_flag(self._column, table)
-        self._distinct = None if self._flag else Distinct.of(self._column, table)
-        if self._distinct:  # by their rank, an indicator's values take one comparison
-            values = self._distinct.values
-            order = np.argsort(values.codes if isinstance(values, Labels) else values)
-            self._ranks = np.zeros(max(256, 1 << len(order).bit_length()), np.int16)
-            self._ranks[order] = np.where(is_blank(values[order]), -1, np.arange(len(order)))
-            inside = [each.among(values[order]) for each in indicators]
-            self._bounds = [
-                int(m.sum() if each.test == "<" else m.argmax())
-                for each, m in zip(indicators, inside, strict=True)
-            ]
+        self._listed = None if self._flag else table.listed(self._column)
+        if self._listed:  # its values rise, so an indicator is a range of places
+            inside = [np.flatnonzero(each.among(self._listed.values)) for each in indicators]
+            ends = [(found[0], found[-1] + 1) if len(found) else (0, 0) for found in inside]
+            self._edges, self._ranges = np.unique(ends, return_inverse=True)
 
     def read(self, start: int, stop: int) -> Words:
         if self._flag:
             ones, everyone = self._flag.read(start, stop), pack(np.ones(stop - start, bool))
             return np.vstack([ones if each.test == ">=" else everyone & ~ones for each in self._indicators])
-        if not self._distinct:
+        if not self._listed:
             values = self._table.read(self._column, start, stop)
             return np.array([pack(each.among(values)) for each in self._indicators])
-        places, ranks = self._distinct.places, np.empty(stop - start, np.int16)
-        plan = np.array([[0, places.width, 0, len(self._ranks), 0]])
-        decode(places.read(start, stop), self._ranks, plan, _EVERY_ROW[: stop - start], ranks)
-        tests = {"=": ranks.__eq__, ">=": ranks.__ge__, "<": ranks.view(np.uint16).__lt__}  # none holds of -1
-        return np.array(
-            [
-                pack(tests[each.test](bound))
-                for each, bound in zip(self._indicators, self._bounds, strict=True)
-            ]
-        )
+        width = self._listed.sums.size // self._table.rows
+        places = self._listed.sums.read(self._listed.path, start * width, (stop - start) * width)
+        below = pack(places.view(f"<u{width}") <= (self._edges - 1).clip(0).astype(f"<u{width}")[:, None])
+        below[self._edges == 0] = 0
+        low, high = self._ranges.reshape(-1, 2).T
+        return below[high] & ~below[low]

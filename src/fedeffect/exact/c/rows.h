@@ -220,10 +220,44 @@ INLINE Halves lane_bits(Longs bits) {
     return (v + (v >> 8)) & 0xFF;
 }
 
+#if WIDTH == 64
+/* Four masks by four, with an instruction that the earliest processors of this path lack. Each four are interleaved
+ * first, so that they share no cache set. Returns the words done. */
+static __attribute__((target("avx512f,avx512vpopcntdq"))) Size popcount_pairs(const uint64_t *bits, Size masks,
+                                                                              Size words, int64_t *counts) {
+    enum { AT_ONCE = 256, VECTORS = AT_ONCE / 8 };
+    __m512i *tile = aligned_alloc(64, 64 * VECTORS * (masks + 4));
+    const Size whole = tile ? words - words % AT_ONCE : 0;
+    for (Size start = 0; start < whole; start += AT_ONCE) {
+        for (Size i = 0; i < (masks + 3) / 4 * 4; i++)
+            for (Size w = 0; w < VECTORS; w++)
+                tile[(i / 4 * VECTORS + w) * 4 + i % 4] =
+                    i < masks ? _mm512_loadu_si512(bits + i * words + start + 8 * w) : _mm512_setzero_si512();
+        for (Size i = 0; i < masks; i += 4)
+            for (Size j = 0; j <= i; j += 4) {
+                const __m512i *a = tile + i * VECTORS, *b = tile + j * VECTORS;
+                __m512i sums[4][4] = {0};
+                for (Size w = 0; w < 4 * VECTORS; w += 4)
+                    EACH(x, 4) EACH(y, 4) sums[x][y] += _mm512_popcnt_epi64(a[w + x] & b[w + y]);
+                EACH(x, 4) { /* a sum fits 16 bits, so four are added across the lanes at once */
+                    const __m512i *s = sums[x];
+                    const uint64_t four = _mm512_reduce_add_epi64(s[0] | s[1] << 16 | s[2] << 32 | s[3] << 48);
+                    EACH(y, 4) if (i + x < masks && j + y <= i + x) counts[(i + x) * masks + j + y] += four >> 16 * y & 0xFFFF;
+                }
+            }
+    }
+    free(tile);
+    return whole;
+}
+#define POPCOUNT_PAIRS(...) (__builtin_cpu_supports("avx512vpopcntdq") ? popcount_pairs(__VA_ARGS__) : 0)
+#else
+#define POPCOUNT_PAIRS(...) 0
+#endif
+
 /* Adds to the lower triangle of `counts`. Only one vector in eight is counted, after Harley and Seal. */
 KERNEL void pair_counts(const uint64_t *bits, Size masks, Size words, int64_t *counts) {
     enum { RUN = 8 * DOUBLES, AT_ONCE = 512 }; /* words, so that a mask stays in cache and no lane overflows */
-    for (Size start = 0; start < words; start += AT_ONCE) {
+    for (Size start = POPCOUNT_PAIRS(bits, masks, words, counts); start < words; start += AT_ONCE) {
         const Size end = least(start + AT_ONCE, words);
         for (Size i = 0; i < masks; i++)
             for (Size j = 0; j <= i; j++) {

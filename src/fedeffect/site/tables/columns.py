@@ -18,10 +18,16 @@ class Column(Struct, frozen=True):
     levels: tuple[str, ...] = ()
     bit: int | UnsetType = UNSET
     """Only for a flag, which is 0 or 1 in every row: its place in each byte of the file."""
+    values: bytes | UnsetType = UNSET
+    """For few numbers: those, rising, as doubles. The file then has each row's place among them."""
+    counts: bytes | UnsetType = UNSET
+    """For a long column whose file holds places or single bytes: the rows with each, in 64 bits."""
 
     def decode(self, stored: NDArray[Any]) -> Values:
         if self.kind == "text":
             return Labels(stored.astype(np.int32), self.levels)
+        if self.values is not UNSET:
+            return np.frombuffer(self.values).take(stored, mode="wrap")
         return widen(stored if self.bit is UNSET else self.is_set(stored), np.dtype(np.float64))
 
     def is_set(self, stored: NDArray[np.uint8]) -> NDArray[np.bool_]:

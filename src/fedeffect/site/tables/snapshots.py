@@ -29,7 +29,7 @@ from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.versions import LAYOUT, Map, measure
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import Kind, Values, fold
+from fedeffect.study.table import Kind, Listed, Values, fold
 
 _MANIFEST = "manifest.json"
 _ATTEMPTS = 3
@@ -80,6 +80,17 @@ class Snapshot:
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         kept = self._column(column)
         return None if kept.bit is msgspec.UNSET else kept.is_set(self.stored(kept, start, stop))
+
+    def listed(self, column: str) -> Listed | None:
+        kept = self.manifest.columns.get(fold(column))
+        if kept is None or kept.counts is msgspec.UNSET:
+            return None
+        counts = np.frombuffer(kept.counts, np.int64)
+        return Listed(
+            kept.decode(np.where(counts, np.arange(len(counts)), -1).astype(kept.dtype)),
+            counts,
+            *self._files[kept.file],
+        )
 
     def stored(self, column: Column, start: int, stop: int) -> NDArray[Any]:
         """A column's file, by rows. Raises `Damaged`."""

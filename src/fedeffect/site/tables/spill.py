@@ -1,20 +1,25 @@
 """Writes columns to disk as their pieces arrive."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fedeffect.exact.rows import Numbering, look_up
 from fedeffect.site.tables.columns import Column, widen
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.dates import as_numbers, kind_of
 from fedeffect.study.table import Kind, to_precision
 
 MAX_LEVELS = 32_767
+MOST_LISTED, LEAST_LISTED_ROWS = 4096, 50_000
+"""A column with so few numbers in so many rows is stored as places in a list: journal/listed-columns.md."""
 
 _BLOCK_ROWS = 1 << 18
+_ROOM = 2 * MOST_LISTED  # places go by a number's bits, and a blank has many forms
 _LOOK_FIRST = 64
 
 
@@ -28,6 +33,8 @@ class ColumnWriter:
         self._odd_bits = np.zeros(0, bool)  # those that do not yet fill a byte
         self._kind: Kind = "blank"
         self._codes: dict[str, int] = {}
+        self._numbering: Numbering | None = None  # while the file holds places
+        self._is_varied = False  # it has too many numbers for that
         self.problem: str | None = None
         self.has_infinity = False
         scratch.create(file)
@@ -54,16 +61,40 @@ class ColumnWriter:
         return self._dtype.kind == "b" and self._rows > 0
 
     def finish(self) -> Column:
-        """Text codes are renumbered so that they follow the levels' order, not the rows'."""
+        """Codes and places are renumbered so that they follow the values' order, not the rows'."""
+        if self._numbering:
+            if len(np.unique(self._numbering.values)) <= MOST_LISTED:
+                return self._finish_places(self._numbering)
+            self._store_as(self._dtype)
         levels, dtype = tuple(sorted(self._codes)), np.promote_types(self._dtype, np.int8)
         if levels:
-            ranks = np.full(len(levels) + 1, -1, dtype)
-            ranks[[self._codes[level] for level in levels]] = np.arange(len(levels))
-            self._rewrite(dtype, ranks)
-        return Column(self._file, dtype.name, self._kind, levels)
+            table = np.full(1 << len(levels).bit_length(), -1, np.int16)
+            table[[self._codes[level] for level in levels]] = np.arange(len(levels))
+            self._rewrite(look_up(table, codes.astype(np.int16)).astype(dtype) for codes in self._stored())
+        if self._dtype != np.int8 or self._rows < LEAST_LISTED_ROWS:
+            return Column(self._file, dtype.name, self._kind, levels)
+        counts = np.sum([*map(_byte_counts, self._stored())], 0, np.int64)
+        return Column(self._file, dtype.name, self._kind, levels, counts=counts.tobytes())
+
+    def _finish_places(self, numbering: Numbering) -> Column:
+        values, ranks = np.unique(numbering.values, return_inverse=True)
+        values[np.isnan(values)] = np.nan
+        dtype, counts = (
+            np.dtype(np.uint8 if len(values) <= 256 else np.int16),
+            np.zeros(len(values), np.int64),
+        )
+        np.add.at(counts, ranks, numbering.counts)
+        table = np.pad(ranks, (0, _ROOM - len(ranks))).astype(np.int16)
+        self._rewrite(look_up(table, places).astype(dtype, copy=False) for places in self._stored())
+        return Column(self._file, dtype.name, self._kind, values=values.tobytes(), counts=counts.tobytes())
 
     def blocks(self) -> Iterator[NDArray[Any]]:
         """All that has been written."""
+        for block in self._stored():
+            yield self._numbering.values.take(block) if self._numbering else block
+
+    def _stored(self) -> Iterator[NDArray[Any]]:
+        dtype = "int16" if self._numbering else self._dtype.name
         for start in range(0, self._rows, _BLOCK_ROWS):
             stop = min(start + _BLOCK_ROWS, self._rows)
             if self.is_flag:
@@ -71,11 +102,17 @@ class ColumnWriter:
                 bits = np.unpackbits(packed).view(bool)
                 yield np.r_[bits, self._odd_bits] if stop % 8 else bits
             else:
-                yield self._scratch.load(Column(self._file, self._dtype.name), start, stop)
+                yield self._scratch.load(Column(self._file, dtype), start, stop)
 
     def _append(self, stored: NDArray[Any]) -> None:
-        if not np.can_cast(stored.dtype, self._dtype):
-            self._rewrite(stored.dtype)
+        dtype = self._dtype if np.can_cast(stored.dtype, self._dtype) else stored.dtype
+        if dtype.kind == "f" and not self._is_varied and self._rows + len(stored) >= LEAST_LISTED_ROWS:
+            with suppress(OverflowError):
+                self._append_places(stored, dtype)
+                return
+            self._is_varied = True
+        if dtype != self._dtype or self._numbering:
+            self._store_as(dtype)
         self._rows += len(stored)
         if self.is_flag:
             bits = np.r_[self._odd_bits, stored] if len(self._odd_bits) else stored
@@ -84,6 +121,23 @@ class ColumnWriter:
         else:
             stored = widen(stored, self._dtype)
         self._scratch.append(self._file, stored)
+
+    def _store_as(self, dtype: np.dtype[Any]) -> None:
+        self._rewrite(widen(block, dtype) for block in self.blocks())
+        self._dtype, self._numbering = dtype, None
+
+    def _append_places(self, numbers: NDArray[Any], dtype: np.dtype[Any]) -> None:
+        """Raises OverflowError if there are too many values, with the file still as `blocks` reads it."""
+        numbering = self._numbering or Numbering(_ROOM)
+
+        def places(block: NDArray[Any]) -> NDArray[np.int16]:
+            return numbering.places(widen(block, np.dtype(np.float64)))
+
+        if not self._numbering:
+            self._rewrite(map(places, self.blocks()))
+        self._numbering, self._dtype = numbering, dtype
+        self._scratch.append(self._file, places(numbers))
+        self._rows += len(numbers)
 
     def _numbers(self, cells: Any) -> NDArray[Any]:
         if pa.types.is_decimal(cells.type):
@@ -118,15 +172,12 @@ class ColumnWriter:
         table = np.array(codes, np.int64).astype(np.int8 if len(self._codes) <= 127 else np.int16)
         return pa.array(table).take(cells.indices).fill_null(-1).to_numpy()
 
-    def _rewrite(self, dtype: np.dtype[Any], recoding: NDArray[Any] | None = None) -> None:
+    def _rewrite(self, blocks: Iterable[NDArray[Any]]) -> None:
         if self._rows:
             self._scratch.create(new := f"{self._file}.new")
-            for block in self.blocks():
-                self._scratch.append(
-                    new, widen(block, dtype) if recoding is None else recoding.take(block, mode="wrap")
-                )
+            for block in blocks:
+                self._scratch.append(new, block)
             self._scratch.rename(new, self._file)
-        self._dtype = dtype
 
 
 def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter]) -> dict[str, Column]:
@@ -139,6 +190,13 @@ def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter])
             bundle += block.view(np.uint8)
         scratch.append(file, bundle)
     return {name: Column(file, "uint8", bit=bit) for bit, name in enumerate(flags)}
+
+
+def _byte_counts(block: NDArray[np.int8]) -> NDArray[np.int64]:
+    """Counting them in twos takes half as long."""
+    even = len(block) - len(block) % 2
+    twos = np.bincount(block[:even].view(np.uint16), minlength=1 << 16).reshape(256, 256)
+    return twos.sum(0) + twos.sum(1) + np.bincount(block[even:].view(np.uint8), minlength=256)
 
 
 def _single_if_exact(numbers: NDArray[np.float64]) -> NDArray[Any]:
