@@ -25,6 +25,7 @@ from fedeffect.wire.home import write_file
 SITES_PER_CORE = 8
 FORMING_S = 120.0
 """How long coordinators may stay silent at the start. Sites have no limit, as a table may be large."""
+_ASK_EVERY_S, _LOOK_EVERY_S = 0.2, 0.01
 
 
 class NodeDied(Exception):
@@ -134,7 +135,8 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
     homes = {node.name: SiteHome(node.home) for node in processes.running.values() if node.role == "site"}
     replicas = sum(node.role == "coordinator" for node in processes.running.values())
     missing = {name for name, site in homes.items() if not site.withdrawn_file.exists()}
-    admitted, heard, moved = 0, time.monotonic(), time.monotonic()
+    logs = {node.name: node.log for node in processes.running.values() if node.role == "site"}
+    admitted, heard = 0, time.monotonic()
     with Client(home, patience_s=0) as impatient:
         while True:
             done = len(homes) - len(missing)
@@ -146,8 +148,7 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
             if deaths := processes.reap():
                 raise NodeDied(deaths)
             try:
-                if came := missing & {site.site for site in impatient.sites() if site.state == "online"}:
-                    missing, moved = missing - came, time.monotonic()
+                missing -= {site.site for site in impatient.sites() if site.state == "online"}
                 if not missing and len(impatient.health().reachable) == replicas:
                     processes.admit(len(homes) - admitted)
                     return
@@ -155,5 +156,17 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
             except Unreachable:
                 if time.monotonic() > heard + FORMING_S:
                     raise
-            # Asking takes cores from the sites, so ask less often while they read large tables.
-            time.sleep(0.02 + len(homes) / 4000 + min(0.2, (time.monotonic() - moved) / 50))
+            time.sleep(len(homes) / 4000)
+            _await_news([logs[name] for name in missing])
+
+
+def _await_news(logs: Sequence[Path]) -> None:
+    """Asking takes cores from the sites. So ask often only once one has read its table, and logs it."""
+    due_at = time.monotonic() + _ASK_EVERY_S * bool(logs)
+    time.sleep(_LOOK_EVERY_S)
+    while time.monotonic() < due_at and not any(map(_is_fresh, logs)):
+        time.sleep(_LOOK_EVERY_S)
+
+
+def _is_fresh(log: Path) -> bool:
+    return log.exists() and (found := log.stat()).st_size > 0 and found.st_mtime > time.time() - _ASK_EVERY_S

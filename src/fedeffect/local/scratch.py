@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from fedeffect import disk
+
 _SWEEP = 'read -r _; rm -rf -- "$0"'
 
 
@@ -28,4 +30,8 @@ def scratch_home() -> Iterator[Path]:
             start_new_session=True,
         ),
     ):
-        yield Path(folder)
+        disk.disposable.add(home := Path(folder))
+        try:
+            yield home
+        finally:
+            disk.disposable.remove(home)
