@@ -12,6 +12,7 @@ import pyreadstat
 import pytest
 
 from fedeffect.site.tables import statistical
+from fedeffect.site.tables.sas_pages import Pages
 from fedeffect.site.tables.source import TableError
 from tests.site.tables.sas import write_sas7bdat
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
@@ -73,12 +74,23 @@ def test_delta_encoded_text_gives_the_same_rows(tmp_path, encoding):
     assert snapshot_of(path).version == snapshot_of(write_parquet(tmp_path / "b.parquet", columns)).version
 
 
-def test_rows_that_sas_has_deleted_are_not_read(tmp_path, monkeypatch):
-    monkeypatch.setattr(statistical, "_MAX_BATCH_ROWS", 300)
-    ages = np.arange(1000.0)
-    deleted = (ages % 7 == 1) & (ages < 700)
+def test_a_sas_file_is_read_in_linear_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(statistical, "_MAX_BATCH_ROWS", 400)
+    read, pages = Pages.read, []
+    monkeypatch.setattr(Pages, "read", lambda self, page: pages.append(page) or read(self, page))
+    ages = np.arange(40_000.0)
+    assert snapshot_of(write_sas7bdat(tmp_path / "a.sas7bdat", ages, ages < 0)).rows == len(ages)
+    assert len(pages) < 15 * 100
+
+
+@pytest.mark.parametrize("batch", [300, 400, 1001])
+@pytest.mark.parametrize("pages", [(), (0, 1), (3,), (2, 12), range(13)])
+def test_rows_that_sas_has_deleted_are_not_read(tmp_path, monkeypatch, batch, pages):
+    monkeypatch.setattr(statistical, "_MAX_BATCH_ROWS", batch)
+    ages = np.arange(5000.0)
+    deleted = (ages % 7 == 1) & np.isin(ages // 400, pages)
     table = snapshot_of(write_sas7bdat(tmp_path / "a.sas7bdat", ages, deleted))
-    np.testing.assert_array_equal(np.sort(table.read("age", 0, 1000)), ages[~deleted])
+    np.testing.assert_array_equal(np.sort(table.read("age", 0, 5000)), ages[~deleted])
 
 
 @pytest.mark.parametrize("version", [5, 8])

@@ -9,6 +9,7 @@ from typing import Any
 
 import pyarrow as pa
 
+from fedeffect.site.tables.sas_pages import Pages
 from fedeffect.site.tables.source import Source, TableError, optional
 
 _READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
@@ -31,7 +32,8 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
     try:
         _, metadata = read(path, metadataonly=True)
         rows = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1))
-        for cells in (_transported if suffix == ".xpt" else _by_offset)(read, path, metadata, rows):
+        batches = {".xpt": _transported, ".sas7bdat": _paged, ".dta": _by_offset}[suffix]
+        for cells in batches(read, path, metadata, rows):
             yield pa.record_batch({name: pa.array(each, from_pandas=True) for name, each in cells.items()})
     except UnicodeError:
         raise TableError(f'{path} is not {source.encoding} text. Set `encoding`, such as "cp1252".') from None
@@ -43,6 +45,18 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
 def _by_offset(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
     for offset in range(0, max(metadata.number_rows, 1), rows):
         yield read(path, row_offset=offset, row_limit=rows)[0]
+
+
+def _paged(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
+    with path.open("rb") as file:
+        try:
+            pages = Pages(file, metadata.number_rows)
+        except EOFError:
+            raise TableError(f"{path} is cut short. Copy it again.") from None
+        for start in range(0, max(metadata.number_rows, 1), rows):
+            stop = min(start + rows, metadata.number_rows)
+            excerpt, offset = pages.around(start, stop)
+            yield read(excerpt, row_offset=offset, row_limit=stop - start)[0]
 
 
 def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
