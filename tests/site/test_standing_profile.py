@@ -50,6 +50,6 @@ def test_a_large_tables_registration_is_kept_for_the_next_start_unless_it_is_dam
         patch.setattr(table.__class__, "read", None)
         assert catalogue.registration(table, ["age"], ["age"], Limits(), workspace) == first
     (kept,) = tmp_path.glob("registration-*")
-    kept.write_bytes(kept.read_bytes().replace(b"900", b"901"))
+    kept.write_bytes(kept.read_bytes().replace(b"age", b"agf"))
     assert catalogue.registration(table, ["age"], ["age"], Limits(), workspace) == first
     assert catalogue.registration(table, ["age"], ["age"], Limits(min_cell=20), workspace) != first

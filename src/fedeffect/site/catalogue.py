@@ -7,12 +7,13 @@ from contextlib import suppress
 
 import msgspec
 import numpy as np
+from msgspec.structs import asdict
 
 from fedeffect import checked
 from fedeffect.estimation.cohort.common import Common
-from fedeffect.estimation.cohort.pairs import count_pairs
+from fedeffect.estimation.cohort.pairs import Pairs, count_pairs
 from fedeffect.estimation.cohort.selection import first_rows
-from fedeffect.estimation.cohort.standing import standing_profile
+from fedeffect.estimation.cohort.standing import ColumnProfile, standing_profile
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.study.check import Offer
 from fedeffect.study.table import Labels, Table, spans
@@ -22,24 +23,26 @@ MOST_LEVELS = 32
 """Text with more values than this, or with only one, is not a category that a study would misspell."""
 LONGEST_LEVEL = 64
 
+_Kept = tuple[dict[str, Offer], dict[str, ColumnProfile], Pairs]
+
 
 def registration(
     table: Table, allowed: Sequence[str], selecting: Sequence[str], limits: Limits, workspace: Workspace
 ) -> api.Registration:
     """Of the `allowed` columns, with pairs for those `selecting`. A large table's is kept for a restart."""
-    common = Common.of(table, workspace)
-    path = common and common.path("registration", [api.PROTOCOL, allowed, selecting, limits])
-    if path:
+    common, found = Common.of(table, workspace), None
+    if path := common and common.path("registration", [api.PROTOCOL, allowed, selecting, limits]):
         with suppress(checked.Damaged, msgspec.DecodeError):
-            return msgspec.json.decode(checked.read(path).data, type=api.Registration)
-    offers = {name: offer(table, name, limits.min_cell) for name in sorted(table.kinds)}
-    columns = tuple(api.Column(name=name, **msgspec.structs.asdict(each)) for name, each in offers.items())
-    profile = standing_profile(table, allowed, limits, workspace)
-    pairs = count_pairs(table, {name: profile[name] for name in selecting}, limits, workspace)
-    found = api.Registration(rows=table.rows, columns=columns, profile=profile, pairs=pairs)
-    if path:
-        checked.write(path, [msgspec.json.encode(found)])
-    return found
+            found = msgspec.json.decode(checked.read(path).data, type=_Kept)
+    if found is None:
+        offers = {name: offer(table, name, limits.min_cell) for name in sorted(table.kinds)}
+        profile = standing_profile(table, allowed, limits, workspace)
+        pairs = count_pairs(table, {name: profile[name] for name in selecting}, limits, workspace)
+        found = offers, profile, pairs
+        if path:
+            checked.write(path, [msgspec.json.encode(found)])
+    columns = tuple(api.Column(name=name, **asdict(each)) for name, each in found[0].items())
+    return api.Registration(rows=table.rows, columns=columns, profile=found[1], pairs=found[2])
 
 
 def offer(table: Table, column: str, min_cell: int) -> Offer:
