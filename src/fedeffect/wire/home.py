@@ -12,7 +12,6 @@ record/                  what must outlast `data`: a site's releases, a coordina
 """
 
 import hashlib
-import os
 import ssl
 import tempfile
 from collections.abc import Collection
@@ -156,7 +155,6 @@ def write_file(path: Path, content: bytes) -> None:
     """Replace a file in one step, readable by its owner only, so a crash never leaves half of it."""
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as scratch:
         scratch.write(content)
-        scratch.flush()
-        os.fsync(scratch.fileno())
+    sync_path(Path(scratch.name))
     Path(scratch.name).replace(path)
     sync_path(path.parent)
