@@ -10,6 +10,7 @@ from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tables.source import find_sources
 from fedeffect.study.parse import parse_study
+from fedeffect.study.series import is_series, parse_series
 
 ROOT = Path(__file__).parents[1]
 STUDY = {"treatment": "t", "outcome": "y", "outcome_type": "binary", "covariates": []}
@@ -35,6 +36,8 @@ def test_an_example_is_accepted(tmp_path, text):
     elif document.keys() & {"release", "columns", "approval", "resources"}:
         home.policy_file.write_text(text)
         assert home.policy().release.min_cell
+    elif is_series(document):
+        assert len(parse_series(STUDY | document)) > 1
     else:
         survival = {"outcome_type": "survival"} if "follow_up" in document else {}
         assert parse_study(STUDY | survival | document).treatment

@@ -1,13 +1,14 @@
 """Submissions, admission and listing."""
 
 import asyncio
+import re
 
 import pytest
 
 from fedeffect.coordinator.admission import admit
 from fedeffect.coordinator.denied import Denied
 from fedeffect.wire import api
-from tests.coordinator.toy import Analyst
+from tests.coordinator.toy import STUDY, Analyst
 
 TWO = {name: {"rows": 1000} for name in ("s1", "s2")}
 
@@ -81,6 +82,26 @@ def test_the_backlog_of_a_site_that_returns_keeps_no_new_study_queued(simulated)
         await asyncio.sleep(2)
         study = await (bob := Analyst(net.world, "bob")).submit("k")
         await bob.until(study, lambda status: status.progress.step != "queued", within_s=1)
+
+
+def test_a_series_that_was_cut_short_is_completed_by_its_key(simulated, monkeypatch):
+    variants = {"a": {"seed": 1}, "b": {"seed": 2}}
+    submission = api.Submission(key="k", study=STUDY | {"variants": variants})
+
+    @simulated
+    async def _(net):
+        await net.start(TWO)
+        net.sites["s2"].stop()
+        monkeypatch.setattr(api, "MAX_PENDING_STUDIES_EACH", 2)
+        with pytest.raises(Denied, match=r"In 'b'.*partly queued.*the key 'k'") as refusal:
+            await net.analyst.call(lambda c: c.series.submit("ann", submission), 5)
+        id = re.search(r"series-\w+", str(refusal.value))[0]
+        before = (await net.analyst.call(lambda c: c.series.show(id))).members
+        assert [member.state for member in before] == ["pending", "pending", "unsubmitted"]
+        monkeypatch.setattr(api, "MAX_PENDING_STUDIES_EACH", 3)
+        after = (await net.analyst.call(lambda c: c.series.submit("ann", submission), 5)).members
+        assert [(each.study, each.state) for each in after] == [(each.study, "pending") for each in before]
+        assert len((await listed(net.analyst)).studies) == 3
 
 
 def test_a_full_queue_refuses_new_studies_but_not_a_retry(simulated, monkeypatch):

@@ -5,7 +5,7 @@ import time
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
 from fedeffect.estimation.disclosure.protect import Protected
@@ -16,6 +16,7 @@ from fedeffect.site.database import Database
 from fedeffect.site.exposure import exposure
 from fedeffect.site.policy import Policy
 from fedeffect.study.memory import MemoryTable
+from fedeffect.study.series import parse_series
 from tests.site.harness import Hospital, question, until
 
 ROWS = 1000
@@ -36,7 +37,9 @@ def answered(studies, table=None, ledger=None, analyst="ann"):
         asked = replace(question(), **changes)
         if ledger.would_overspend(repr(asked), analyst, asked, table, Policy(), lambda: None):
             return count
-        ledger.charge(repr(asked), analyst, asked, Protected(Message(), 1.0, 1.0), Policy())
+        ledger.charge(
+            repr(asked), analyst, asked, Protected(Message(), *[1 / asked.noise_factor] * 2), Policy()
+        )
     return len(studies)
 
 
@@ -66,6 +69,7 @@ CAMPAIGNS = {
     ),
     "a derived cohort": (in_turn({}, {"cohort": "ABS(n - 17) > 0"}), 20),
     "a covariate for one patient": (in_turn({"covariates": ("x",), "derived": {"x": "hiv * (n = 17)"}}), 33),
+    "with more noise": (in_turn(FOR_ONE | {"noise": 4}), 16),
     "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 20),
     "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 40),
 }
@@ -115,6 +119,21 @@ def test_ordinary_formulas_are_never_held():
     derived = {"rate": "cost / age", "frail": "age >= 75 AND fell", "score": "fell + hiv + (age > 65)"}
     study = COST | {"outcome": "rate", "covariates": ("frail", "score"), "cohort": "age + 10 * hiv > 30"}
     assert answered(in_turn(study | {"derived": derived})[:60]) == 60
+
+
+@pytest.mark.parametrize("count", [9, 19, 20, 29])
+def test_a_series_is_not_held_even_if_half_of_its_cohorts_lack_one_patient(count):
+    study = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["age", "n"]}
+    study["subgroups"] = {"old": "age >= 60", "adult": "age >= 18", "no falls": "NOT fell", "few": "n < 500"}
+    variants = {str(k): {"restrict": f"n <> 17 AND age < {100 + k}"} for k in range(0, count, 2)}
+    variants |= {str(k): {"restrict": f"age < {100 + k}"} for k in range(1, count, 2)}
+
+    def members(**changes):
+        series = parse_series(study | changes | {"variants": variants})
+        return [asdict(member.study.question()) for member in series]
+
+    assert answered(members()) == count + 1
+    assert count < 15 or answered(members(noise=1)) < count + 1
 
 
 def test_exposure_is_the_squared_z_score_of_the_best_guess():

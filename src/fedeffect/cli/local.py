@@ -12,17 +12,20 @@ import click
 from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
 from fedeffect.cli.results import finish
+from fedeffect.cli.series import finish_series, holds_series
 from fedeffect.cli.terminal import note
-from fedeffect.client import Result, Unreachable
+from fedeffect.client import Result, SeriesResult, Unreachable
 from fedeffect.client.progress import Steps
 from fedeffect.console.wording import plural
 from fedeffect.local.network import LocalNetwork, NodeDied, local_network
 from fedeffect.local.processes import STOP_SIGNALS
 from fedeffect.local.scratch import scratch_home
-from fedeffect.study.model import Study
+from fedeffect.study.model import Study, StudyError
 from fedeffect.study.parse import read_study
+from fedeffect.study.series import parse_series
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.api import Status
+from fedeffect.study.strict import read_toml
+from fedeffect.wire.api import Series, Status
 
 _sites = click.option(
     "--sites",
@@ -55,6 +58,9 @@ def run(
     as_json: bool,
 ) -> None:
     """Start a local network, run the study in the file STUDY, print the result and stop everything."""
+    if holds_series(study):
+        finish_series(_run_series(study, sites, replicas, policy, bundle, report), as_json)
+        return
     checked = read_study(study)
     with stoppable(), Steps() as steps:
         result = run_once(
@@ -94,27 +100,60 @@ def run_once(
     bundle: Path | None = None,
     report: Path | None = None,
 ) -> Result:
-    with (
-        scratch_home() as home,
-        # The home is about to be deleted, so its nodes have nothing to finish.
-        local_network(sites, home, steps, replicas=replicas, policy=policy, grace_s=0) as network,
-    ):
+    with _passing_network(sites, steps, replicas, policy) as network:
 
         def watch(status: Status) -> None:
             network.require_quorum_and_sites()
             steps.follow(status)
 
-        try:
-            result = network.client.wait(network.client.submit(study), progress=watch)
-        except Unreachable:
-            if deaths := network.processes.reap():
-                note(str(NodeDied(deaths)))
-            raise
+        result = network.client.wait(network.client.submit(study), progress=watch)
         if bundle and result.has_estimate:
             network.client.export(result, bundle)
         if report and result.has_estimate:
             network.client.report(result, report)
         return result
+
+
+def _run_series(
+    study: Path,
+    sites: Path,
+    replicas: int | None,
+    policy: Path | None,
+    bundle: Path | None,
+    report: Path | None,
+) -> SeriesResult:
+    parse_series(document := read_toml(study, StudyError))
+    with stoppable(), Steps() as steps, _passing_network(sites, steps, replicas, policy) as network:
+
+        def watch(series: Series) -> None:
+            network.require_quorum_and_sites()
+            steps.follow_series(series)
+
+        calls = network.client.series
+        result = calls.wait(calls.submit(document), progress=watch)
+        has_estimate = any(each.has_estimate for each in result.results.values())
+        if bundle and has_estimate:
+            calls.export(result, bundle)
+        if report and has_estimate:
+            calls.report(result, report)
+        return result
+
+
+@contextmanager
+def _passing_network(
+    sites: Path, steps: Steps, replicas: int | None, policy: Path | None
+) -> Iterator[LocalNetwork]:
+    with (
+        scratch_home() as home,
+        # The home is about to be deleted, so its nodes have nothing to finish.
+        local_network(sites, home, steps, replicas=replicas, policy=policy, grace_s=0) as network,
+    ):
+        try:
+            yield network
+        except Unreachable:
+            if deaths := network.processes.reap():
+                note(str(NodeDied(deaths)))
+            raise
 
 
 @contextmanager

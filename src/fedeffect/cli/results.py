@@ -126,6 +126,8 @@ def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]
             lines.add_row(text("!", "bold red"), text(alert, "bold"))
         title = text(plural(len(alerts), "warning").upper(), "bold white on red")
         yield Panel(lines, title=title, title_align="left", border_style="red", expand=False)
+    if result.status.series:
+        yield f"It is one of {result.status.series}."
     yield from who_shaped(result.status.missed_planning)
     yield (
         f"Study {result.id}, version {publication.version}; {plural(estimate.features, 'feature')}; "

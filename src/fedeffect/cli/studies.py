@@ -1,5 +1,6 @@
 """An analyst's commands, over the Python client."""
 
+import secrets
 import sys
 from itertools import islice
 from pathlib import Path
@@ -10,8 +11,9 @@ import click
 from fedeffect.cli import options
 from fedeffect.cli.exits import FAILED
 from fedeffect.cli.results import finish, state_cell
+from fedeffect.cli.series import finish_series, holds_series, names_series
 from fedeffect.cli.terminal import note, show, table, text
-from fedeffect.client import Client
+from fedeffect.client import Client, Unreachable
 from fedeffect.console import wording
 from fedeffect.console.wording import count
 from fedeffect.study.spelling import some_of
@@ -28,12 +30,30 @@ MOST_PENDING = 10
 @options.as_json
 def submit(study: Path, home: Path, key: str | None, wait: bool, as_json: bool) -> None:
     """Queue the study in the file STUDY, and print its result, pending or not."""
+    if holds_series(study):
+        _submit_series(study, home, secrets.token_hex(8) if key is None else key, wait, as_json)
+        return
     with Client(home) as client:
         result = client.submit(study, key=key)
         if wait and result.state == "pending":
             note(f"Queued as {result.id}. It goes on if you stop waiting.")
             result = client.wait(result)
     finish(result, as_json)
+    if wait and result.state == "cancelled":
+        sys.exit(FAILED)
+
+
+def _submit_series(study: Path, home: Path, key: str, wait: bool, as_json: bool) -> None:
+    with Client(home) as client:
+        try:
+            result = client.series.submit(study, key=key)
+        except (Unreachable, KeyboardInterrupt):
+            note(f"Some of its studies may be queued. To queue just the rest, submit it with --key {key}")
+            raise
+        if wait and result.state == "pending":
+            note(f"Queued as {result.id}. It goes on if you stop waiting.")
+            result = client.series.wait(result)
+    finish_series(result, as_json)
     if wait and result.state == "cancelled":
         sys.exit(FAILED)
 
@@ -45,6 +65,9 @@ def submit(study: Path, home: Path, key: str | None, wait: bool, as_json: bool) 
 def dry_run(study: Path, home: Path, as_json: bool) -> None:
     """Check the study in the file STUDY and count each site's cohort, without fitting anything."""
     with Client(home) as client:
+        if holds_series(study):
+            finish_series(client.series.dry_run(study), as_json)
+            return
         finish(client.wait(client.submit(study, dry_run=True)), as_json)
 
 
@@ -57,6 +80,9 @@ def dry_run(study: Path, home: Path, as_json: bool) -> None:
 def show_study(study: str, home: Path, version: int | None, wait: bool, as_json: bool) -> None:
     """Print the latest acknowledged estimate of a study, or an explicit pending state."""
     with Client(home) as client:
+        if names_series(study, version):
+            finish_series(client.series.wait(study) if wait else client.series.show(study), as_json)
+            return
         result = client.show(study, version=version)
         finish(client.wait(study) if wait and result.state == "pending" else result, as_json)
 
@@ -87,6 +113,9 @@ def list_studies(home: Path, state: State | None, owner: str | None, limit: int,
 def cancel(study: str, home: Path, as_json: bool) -> None:
     """Stop a pending study, at the sites too."""
     with Client(home) as client:
+        if names_series(study):
+            finish_series(client.series.cancel(study), as_json)
+            return
         status = client.cancel(study)
     options.print_json(status) if as_json else show(f"Study {status.study} is {status.state}.")
 
@@ -98,6 +127,9 @@ def cancel(study: str, home: Path, as_json: bool) -> None:
 def close(study: str, home: Path, as_json: bool) -> None:
     """Make a published study's latest version its last: late sites no longer add to it."""
     with Client(home) as client:
+        if names_series(study):
+            finish_series(client.series.close(study), as_json)
+            return
         status = client.close(study)
     options.print_json(status) if as_json else show(
         f"Study {status.study} is closed at version {status.versions}."
@@ -115,8 +147,12 @@ def export(study: str, home: Path, out: Path, version: int | None) -> None:
     For the study's owner and auditors only. Each export is logged.
     """
     with Client(home) as client:
-        client.export(study, out, version=version)
-    note(f"Wrote {out}. `fedeffect audit` recomputes it, on any machine.")
+        if names_series(study, version):
+            written = client.series.export(study, out)
+        else:
+            client.export(study, out, version=version)
+            written = [out]
+    note(f"Wrote {some_of(map(str, written), 3)}. `fedeffect audit` recomputes a bundle, on any machine.")
 
 
 @click.command()
@@ -128,7 +164,10 @@ def export(study: str, home: Path, out: Path, version: int | None) -> None:
 def report(study: str, home: Path, out: Path, version: int | None, hide_names: bool) -> None:
     """Write a study's result page as one self-contained HTML file, with its methods and digest."""
     with Client(home) as client:
-        client.report(study, out, version=version, hide_names=hide_names)
+        if names_series(study, version):
+            client.series.report(study, out, hide_names=hide_names)
+        else:
+            client.report(study, out, version=version, hide_names=hide_names)
     note(f"Wrote {out}.")
 
 

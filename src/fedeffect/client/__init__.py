@@ -8,7 +8,17 @@ Interval(estimate=-0.009, low=-0.014, high=-0.004)
 
 from fedeffect.client.client import Client, StudyFailed
 from fedeffect.client.result import Result, as_frame
+from fedeffect.client.series import SeriesResult
 from fedeffect.wire.dial import Rejected, Unreachable
 from fedeffect.wire.shown import NotPublished
 
-__all__ = ["Client", "NotPublished", "Rejected", "Result", "StudyFailed", "Unreachable", "as_frame"]
+__all__ = [
+    "Client",
+    "NotPublished",
+    "Rejected",
+    "Result",
+    "SeriesResult",
+    "StudyFailed",
+    "Unreachable",
+    "as_frame",
+]

@@ -16,6 +16,7 @@ import msgspec
 
 from fedeffect.client.connection import Connection
 from fedeffect.client.result import Result
+from fedeffect.client.series import SeriesCalls
 from fedeffect.study.model import Study
 from fedeffect.wire import api
 from fedeffect.wire.dial import Body, Query, Unreachable
@@ -53,6 +54,11 @@ class Client:
 
     def __init__(self, home: File, *, patience_s: float = 10.0) -> None:
         self._connection = Connection(Home(Path(home).expanduser()), patience_s)
+
+    @property
+    def series(self) -> SeriesCalls:
+        """The same calls, for a file with [outcomes] or [variants]."""
+        return SeriesCalls(self)
 
     def __enter__(self) -> Self:
         return self

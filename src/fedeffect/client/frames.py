@@ -24,6 +24,7 @@ from fedeffect.estimation.estimate.types import (
     Interval,
     Totals,
 )
+from fedeffect.wire.api import Series
 from fedeffect.wire.shown import NotPublished, Shown
 
 _ENDS, _ARMS = ["estimate", "low", "high"], ["treated", "control"]
@@ -133,6 +134,15 @@ class Frames:
 
 def of_records(records: Iterable[msgspec.Struct]) -> pd.DataFrame:
     return pd.DataFrame([msgspec.structs.asdict(record) for record in records])
+
+
+def of_series(series: Series) -> pd.DataFrame:
+    frame = _frame(series.members, ["name", "study", "state", "reason", "changes", "measure", "version"])
+    figures = pd.json_normalize([msgspec.to_builtins(member.figures) or {} for member in series.members])
+    names = {f"effect.{end}": end for end in _ENDS} | {"risk_ratio.estimate": "risk_ratio"}
+    names |= {f"risk_ratio.{end}": f"risk_ratio_{end}" for end in _ENDS[1:]}
+    names |= {name: name for name in ("rows", "contributed", "sites", "warnings", "digest")}
+    return frame.join(figures.reindex(columns=list(names)).rename(columns=names)).set_index("name")
 
 
 def with_effects(bundle: Bundle, profiles: pd.DataFrame, site: str | None) -> pd.DataFrame:

@@ -8,10 +8,12 @@ from matplotlib import pyplot as plt
 from matplotlib.axes import Axes
 
 from fedeffect.console import charts, wording
+from fedeffect.console import series as compare
 from fedeffect.console.wording import Estimated
 from fedeffect.estimation.estimate.types import Estimate
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
+from fedeffect.wire.api import Series
 
 MAIN, OWN, OTHER, BAD = "#0b6e8a", "#93a1ae", "#d98324", "#b42318"
 
@@ -115,6 +117,18 @@ class Plots:
             ax.axvspan(effect.low, effect.high, color=MAIN, alpha=0.12, linewidth=0, label="Network")
         ax.set_xlabel(f"{self._measure}, treated minus control")
         return ax
+
+
+def of_series(series: Series) -> list[Axes]:
+    groups = compare.by_measure(series)
+    heights = [1.2 + 0.28 * len(members) for members in groups.values()]
+    figure = plt.figure(figsize=(7, sum(heights)), layout="constrained")
+    grid = figure.add_gridspec(len(groups), height_ratios=heights)
+    for place, (measure, members) in enumerate(groups.items()):
+        ax = _rows([member.name for member in members], figure.add_subplot(grid[place]))
+        _whiskers(ax, [compare.effect(member) for member in members], 0, MAIN, measure)
+        ax.set_xlabel(f"{measure}, treated minus control", parse_math=False)
+    return figure.axes
 
 
 def _axes(ax: Axes | None, height: float = 3.5) -> Axes:

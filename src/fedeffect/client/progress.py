@@ -9,7 +9,7 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TaskID, TextColumn
 
 from fedeffect.console.wording import plain, step_name
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.api import Status
+from fedeffect.wire.api import Series, Status
 
 
 class Steps:
@@ -68,6 +68,10 @@ class Steps:
         if status.waiting_for and progress.answered:
             note += f"; waiting for {some_of(status.waiting_for, 2)}"
         self.show(step_name(progress.step), progress.answered, progress.asked, note)
+
+    def follow_series(self, series: Series) -> None:
+        done, total = sum(member.state != "pending" for member in series.members), len(series.members)
+        self.show("Running the series", done, total, f"{done} of {total} studies")
 
     def _finish_bar(self) -> None:
         if self._bar is not None:

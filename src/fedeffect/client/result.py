@@ -24,12 +24,12 @@ class Result(Shown):
     @property
     def frame(self) -> "Frames":
         """pandas data frames, such as `result.frame.sites()`."""
-        return _notebook_module("frames").Frames(self)
+        return notebook_module("frames").Frames(self)
 
     @property
     def plot(self) -> "Plots":
         """Matplotlib plots, such as `result.plot.sites()`."""
-        return _notebook_module("plots").Plots(self.estimate)
+        return notebook_module("plots").Plots(self.estimate)
 
     def __repr__(self) -> str:
         from fedeffect.console.wording import interval
@@ -40,21 +40,23 @@ class Result(Shown):
         return "\n".join([head, *(f"Warning: {warning}" for warning in self.estimate.warnings)])
 
     def _repr_html_(self) -> str:
-        """The result page, in a frame so that its style and the notebook's stay apart."""
         from fedeffect.console.pages import notebook_page
 
-        height = 720 if self.has_estimate else 320
-        page = html.escape(notebook_page(self))
-        style = f"width:100%;height:{height}px;border:0"
-        return f'<div><iframe sandbox srcdoc="{page}" style="{style}"></iframe></div>'
+        return framed(notebook_page(self), 720 if self.has_estimate else 320)
+
+
+def framed(page: str, height: int) -> str:
+    """In a frame, so that the page's style and the notebook's stay apart."""
+    style = f"width:100%;height:{height}px;border:0"
+    return f'<div><iframe sandbox srcdoc="{html.escape(page)}" style="{style}"></iframe></div>'
 
 
 def as_frame(records: Iterable[Struct]) -> "DataFrame":
     """A row for each record, such as those of `Client.columns`, `sites` and `studies`."""
-    return _notebook_module("frames").of_records(records)
+    return notebook_module("frames").of_records(records)
 
 
-def _notebook_module(name: str) -> Any:
+def notebook_module(name: str) -> Any:
     try:
         return importlib.import_module(f"fedeffect.client.{name}")
     except ModuleNotFoundError as error:

@@ -15,6 +15,7 @@ import msgspec
 from markupsafe import Markup
 
 from fedeffect.console import charts, tables, wording
+from fedeffect.console import series as compare
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.methods import methods
 from fedeffect.console.pseudonyms import Pseudonyms
@@ -24,7 +25,7 @@ from fedeffect.wire import api
 from fedeffect.wire.shown import Publication, Shown
 
 ROOT = "/console/"
-PAGES = ("", "study", "version", "sites", "columns")
+PAGES = ("", "study", "version", "series", "sites", "columns")
 
 _STYLE = files(__package__).joinpath("templates/style.css").read_text(encoding="utf-8")
 _STYLE_HASH = base64.b64encode(hashlib.sha256(_STYLE.encode()).digest()).decode()
@@ -50,7 +51,9 @@ _templates = jinja2.Environment(
     auto_reload=False,
     extensions=["jinja2.ext.do"],
 )
-_templates.globals.update(w=wording, charts=charts, tables=tables, style=Markup(_STYLE), policy=_POLICY)
+_templates.globals.update(
+    w=wording, charts=charts, compare=compare, tables=tables, style=Markup(_STYLE), policy=_POLICY
+)
 
 
 def queue_page(listing: api.Listing, filters: Mapping[str, str], lacking: Mapping[str, Sequence[str]]) -> str:
@@ -83,6 +86,28 @@ def report_page(shown: Shown, study: Study, *, hide_names: bool = False) -> str:
     if hide_names:
         parts = Pseudonyms(shown.estimate).apply(parts)
     return _result(*parts, live=False, names_hidden=hide_names)
+
+
+def series_page(series: api.Series, *, live: bool = True) -> str:
+    return _render("series", series=series, written=(), names_hidden=False, live=live)
+
+
+def series_report(
+    series: api.Series, studies: Mapping[str, tuple[Shown, Study]], hidden: Sequence[str] | None
+) -> str:
+    """With each estimate's methods. `hidden` is every site of the network, if names are to be hidden."""
+    parts = [
+        (name, shown.status, study, shown.estimate, shown.publication)
+        for name, (shown, study) in studies.items()
+    ]
+    if hidden is not None:
+        pseudonyms = Pseudonyms(*(shown.estimate for shown, _ in studies.values()), others=hidden)
+        series, parts = pseudonyms.apply(series), [*map(pseudonyms.apply, parts)]
+    written = [
+        (name, status.study, study, methods(study, estimate, publication, status.missed_planning))
+        for name, status, study, estimate, publication in parts
+    ]
+    return _render("series", series=series, written=written, names_hidden=hidden is not None, live=False)
 
 
 def notebook_page(shown: Shown) -> str:

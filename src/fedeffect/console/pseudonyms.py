@@ -1,6 +1,7 @@
 """Hides hospitals' names in a report: in tables and plots, in warnings, and in the analyst's own words."""
 
 import re
+from collections.abc import Iterable
 from functools import cache
 from typing import Any, TypeVar
 
@@ -25,11 +26,14 @@ class Pseudonyms:
     Every text is searched unless its field is known to hold a code, so a new field is hidden by default.
     """
 
-    def __init__(self, estimate: Estimate) -> None:
-        by_size = sorted(estimate.sites, key=lambda site: -(site.rows or site.expected_rows or 0))
+    def __init__(self, *estimates: Estimate, others: Iterable[str] = ()) -> None:
+        """`others` are sites that the estimates may not list."""
+        sites = {site.site: site for estimate in reversed(estimates) for site in estimate.sites}
+        by_size = sorted(sites.values(), key=lambda site: -(site.rows or site.expected_rows or 0))
         self._aliases = {site.site: f"Site {rank}" for rank, site in enumerate(by_size, start=1)}
-        if estimate.site_choice is not msgspec.UNSET:
-            self._aliases |= dict.fromkeys(estimate.site_choice.exclude, "another site")
+        choices = (each.site_choice for each in estimates if each.site_choice is not msgspec.UNSET)
+        for name in (*others, *(name for choice in choices for name in choice.exclude)):
+            self._aliases.setdefault(name, "another site")
         # Our sentences quote a name. Bare, "7" or "a" is more likely a count or an article.
         self._spellings = Spellings(
             [name for name in self._aliases if len(letters(name)) > 1 and not letters(name).isdigit()]

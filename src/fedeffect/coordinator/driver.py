@@ -18,6 +18,7 @@ from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.presence import task_name
 from fedeffect.coordinator.stragglers import UNABLE
 from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.coordinator.wider import awaits_models
 from fedeffect.ledger import DiskFull, MissingFile, Unavailable
 from fedeffect.wire.api import PROTOCOL
 
@@ -104,7 +105,7 @@ class Driver:
             elif live.published and live.stage.format < PROTOCOL:
                 action = partial(parts.stages.end, live)  # no site answers its request any more
             elif live.stage.round is None or live.stage.format < PROTOCOL:
-                queued.append(live)
+                queued += [live] * (not awaits_models(live, parts.mirror.live))
                 continue
             elif live.published:
                 action = self._after_publishing(live, time)

@@ -3,6 +3,7 @@
     site/NAME/N      a site's Nth registration or withdrawal
     revoked/HASH     certificates that are refused
     study/ID         a submission
+    series/ID        the studies that were submitted in one file
     stage/ID/N       the study's Nth stage
     tidied/ID        its earlier rounds' files have been let go
     export/ID/NONCE  one export of a bundle
@@ -68,6 +69,9 @@ class Submitted(Record, frozen=True, kw_only=True):
     roll: str
     place: int
     time: float
+    series: str | None = None
+    wider: str | None = None
+    """The study of the same series that asks the same of its `fit_cohort`."""
 
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -13,6 +13,7 @@ from fedeffect.coordinator.network_desk import NetworkDesk
 from fedeffect.coordinator.parts import Parts
 from fedeffect.coordinator.presence import Presence
 from fedeffect.coordinator.retention import keep_tidy
+from fedeffect.coordinator.series_desk import SeriesDesk
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.site_desk import SiteDesk
 from fedeffect.coordinator.stages import Stages
@@ -44,6 +45,7 @@ class Coordinator:
         self.parts = Parts(settings, ledger, mirror, board, presence, self.gossip, stages, vitals.calendar)
         self.sites = SiteDesk(self.parts, compute)
         self.studies = StudyDesk(self.parts, compute)
+        self.series = SeriesDesk(self.parts, self.studies)
         self.network = NetworkDesk(self.parts)
         self._driver = Driver(self.parts, self._tell_sites)
 

@@ -20,6 +20,8 @@ from fedeffect.coordinator.live import Live
 from fedeffect.coordinator.records import Answer, Roll, Round, Seats, Stage
 from fedeffect.coordinator.roster import Roster
 from fedeffect.coordinator.waiting import now
+from fedeffect.coordinator.wider import wider_stage
+from fedeffect.estimation.wider_plan import WIDER_SCORE
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Ledger
 from fedeffect.study.model import StudyError
@@ -58,8 +60,15 @@ class Stages:
             elif round.number >= MAX_ROUNDS:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
-                plan = self._compute.next(await self._renewed(live, round), rounds.summaries(seats))
-                missed = {*live.stage.missed_planning, *rounds.missed(round, seats)}
+                files, missed = (
+                    rounds.summaries(seats),
+                    {*live.stage.missed_planning, *rounds.missed(round, seats)},
+                )
+                wider = await wider_stage(self._ledger, live) if round.step == "profile" else None
+                if wider and wider.round:
+                    files[WIDER_SCORE] = wider.round.request
+                    missed.update(wider.missed_planning)
+                plan = self._compute.next(await self._renewed(live, round), files)
                 await self._open(live, *await asyncio.gather(self._put_roll(seats), plan), missed)
 
     async def _renewed(self, live: Live, round: Round) -> Round:

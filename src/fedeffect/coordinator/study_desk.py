@@ -48,12 +48,14 @@ class StudyDesk:
         self._submitting: dict[str, str] = {}
         self._latest: LRUCache[str, Found] = LRUCache(FOUND_BYTES, lambda f: len(f.submitted.study) + 2048)
 
-    async def submit(self, owner: str, submission: api.Submission) -> Found:
+    async def submit(
+        self, owner: str, submission: api.Submission, series: str | None = None, wider: str | None = None
+    ) -> Found:
         id = records.study_id(owner, submission.key)
         try:
             study = parse_study(submission.study)
             if (await self._mirror.sync()).get(records.STUDIES + id) is None:
-                await self._queue(id, owner, study, submission.dry_run)
+                await self._queue(id, owner, study, submission.dry_run, series, wider)
         except StudyError as error:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
@@ -63,13 +65,13 @@ class StudyDesk:
         return found
 
     async def find(self, study: str, version: int | None = None) -> Found:
-        return self._found(await self._mirror.sync(), study, version)
+        return self.found(await self._mirror.sync(), study, version)
 
     async def wait(self, study: str, version: int | None, wait_s: float, after: int) -> Found:
         """As `find`, once the study has a version later than `after` or never will, or time is up."""
         until = now() + min(wait_s, api.MAX_WAIT_S)
         while True:
-            found = self._found(await self._mirror.sync_study(study), study, version)
+            found = self.found(await self._mirror.sync_study(study), study, version)
             if found.latest.closed or found.latest.version > after or now() >= until - 0.002:
                 return found
             if self._mirror.lines[study].number == found.number:
@@ -90,7 +92,7 @@ class StudyDesk:
             lines = await _search(view, [*matching], words, limit + 1)
         else:
             lines = [*islice(matching, limit + 1)]
-        studies = tuple(self.status(self._found(view, line.id, None)) for line in lines[:limit])
+        studies = tuple(self.status(self.found(view, line.id, None)) for line in lines[:limit])
         return api.Listing(studies=studies, before=lines[limit - 1].place if len(lines) > limit else None)
 
     async def cancel(self, caller: Identity, study: str) -> Found:
@@ -153,9 +155,10 @@ class StudyDesk:
             versions=stage.version,
             closed=stage.closed,
             missed_planning=stage.missed_planning,
+            series=submitted.series,
         )
 
-    def _found(self, view: View, study: str, version: int | None) -> Found:
+    def found(self, view: View, study: str, version: int | None = None) -> Found:
         """The mirror has every stage of the view, so a study that has not moved there needs no look-up."""
         if version is not None:
             return _find(view, study, version)
@@ -179,17 +182,22 @@ class StudyDesk:
         )
         return tuple(sorted(live.silent)), progress
 
-    async def _queue(self, id: str, owner: str, study: Study, dry_run: bool) -> None:
+    async def check(self, study: Study) -> None:
+        """Raises StudyError or Denied unless the network can take it."""
         roster = self._mirror.roster
         if not roster.members():
             raise Denied(409, "No site has joined the network yet.")
         check_sites(study, roster.members(), roster.withdrawn)
         check_columns(study.question(), roster.columns.offered_to(study))
-        seats = roster.seats(study.question())
         await self._compute.first(study.question())
-        definition = canonical_json(study)
-        if len(definition) > MAX_VALUE_BYTES // 2:
+        if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
             raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
+
+    async def _queue(
+        self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None
+    ) -> None:
+        await self.check(study)
+        seats, definition = self._mirror.roster.seats(study.question()), canonical_json(study)
         self._check_room(id, owner)
         place = (len(self._mirror.lines) << 20) + int(id[:5], 16)
         self._submitting[id] = owner
@@ -203,6 +211,8 @@ class StudyDesk:
                 roll=roll,
                 place=place,
                 time=self._parts.calendar(),
+                series=series,
+                wider=wider,
             )
             await self._parts.ledger.create(records.STUDIES + id, records.encode(submitted), [roll])
         finally:

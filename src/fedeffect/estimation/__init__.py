@@ -7,8 +7,8 @@ A study runs `first_step`, then `answer` at the sites and `next_step` in turn un
 from fedeffect.estimation.answers import answer, check_summary, cohort_rows, summary_bytes
 from fedeffect.estimation.disclosure.protect import protect
 from fedeffect.estimation.estimate.dry_run import count
-from fedeffect.estimation.planner import first_step, next_step
 from fedeffect.estimation.request import essence, question_of
+from fedeffect.estimation.wider_plan import first_step, next_step
 
 __all__ = [
     "answer",

@@ -14,6 +14,7 @@ from fedeffect.estimation.proximal import bridge_round
 from fedeffect.estimation.request import ScoreRequest, header_of
 from fedeffect.estimation.score import scoring
 from fedeffect.estimation.score import summary as score_summary
+from fedeffect.estimation.score.site_models import site_models
 from fedeffect.exact.message import Message
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.table import Table
@@ -36,7 +37,8 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 direction.check(request, cohort)
-                draft = scoring.answer(ScoreRequest.read(request), cohort, limits, workspace)
+                predictor = site_models(request, cohort, table, limits, workspace)
+                draft = scoring.answer(ScoreRequest.read(request), cohort, predictor, limits, workspace)
                 return with_excluded(draft, header.question, table, limits)
             if header.step == "bridge":
                 return bridge_round.answer(request, cohort, limits)

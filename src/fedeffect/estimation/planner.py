@@ -55,6 +55,12 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
         header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
         summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
         return _step(header, nuisance.advance(step.request, step.memo, summaries))
+    return begin(*profiled(step, summaries))
+
+
+def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict[str, int]]:
+    """What the Profile round adds to the header, and the size of each cohort that it heard of."""
+    header = header_of(step.request)
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
     profiles = [read_profile(summaries[site]) for site in sorted(summaries)]
     sizes = {site: profile.rows for site, profile in zip(sorted(summaries), profiles, strict=True)}
@@ -67,7 +73,12 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     )
     header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
-    return _step(header, nuisance.begin(problem(header.question, encoding), sizes))
+    return header, sizes
+
+
+def begin(header: Header, sizes: Mapping[str, int]) -> Step:
+    assert header.encoding is not None
+    return _step(header, nuisance.begin(problem(header.question, header.encoding), sizes))
 
 
 def _step(header: Header, models: nuisance.Round | nuisance.Shared) -> Step:

@@ -39,6 +39,10 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()
     """Sets of covariates that some sites lack, for the others to measure what leaving them out does."""
+    on_behalf_of: Question | None = None
+    """The study that this round serves, if `question` is that of its `fit_cohort`."""
+    fit_encoding: Encoding | None = None
+    """In Score: that cohort's encoding, if the shared models are its own."""
     method: int = 1
     """Fixed when the Score round opens, so that a study's versions differ only in who answered."""
 
@@ -51,6 +55,11 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
 def header_of(request: Message) -> Header:
     """Cached, since a coordinator checks a thousand summaries against one request."""
     return msgspec.convert(request.meta, Header)
+
+
+def with_header(request: Message, header: Header) -> Message:
+    models = {key: value for key, value in request.meta.items() if key not in Header.__struct_fields__}
+    return header.request(Message(models, request.arrays))
 
 
 def question_of(request: Message) -> Question:
@@ -69,6 +78,8 @@ def essence(request: Message) -> str | None:
 def core_of(request: Message) -> str:
     """A hash of all in a request that the cohort's rows and the models depend on."""
     question = msgspec.structs.replace(question_of(request), subgroups={}, modifiers=(), sites=msgspec.UNSET)
+    if not header_of(request).dry_run:
+        question = msgspec.structs.replace(question, noise=msgspec.UNSET)
     meta = {
         **request.meta,
         "question": msgspec.to_builtins(question),
@@ -76,6 +87,7 @@ def core_of(request: Message) -> str:
         "gaps": None,
         "conventions": None,
     }
+    meta.pop("on_behalf_of", None)
     return sha256(Message(meta, request.arrays).encode())
 
 

@@ -36,7 +36,7 @@ class Budget:
     def charge(self, key: str, analyst: str, question: Question, sent: Protected, policy: Policy) -> None:
         """`key` names the answer, so a repeat is free. Dry runs are quick to repeat, so all are entered."""
         cost = sent.spent if sent.is_dry_run else sent.spent_on_outcome
-        if sent.is_dry_run or cost > _NEGLIGIBLE * policy.approval.budget:
+        if sent.is_dry_run or cost * question.noise_factor > _NEGLIGIBLE * policy.approval.budget:
             row = key, analyst, time.time(), canonical_json(question).decode(), cost
             self._database.change("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", *row)
 
@@ -52,6 +52,7 @@ class Budget:
     ) -> bool:
         """What the answer will cost is not yet known, so it counts at the most that the policy allows."""
         budget, cost = policy.approval.budget, policy.release.mu**2 * (DRY_RUN_COST if dry_run else 1)
+        cost /= question.noise_factor
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
         if is_repeat or analyst in policy.approval.trusted:
             return False

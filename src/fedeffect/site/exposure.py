@@ -14,6 +14,7 @@ from functools import cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from fedeffect.estimation.cohort.criteria import criteria
@@ -31,7 +32,7 @@ from fedeffect.study.table import Table, spans
 _OTHERS_VARIANCE = 0.16
 """Of another patient's unknown value: that of an outcome which one patient in five has."""
 _SUBGROUP_SHARE = 0.25
-"""Of what a study spends, the most that one subgroup's sums carry."""
+"""Of what a study spends, the most that one subgroup's sums carry. Several divide it among them."""
 _MEMBER_SHARE = 0.5
 """The same for who is in a group, which moves its count, and its total only if the patient had the event."""
 _TABLE_SHARE = PLAIN.size + WEIGHTED.size
@@ -97,7 +98,8 @@ def _groups(question: Question) -> dict[str, dict[_Group, float]]:
     cohort = (parsed(question.cohort),) if question.cohort else ()
     treated, subgroups = parsed(question.treatment), [*map(parsed, question.subgroups.values())]
     arms = [((*cohort, arm), 1.0) for arm in (treated, Not(treated))]
-    cells = arms + [((*cohort, subgroup), _SUBGROUP_SHARE) for subgroup in subgroups]
+    each_subgroup = _SUBGROUP_SHARE * min(2 / max(len(subgroups), 1), 1.0)
+    cells = arms + [((*cohort, subgroup), each_subgroup) for subgroup in subgroups]
     outcomes = [question.outcome] * (question.outcome_type != "continuous")
     outcomes += [question.follow_up.competing] if question.follow_up and question.follow_up.competing else []
     read: list[tuple[Condition | Column, tuple[Condition, ...], float]] = []
@@ -123,7 +125,8 @@ def _groups(question: Question) -> dict[str, dict[_Group, float]]:
         columns = sources(names(reader), derived)
         is_plain = len(columns) == 1 and derived.keys().isdisjoint(names(reader))
         group = _Group(within, None if is_plain else reader, tuple(derived.items()))
-        share *= _SUBTRACTED_SHARE if is_plain else 1.0
+        # Cohorts that share their models leave no refitting to blur a subtraction.
+        share *= _SUBTRACTED_SHARE if is_plain and question.fit_cohort is UNSET else 1.0
         for column in columns:
             groups[column][group] = max(groups[column].get(group, 0.0), share)
     return groups

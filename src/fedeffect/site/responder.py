@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from fedeffect import estimation
@@ -36,6 +37,7 @@ from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.troubles import PASSING_FAULTS
 from fedeffect.site.workspaces import RELEASE, Abandoned, Workspaces, threads
 from fedeffect.study.model import Question, StudyError
+from fedeffect.study.nesting import wider
 from fedeffect.study.parse import parse_study
 from fedeffect.wire import api
 
@@ -54,6 +56,16 @@ class Held(Exception):
 
 class _Rejected(Exception):
     pass
+
+
+def _study_of(request: Message) -> Question:
+    """What the hospital judges. A round may ask about that study's `fit_cohort`, and about nothing else."""
+    header = header_of(request)
+    question = header.on_behalf_of or header.question
+    parse_study(json.loads(canonical_json(question)))  # the limits on size hold here too
+    if header.on_behalf_of and (question.fit_cohort is UNSET or wider(question) != header.question):
+        raise StudyError("The request asks about another cohort than its study names.")
+    return question
 
 
 class Responder:
@@ -129,8 +141,7 @@ class Responder:
         question, pin = None, task.pin
         try:
             request = Message.decode(body)
-            question = estimation.question_of(request)
-            parse_study(json.loads(canonical_json(question)))  # the limits on size hold here too
+            question = _study_of(request)
             if reason := denied_use(question, policy):
                 return Refusal(task, pin, "declined", reason, question)
             if policy.approval.holds(task.owner):

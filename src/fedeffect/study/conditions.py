@@ -217,3 +217,13 @@ class All(Condition):
             truth = operand.evaluate(columns)
             holds, fails = holds & truth.holds, fails | (~truth).holds
         return Truth(holds, holds | fails)
+
+
+def conjuncts(condition: Condition) -> Iterator[Condition]:
+    if isinstance(condition, All):
+        for operand in condition.operands:
+            yield from conjuncts(operand)
+    elif isinstance(condition, Not) and isinstance(condition.operand, Not):
+        yield from conjuncts(condition.operand.operand)
+    else:
+        yield condition

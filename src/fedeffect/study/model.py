@@ -68,8 +68,15 @@ class Question(_Section, frozen=True, kw_only=True):
     subgroups: dict[str, str] = field(default_factory=dict)
     proxies: Proxies | None = None
     follow_up: FollowUp | None = None
+    fit_cohort: str | UnsetType = UNSET
+    noise: int | UnsetType = UNSET
     derived: dict[str, str] | UnsetType = UNSET
     sites: SiteChoice | UnsetType = UNSET
+
+    @property
+    def noise_factor(self) -> int:
+        """It multiplies the variance of the sites' noise, and divides the study's cost to a budget."""
+        return self.noise or 1
 
     def includes(self, site: str) -> bool:
         if self.sites is UNSET:

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from fedeffect.study.derived import check_derived, sources
 from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, SiteChoice, Study, StudyError
-from fedeffect.study.roles import conditions, formulas, measures, named, reads, uses
+from fedeffect.study.nesting import check_fit_cohort
+from fedeffect.study.roles import conditions, formulas, measures, named, uses, without_unused
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert, read_toml
 from fedeffect.study.table import fold
@@ -21,6 +22,7 @@ MAX_SUBGROUPS = 32
 MAX_NEGATIVE_CONTROLS = 64
 MAX_PROXIES = 16
 MAX_FEATURES = 4096
+MAX_NOISE = 4
 MAX_NAME_LENGTH = 200
 MAX_TITLE_LENGTH = 500
 MAX_WAIT_S = 30 * 86_400
@@ -31,14 +33,19 @@ def read_study(path: Path | str) -> Study:
 
 
 def parse_study(document: object) -> Study:
+    if isinstance(document, dict) and document.keys() & {"outcomes", "variants"}:
+        raise StudyError(
+            "[outcomes] and [variants] make a series. Submit it with `client.series`, or to /v1/series."
+        )
     study = folded(convert(document, Study, StudyError))
     _check_sizes(study)
     _check_follow_up(study)
     check_derived(study.derived or {}, formulas(study))
-    study = _without_unused(study)
+    study = without_unused(study)
     _check_roles(study)
     _check_proxies(study)
     _check_choice(study)
+    check_fit_cohort(study)
     if study.coverage:
         _check_coverage(study.coverage)
     return study
@@ -68,6 +75,8 @@ def folded(study: Study) -> Study:
         modifiers=_names(study.modifiers),
         proxies=proxies and Proxies(treatment=_names(proxies.treatment), outcome=_names(proxies.outcome)),
         follow_up=follow_up,
+        fit_cohort=folded_condition(study.fit_cohort) if study.fit_cohort else study.fit_cohort,
+        noise=UNSET if study.noise == 1 else study.noise,
         derived=_folded_formulas(study.derived or {}) or UNSET,
         sites=UNSET if study.sites is UNSET else _in_order(study.sites),
     )
@@ -83,14 +92,6 @@ def _folded_formulas(derived: dict[str, str]) -> dict[str, str]:
         except StudyError as error:
             raise StudyError(f"In the derived column {name[:100]!r}: {error}") from None
     return found
-
-
-def _without_unused(study: Study) -> Study:
-    """A derived column that only another variant reads must not change a digest."""
-    read = {column for _, column in reads(study)}
-    return replace(
-        study, derived={n: text for n, text in (study.derived or {}).items() if n in read} or UNSET
-    )
 
 
 def _in_order(choice: SiteChoice) -> SiteChoice:
@@ -117,6 +118,8 @@ def _check_sizes(study: Study) -> None:
                 raise StudyError(f"`{key}` lists {name!r} twice.")
     if study.features is not None and not 1 <= study.features <= MAX_FEATURES:
         raise StudyError(f"`features` is {study.features:,}, but must be from 1 to {MAX_FEATURES:,}.")
+    if study.noise is not UNSET and not 1 <= study.noise <= MAX_NOISE:
+        raise StudyError(f"`noise` must be from 1 to {MAX_NOISE}.")
     if not 0 <= study.seed < 2**63:
         raise StudyError("`seed` must be from 0 to 2**63 - 1.")
     if len(study.title) > MAX_TITLE_LENGTH:

@@ -3,6 +3,9 @@
 from collections.abc import Iterator
 from typing import Literal, TypeVar
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from fedeffect.study.conditions import Condition, Test
 from fedeffect.study.derived import Formulas, behind, gather, written_out
 from fedeffect.study.formulas import Column, names, nodes
@@ -10,6 +13,7 @@ from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 
 T = TypeVar("T")
+Q = TypeVar("Q", bound=Question)
 
 Role = Literal[
     "treatment",
@@ -84,6 +88,14 @@ def uses(question: Question) -> list[tuple[Role, str]]:
     """Those of them that are a table's own columns, which a site's policy must allow."""
     derived = formulas(question)
     return [(role, column) for role, column in reads(question) if column not in derived]
+
+
+def without_unused(study: Q) -> Q:
+    """A derived column that only another variant reads must not change a digest."""
+    read = {column for _, column in reads(study)}
+    return replace(
+        study, derived={n: text for n, text in (study.derived or {}).items() if n in read} or UNSET
+    )
 
 
 def every_test(question: Question) -> Iterator[tuple[Role, Test]]:

@@ -13,6 +13,7 @@ from fedeffect.wire.addresses import Network, Replica
 
 Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
+MemberState = Literal[State, "unsubmitted"]
 Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
 Trouble = Literal["table", "disk_full", "disk", "policy"]
 
@@ -35,6 +36,9 @@ MAX_HELD_TASKS = 1000
 PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
 MAX_HOLD_S = 10.0
+
+SERIES_PREFIX = "series-"
+"""A series' id starts with it, and no study's does."""
 
 BEAT_HEADER = "Fedeffect-Beat"
 BEAT_S = (0.15, 11.0)
@@ -268,6 +272,53 @@ class Status(Wire, frozen=True):
     counts: tuple[SiteCount, ...] | None = None
     totals: Any = None
     missed_planning: tuple[str, ...] = ()
+    series: str | None = None
+
+
+class Span(Wire, frozen=True):
+    """An estimate with its 95% interval."""
+
+    estimate: float
+    low: float
+    high: float
+
+
+class Figures(Wire, frozen=True):
+    """A study's row in a comparison. A dry run has only the counts."""
+
+    rows: int
+    contributed: int
+    sites: int
+    effect: Span | None = None
+    risk_ratio: Span | None = None
+    warnings: tuple[str, ...] = ()
+    digest: str | None = None
+
+
+class Member(Wire, frozen=True):
+    """One study of a series. `changes` says how it differs from the first; `measure` names its effect."""
+
+    name: str
+    study: str
+    state: MemberState
+    changes: tuple[str, ...]
+    measure: str
+    reason: str | None = None
+    version: int = 0
+    figures: Figures | None = None
+
+
+class Series(Wire, frozen=True):
+    """The studies of one file. It is `pending` while any is, and `published` once all are."""
+
+    series: str
+    state: MemberState
+    title: str
+    owner: str
+    key: str
+    submitted: float
+    dry_run: bool
+    members: tuple[Member, ...]
 
 
 class Listing(Wire, frozen=True):
@@ -430,6 +481,11 @@ CANCEL = Route("cancel", "POST", _STUDY + "/cancel", _OWNERS,
                "Stop a pending study. One that has published gets 409.", None, Status)
 CLOSE = Route("close", "POST", _STUDY + "/close", _OWNERS,
               "Accept no more late sites for a published study.", None, Status)
+SUBMIT_SERIES = Route("submit_series", "POST", "/v1/series", ("analyst",),
+                      "Queue a study with its [outcomes] and [variants], or those of them that the same key "
+                      "has not queued yet.", Submission, Series)
+SHOW_SERIES = Route("show_series", "GET", "/v1/series/{series}", _READERS,
+                    "The comparison of a series' studies, each at its latest version.", None, Series)
 COLUMNS = Route("columns", "GET", "/v1/columns", _READERS, "The columns that sites offer.", None, Catalogue)
 SITES = Route("sites", "GET", "/v1/sites", _READERS, "Each site's size and health.", None, Sites)
 

@@ -15,6 +15,7 @@ from fedeffect.wire.shown import Publication
 Json = dict[str, Any]
 
 _REFERENCE = "#/components/schemas/{name}"
+_SERIES = {"type": "object", "description": "For /v1/series: a study, with `outcomes` and `variants`."}
 
 
 def describe() -> Json:
@@ -26,7 +27,7 @@ def describe() -> Json:
     for schema in schemas.values():
         if "description" in schema:
             schema["description"] = inspect.cleandoc(schema["description"])
-    schemas["Submission"]["properties"]["study"] = named[Study]
+    schemas["Submission"]["properties"]["study"] = {"anyOf": [named[Study], _SERIES]}
     schemas["Result"] = {
         "description": "A status, and once the study has an estimate, all the estimate's fields beside it.",
         "anyOf": [{"allOf": [named[api.Status], named[Publication], named[Estimate]]}, named[api.Status]],

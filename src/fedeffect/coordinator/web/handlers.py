@@ -46,6 +46,7 @@ class Handlers:
             coordinator.network,
         )
         self._record, self._book, self._outflow = record, book, Outflow()
+        self._series = coordinator.series
         self._parts, self._results, self._metrics, self._scratch = (
             coordinator.parts,
             results,
@@ -57,6 +58,7 @@ class Handlers:
         return {
             api.POLL: self._poll,
             api.SHOW: self._show,
+            api.SHOW_SERIES: lambda call: self._series.show(call.request.match_info["series"]),
             api.LIST: self._list,
             api.DEFINITION: self._definition,
             api.ESTIMATE: self._estimate,
@@ -80,6 +82,7 @@ class Handlers:
             api.REFUSE: self._refuse,
             api.WITHDRAW: self._withdraw,
             api.SUBMIT: self._submit,
+            api.SUBMIT_SERIES: self._submit_series,
             api.BUNDLE: self._bundle,
             api.CANCEL: self._cancel,
             api.CLOSE: self._close,
@@ -143,6 +146,9 @@ class Handlers:
         return await self._shown(
             await self._studies.submit(call.caller.name, await call.body(api.Submission))
         )
+
+    async def _submit_series(self, call: Call) -> api.Series:
+        return await self._series.submit(call.caller.name, await call.body(api.Submission))
 
     async def _show(self, call: Call) -> web.Response:
         version, wait_s, after = call.query("version"), call.query("wait_s", 0.0), call.query("after", 0)

@@ -24,6 +24,7 @@ CACHED_NAMES = 50_000
 class Pages:
     def __init__(self, coordinator: Coordinator, results: Results, pool: Pool) -> None:
         self._studies, self._network = coordinator.studies, coordinator.network
+        self._series_desk = coordinator.series
         self._results, self._pool = results, pool
         self._mirror = coordinator.parts.mirror
         self._drawn: Recent[bytes] = Recent(PAGE_CACHE_BYTES, len)
@@ -37,6 +38,7 @@ class Pages:
             pages.ROOT + "sites": self._sites,
             pages.ROOT + "columns": self._columns,
             pages.ROOT + "study": self._study,
+            pages.ROOT + "series": self._series,
             pages.ROOT + "version": self._version,
         }
         return {
@@ -75,6 +77,11 @@ class Pages:
             columns, lambda: asyncio.to_thread(pages.columns_page, columns.declarations())
         )
         return _page(drawn.encode())
+
+    async def _series(self, call: Call) -> web.Response:
+        return _page(
+            pages.series_page(await self._series_desk.show(call.request.query.get("id", ""))).encode()
+        )
 
     async def _version(self, call: Call) -> web.Response:
         found = await self._find(call)

@@ -15,7 +15,7 @@ from fedeffect.estimation.cohort.description import Kind
 from fedeffect.estimation.cohort.pairs import Counts, Indicator, Pairs
 from fedeffect.estimation.cohort.standing import ColumnProfile, StandingProfile, Tally
 from fedeffect.exact.maths import Floats
-from fedeffect.study.conditions import All, Condition, Mask, Not, Truth
+from fedeffect.study.conditions import All, Condition, Mask, Not, Truth, conjuncts
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of
@@ -139,16 +139,6 @@ def _covers(
             uncovered &= ~wanted
         outside += [(place, -1) for place, marks in family if not (marks & holds).any()][-1:]
     yield from ([inside] if by_name and not uncovered.any() else []) + [outside]
-
-
-def conjuncts(condition: Condition) -> Iterator[Condition]:
-    if isinstance(condition, All):
-        for operand in condition.operands:
-            yield from conjuncts(operand)
-    elif isinstance(condition, Not) and isinstance(condition.operand, Not):
-        yield from conjuncts(condition.operand.operand)
-    else:
-        yield condition
 
 
 def _of_column(condition: Condition, column: str, profile: ColumnProfile | None) -> _Most:

@@ -11,13 +11,13 @@ from cachetools import LRUCache
 from msgspec import UNSET
 
 from fedeffect.estimation.cohort import consensus
-from fedeffect.estimation.cohort.bound import bounding_columns, conjuncts, least_share
+from fedeffect.estimation.cohort.bound import bounding_columns, least_share
 from fedeffect.estimation.cohort.description import Description, Kind
 from fedeffect.estimation.cohort.fillers import Recorded
 from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME
 from fedeffect.estimation.cohort.standing import ColumnProfile, descriptions, standing_profile
 from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.study.conditions import All, Condition
+from fedeffect.study.conditions import All, Condition, conjuncts
 from fedeffect.study.model import Question, SiteChoice
 from fedeffect.study.roles import condition_of, formulas, uses
 from fedeffect.study.table import Table

@@ -1,6 +1,9 @@
 """The one function between a site's exact sums and the summary that leaves it."""
 
+import math
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.disclosure.profile import noisy_dry_run, noisy_profile
@@ -22,9 +25,12 @@ class Protected:
 
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
     """A pure function, so that asking again gives the same bytes and teaches nothing new."""
-    if (step := header_of(request).step) == "profile":
+    header = header_of(request)
+    if header.step == "score" or header.dry_run:
+        limits = replace(limits, mu=limits.mu / math.sqrt(header.question.noise_factor))
+    if (step := header.step) == "profile":
         noise = Noise(limits, site.encode(), (essence(request) or "").encode(), exact.encode())
-        if header_of(request).dry_run:
+        if header.dry_run:
             summary = noisy_dry_run(noise, exact, limits)
             return Protected(summary, noise.spent, noise.spent_on_outcome, is_dry_run=True)
         return Protected(noisy_profile(noise, exact, limits), noise.spent)

@@ -29,7 +29,13 @@ T = TypeVar("T")
 _Job = Callable[[], list[dict[str, Integers]]]
 
 
-def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Draft:
+def answer(
+    request: ScoreRequest,
+    cohort: EncodedCohort,
+    predictor: nuisance.Predictor,
+    limits: Limits,
+    workspace: Workspace,
+) -> Draft:
     survey = take_survey(request, cohort, limits, workspace)
     core = core_of(request.message), limits, tuple(sorted(cohort.miscoded))
 
@@ -37,7 +43,6 @@ def answer(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspa
         """For what depends on no subgroup or modifier."""
         return workspace.memo.recall((name, core), make)
 
-    predictor = recall("models", lambda: nuisance.correct(request.message, cohort))
     if request.question.proxies:  # the bridges are fitted to the folds' own errors
         predictor = replace(predictor, merged=())
     proximal = ProximalScorer(request, cohort, predictor, limits) if request.question.proxies else None

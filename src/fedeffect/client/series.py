@@ -1,0 +1,182 @@
+"""Series of studies from Python: `client.series.run("series.toml").frame()`."""
+
+import math
+import re
+import secrets
+import time
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import msgspec
+
+from fedeffect.client.result import Result, framed, notebook_module
+from fedeffect.study.model import StudyError
+from fedeffect.study.spelling import unknown
+from fedeffect.study.strict import read_toml
+from fedeffect.wire import api
+from fedeffect.wire.dial import Rejected
+from fedeffect.wire.shown import NotPublished
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+    from pandas import DataFrame
+
+    from fedeffect.client.client import Client, File
+
+SeriesLike: TypeAlias = str | PathLike[str] | Mapping[str, Any]
+
+
+@dataclass(frozen=True, repr=False)
+class SeriesResult:
+    """`status` is the comparison table. `series["main"]` is one member's own result."""
+
+    status: api.Series
+    results: Mapping[str, Result]
+
+    @property
+    def id(self) -> str:
+        return self.status.series
+
+    @property
+    def state(self) -> api.MemberState:
+        return self.status.state
+
+    def __getitem__(self, name: str) -> Result:
+        if name not in self.results:
+            raise KeyError(unknown("study", name, self.results))
+        return self.results[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.results)
+
+    def frame(self) -> "DataFrame":
+        """A row for each study."""
+        return notebook_module("frames").of_series(self.status)
+
+    def plot(self) -> "list[Axes]":
+        """A forest plot for each measure of effect, in one figure."""
+        return notebook_module("plots").of_series(self.status)
+
+    def json(self) -> bytes:
+        """The table, with each study's whole result as its `result`."""
+        table = msgspec.to_builtins(self.status)
+        for member in table["members"]:
+            result = self.results.get(member["name"])
+            member["result"] = result and msgspec.Raw(b"".join(result.in_full()))
+        return msgspec.json.encode(table)
+
+    def __repr__(self) -> str:
+        from fedeffect.console.series import outcome
+
+        lines = (f"{member.name}: {outcome(member)}" for member in self.status.members)
+        return "\n".join([f"<Series {self.id}: {self.state}>", *lines])
+
+    def _repr_html_(self) -> str:
+        from fedeffect.console.pages import series_page
+
+        return framed(series_page(self.status, live=False), 720)
+
+
+class SeriesCalls:
+    """A client's calls for a series. Each takes its id, or a `SeriesResult`."""
+
+    def __init__(self, client: "Client") -> None:
+        self._client = client
+
+    def run(self, series: SeriesLike, *, key: str | None = None, progress: bool = True) -> SeriesResult:
+        """Submit it and wait. One study's failure raises nothing, and shows in its row."""
+        return self.wait(self.submit(series, key=key), progress=progress)
+
+    def dry_run(self, series: SeriesLike, *, progress: bool = True) -> SeriesResult:
+        return self.wait(self.submit(series, dry_run=True), progress=progress)
+
+    def submit(self, series: SeriesLike, *, key: str | None = None, dry_run: bool = False) -> SeriesResult:
+        """Queue every study. With the same `key`, only those that an earlier call did not get to."""
+        from fedeffect.study.series import parse_series
+
+        is_file = isinstance(series, str | PathLike)
+        document = read_toml(Path(series).expanduser(), StudyError) if is_file else dict(series)  # type: ignore[arg-type]
+        parse_series(document)
+        key = secrets.token_hex(16) if key is None else key
+        submission = api.Submission(key=key, study=document, dry_run=dry_run)
+        return self._with_results(self._client.call(api.SUBMIT_SERIES, submission))
+
+    def show(self, series: str | SeriesResult) -> SeriesResult:
+        return self._with_results(self._status(series))
+
+    def wait(
+        self,
+        series: str | SeriesResult,
+        *,
+        timeout_s: float = math.inf,
+        progress: bool | Callable[[api.Series], None] = True,
+    ) -> SeriesResult:
+        """Until none of its studies is pending. A `TimeoutError` leaves them running."""
+        if progress is True:
+            from fedeffect.client.progress import Steps
+
+            with Steps() as steps:
+                return self.wait(series, timeout_s=timeout_s, progress=steps.follow_series)
+        deadline = time.monotonic() + timeout_s
+        while (status := self._status(series)).state == "pending":
+            watch = (lambda _, status=status: progress(status)) if progress else False
+            first = next(member.study for member in status.members if member.state == "pending")
+            self._client.wait(first, timeout_s=max(deadline - time.monotonic(), 0), progress=watch)
+        return self._with_results(status)
+
+    def cancel(self, series: str | SeriesResult) -> SeriesResult:
+        """Stop its pending studies. Those that have published stand."""
+        return self._each(series, "pending", self._client.cancel)
+
+    def close(self, series: str | SeriesResult) -> SeriesResult:
+        """Make each published study's latest version its last."""
+        return self._each(series, "published", self._client.close)
+
+    def export(self, series: str | SeriesResult, out: "File") -> list[Path]:
+        """A bundle for each estimate, beside `out`: `x.zip` gives `x-1-main.zip`, and so on."""
+        shown, out, written = self._estimated(series), Path(out), []
+        for number, member in enumerate(shown.status.members, 1):
+            if member.name in shown.results and (result := shown[member.name]).has_estimate:
+                name = "-".join(re.findall(r"\w+", member.name))[:60]
+                written.append(out.with_name(f"{out.stem}-{number}-{name}{out.suffix}"))
+                self._client.export(result, written[-1])
+        return written
+
+    def report(self, series: str | SeriesResult, out: "File", *, hide_names: bool = False) -> None:
+        """Write the comparison, and each study's methods and digest, as one self-contained HTML file."""
+        from fedeffect.console.pages import series_report
+
+        shown = self._estimated(series)
+        results = {name: result for name, result in shown.results.items() if result.has_estimate}
+        studies = {name: (result, self._client.definition(result)) for name, result in results.items()}
+        hidden = [site.site for site in self._client.sites()] if hide_names else None
+        Path(out).expanduser().write_text(series_report(shown.status, studies, hidden), encoding="utf-8")
+
+    def _status(self, series: str | SeriesResult) -> api.Series:
+        return self._client.call(api.SHOW_SERIES, series=series if isinstance(series, str) else series.id)
+
+    def _with_results(self, status: api.Series) -> SeriesResult:
+        """Each at the version that the table shows."""
+        queued = (member for member in status.members if member.state != "unsubmitted")
+        results = {each.name: self._client.show(each.study, version=each.version or None) for each in queued}
+        return SeriesResult(status, results)
+
+    def _estimated(self, series: str | SeriesResult) -> SeriesResult:
+        shown = self.show(series) if isinstance(series, str) else series
+        if not any(result.has_estimate for result in shown.results.values()):
+            state = "a dry run" if shown.status.dry_run else shown.state
+            raise NotPublished(f"Series {shown.id} has no estimate: it is {state}.")
+        return shown
+
+    def _each(self, series: str | SeriesResult, state: str, act: Callable[[str], object]) -> SeriesResult:
+        for member in self._status(series).members:
+            try:
+                if member.state == state:
+                    act(member.study)
+            except Rejected as error:
+                if error.status != 409:  # it has published meanwhile
+                    raise
+        return self.show(series)

@@ -1,0 +1,42 @@
+"""How a series' comparison table reads, in the terminal, the console and notebooks."""
+
+from fedeffect.console import wording
+from fedeffect.wire.api import Member, Series
+
+_STATES = {"pending": "pending", "unsubmitted": "not submitted"}
+
+
+def by_measure(series: Series) -> dict[str, list[Member]]:
+    """Only effects on one scale can share an axis."""
+    groups: dict[str, list[Member]] = {}
+    for member in series.members:
+        groups.setdefault(member.measure, []).append(member)
+    return groups
+
+
+def effect(member: Member) -> wording.Estimated | None:
+    return member.figures.effect if member.figures else None
+
+
+def outcome(member: Member, places: int | None = None) -> str:
+    """Its effect, or what stands in the place of one."""
+    if found := effect(member):
+        return wording.interval(found, places)
+    return "counted" if member.figures else _STATES.get(member.state, member.state)
+
+
+def sites(member: Member) -> str:
+    return (
+        f"{member.figures.contributed:,} of {member.figures.sites:,}" if member.figures else wording.NOTHING
+    )
+
+
+def alerts(series: Series) -> list[tuple[str, list[str]]]:
+    """Each failure and warning once, with the studies that have it."""
+    found: dict[str, list[str]] = {}
+    unfinished = f"It was never queued. Submit the file again with the key {series.key!r}."
+    for member in series.members:
+        sentences = [unfinished if member.state == "unsubmitted" else member.reason]
+        for sentence in filter(None, [*sentences, *(member.figures.warnings if member.figures else ())]):
+            found.setdefault(sentence, []).append(member.name)
+    return list(found.items())

@@ -1,0 +1,49 @@
+"""The models with which a site scores a cohort: fitted on its rows, or on those of its `fit_cohort`."""
+
+import dataclasses
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.cohort.encoded import EncodedCohort, encoded_cohort
+from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
+from fedeffect.estimation.request import core_of, header_of, with_header
+from fedeffect.exact.message import Message
+from fedeffect.study.nesting import wider
+from fedeffect.study.table import Table
+
+
+def site_models(
+    request: Message, cohort: EncodedCohort, table: Table, limits: Limits, workspace: Workspace
+) -> nuisance.Predictor:
+    """A site that rescales a column does so by each cohort's own spread, so it cannot share its models."""
+    header = header_of(request)
+    if header.fit_encoding is None or cohort.odd_columns:
+        return _fitted(request, cohort, limits, workspace)
+    header = replace(
+        header,
+        question=wider(header.question),
+        encoding=header.fit_encoding,
+        fit_encoding=None,
+        conventions=(),
+    )
+    asked = with_header(request, header)
+
+    def fit_wider() -> nuisance.Predictor | None:
+        with suppress(NotEstimable), encoded_cohort(header, table, limits, workspace) as rows:
+            if not rows.odd_columns:  # merged folds go by places among the wider cohort's rows
+                return dataclasses.replace(_fitted(asked, rows, limits, workspace), merged=())
+        return None
+
+    shared = workspace.memo.recall(
+        ("wider models", core_of(asked), limits, *header.question.modifiers), fit_wider
+    )
+    return shared or _fitted(request, cohort, limits, workspace)
+
+
+def _fitted(
+    request: Message, cohort: EncodedCohort, limits: Limits, workspace: Workspace
+) -> nuisance.Predictor:
+    key = "models", core_of(request), limits, tuple(sorted(cohort.miscoded))
+    return workspace.memo.recall(key, lambda: nuisance.correct(request, cohort))

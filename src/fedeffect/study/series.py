@@ -1,0 +1,173 @@
+"""A series: one file that holds a main study, other outcomes, and variants that are run for each outcome."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+from msgspec import UNSET, Struct, UnsetType, structs
+
+from fedeffect.study.grammar import folded_condition
+from fedeffect.study.model import Study, StudyError
+from fedeffect.study.nesting import check_fit_cohort, wider
+from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, parse_study
+from fedeffect.study.roles import without_unused
+from fedeffect.study.spelling import some_of, unknown
+from fedeffect.study.strict import convert
+from fedeffect.study.table import fold
+
+MAIN = "main"
+MAX_MEMBERS = 100
+SECTIONS = ("outcomes", "variants")
+
+Document = Mapping[str, Any]
+
+_OUTCOME_KEYS = ("outcome", "outcome_type", "follow_up", "derived", "negative_controls")
+_MERGED = ("follow_up", "coverage", "derived")
+_MOST_NAMED = 8
+_VARIANTS_A_NOISE = 10  # journal/series.md
+
+
+class _Edits(Struct, frozen=True):
+    """The keys of a variant that build on the main study's values, where its others replace them."""
+
+    restrict: str | None = None
+    add_covariates: tuple[str, ...] = ()
+    drop_covariates: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class Member:
+    name: str
+    study: Study
+    changes: tuple[str, ...]
+    """How it differs from the main study, in words."""
+    wider: str | None
+    """The member whose models it shares."""
+
+
+def is_series(document: Document) -> bool:
+    return any(section in document for section in SECTIONS)
+
+
+def parse_series(document: Document) -> list[Member]:
+    """The main study comes first. An error in any of them names that one."""
+    base = {key: value for key, value in document.items() if key not in SECTIONS}
+    if strays := [key for key in base if key in _Edits.__struct_fields__]:
+        raise StudyError(f"Unknown key {strays[0]!r} at the top of the file. A variant is [variants.NAME].")
+    main = parse_study(base)
+    outcomes = _section(document, "outcomes", _OUTCOME_KEYS)
+    variants = _section(document, "variants", (*Study.__struct_fields__, *_Edits.__struct_fields__))
+    if (count := (1 + len(outcomes)) * (1 + len(variants))) > MAX_MEMBERS:
+        raise StudyError(f"The file makes {count:,} studies, but a series may have at most {MAX_MEMBERS}.")
+    members: dict[str, Member] = {}
+    for outcome, of_outcome in {"": {}, **outcomes}.items():
+        for variant, of_variant in {"": {}, **variants}.items():
+            name = ", ".join(filter(None, (outcome, variant))) or MAIN
+            has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
+            if main.follow_up and not has_follow_up and of_variant.keys() - {"title"} == {"follow_up"}:
+                continue
+            if fold(name) in members:
+                raise StudyError(f"Two studies of the series would be called {name!r}. Rename one.")
+            try:
+                study = parse_study(_changed(_changed(base, of_outcome), of_variant))
+            except StudyError as error:
+                raise StudyError(f"In {name!r}: {error}") from None
+            parent = members.get(fold(outcome or MAIN)) if variant else None
+            nested = _nested(study, parent.study) if parent else None
+            study, shares = nested or study, parent.name if parent and nested else None
+            if variant and "noise" not in base.keys() | of_variant.keys():
+                study = structs.replace(study, noise=_noise(len(variants)))
+            title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
+            study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
+            members[fold(name)] = Member(name, study, tuple(_differences(main, study)), shares)
+    return list(members.values())
+
+
+def _section(document: Document, section: str, keys: tuple[str, ...]) -> dict[str, Document]:
+    entries = document.get(section, {})
+    if not isinstance(entries, dict) or not all(isinstance(entry, dict) for entry in entries.values()):
+        raise StudyError(f"Write each of the {section} as a section, [{section}.NAME], with its own keys.")
+    for name, entry in entries.items():
+        if not 0 < len(name.strip()) <= MAX_NAME_LENGTH // 2:
+            raise StudyError(f"Each name in [{section}] must have 1 to {MAX_NAME_LENGTH // 2} characters.")
+        if not entry:
+            raise StudyError(f"[{section}.{name}] changes nothing.")
+        for key in entry:
+            if key not in keys:
+                raise StudyError(unknown(f"[{section}.{name}] key", key, keys))
+    return entries
+
+
+def _changed(base: Document, changes: Document) -> Document:
+    edits = convert(
+        {key: changes[key] for key in changes if key in _Edits.__struct_fields__}, _Edits, StudyError
+    )
+    study = dict(base)
+    if changes.get("outcome_type", "survival") != "survival":
+        study.pop("follow_up", None)
+    for key, value in changes.items():
+        if key in _MERGED and isinstance(value, dict):
+            study[key] = {**(study.get(key) or {}), **value}
+        elif key == "cohort" and value == "":
+            study.pop(key, None)
+        elif key not in _Edits.__struct_fields__:
+            study[key] = value
+    whole = convert(study, Study, StudyError)
+    if edits.restrict is not None:
+        parts = (text for text in (whole.cohort, edits.restrict) if text is not None)
+        study["cohort"] = " AND ".join(f"({folded_condition(text)})" for text in parts)
+    dropped, known = set(map(fold, edits.drop_covariates)), set(map(fold, whole.covariates))
+    if strangers := dropped - known:
+        raise StudyError(unknown("covariate to drop", min(strangers), known))
+    study["covariates"] = [name for name in whole.covariates if fold(name) not in dropped]
+    study["covariates"] += edits.add_covariates
+    if "modifiers" not in changes:  # one that is no longer a covariate goes too
+        kept = set(map(fold, study["covariates"]))
+        study["modifiers"] = [name for name in whole.modifiers if fold(name) in kept]
+    return study
+
+
+def _noise(variants: int) -> int | UnsetType:
+    """Enough that they fit a privacy budget, even if half of them differ from the rest by one patient."""
+    factor = min(1 + variants // _VARIANTS_A_NOISE, MAX_NOISE)
+    return factor if factor > 1 else UNSET
+
+
+def _nested(variant: Study, parent: Study) -> Study | None:
+    """With its parent's cohort as its `fit_cohort`, if the two would then have the same models."""
+    if variant.cohort == parent.cohort or variant.fit_cohort is not UNSET:
+        return None
+    nested = structs.replace(variant, fit_cohort=parent.cohort or "")
+    try:
+        check_fit_cohort(nested)
+    except StudyError:
+        return None
+    one, other = (
+        without_unused(structs.replace(each, subgroups={}, modifiers=(), noise=UNSET))
+        for each in (wider(nested.question()), parent.question())
+    )
+    return nested if one == other else None
+
+
+def _differences(main: Study, study: Study) -> Iterator[str]:
+    before, after = msgspec.to_builtins(main), msgspec.to_builtins(study)
+    for key in Study.__struct_fields__:
+        old, new = before.get(key), after.get(key)
+        if old == new or key in ("title", "fit_cohort", "noise"):
+            continue
+        if isinstance(new, tuple | list):
+            for word, these, those in (("with", new, old), ("without", old, new)):
+                if only := [name for name in these if name not in those]:
+                    yield f"{key} {word} {some_of(only, _MOST_NAMED)}"
+        elif isinstance(new, dict) and key != "subgroups":
+            changed = {name: value for name, value in new.items() if value != (old or {}).get(name, ())}
+            yield from (f"{key}.{name}: {_in_words(value)}" for name, value in changed.items())
+        elif key != "derived":
+            yield f"{key}: {_in_words(new)}"
+
+
+def _in_words(value: object) -> str:
+    if isinstance(value, tuple | list | dict):
+        return some_of(value, _MOST_NAMED) or "none"
+    return "none" if value is None else f"{value:g}" if isinstance(value, float) else str(value)

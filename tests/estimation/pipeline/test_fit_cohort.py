@@ -1,0 +1,105 @@
+"""A study that takes its models from a wider cohort."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedeffect import estimation
+from fedeffect.estimation import nuisance
+from fedeffect.estimation.cohort.registered import Registered, Standing
+from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.request import header_of, with_header
+from fedeffect.estimation.wider_plan import WIDER_SCORE
+from fedeffect.exact.message import Message
+from fedeffect.local.inprocess import run_study
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.parse import parse_study
+
+MAIN = {
+    "treatment": "t",
+    "outcome": "y",
+    "outcome_type": "continuous",
+    "covariates": ["age", "x", "sex"],
+    "modifiers": ["age"],
+    "cohort": "age >= 30",
+}
+
+
+def table(seed, rows=4000):
+    draw = np.random.default_rng(seed)
+    age, x, sex = draw.uniform(20, 90, rows), draw.normal(size=rows), draw.choice(["f", "m"], rows)
+    t = draw.random(rows) < 1 / (1 + np.exp(1 - np.abs(x) - (age - 55) / 30))
+    y = np.abs(x) + age / 20 + t * np.where(age >= 65, 1.0, -1.0) + draw.normal(size=rows)
+    return MemoryTable.of({"patient_id": np.arange(rows), "age": age, "x": x, "sex": sex, "t": t, "y": y})
+
+
+TABLES = {f"s{seed}": table(seed) for seed in range(3)}
+
+
+def ran(**changes):
+    requests = []
+
+    def noting(ask, *arguments):
+        requests.append(Message.decode(ask.args[0]))
+        return map(ask, *arguments)
+
+    return run_study(parse_study(MAIN | changes), TABLES, mapper=noting).estimate, requests
+
+
+@pytest.fixture(scope="module")
+def main():
+    return ran()[1]
+
+
+@pytest.fixture(scope="module")
+def older():
+    return ran(cohort="age >= 65", fit_cohort=MAIN["cohort"], noise=2)
+
+
+def test_it_estimates_the_narrower_cohorts_effect(older):
+    estimate, alone = older[0], ran(cohort="age >= 65")[0]
+    assert estimate.effect.low < 1 < estimate.effect.high
+    assert estimate.effect.estimate == pytest.approx(alone.effect.estimate, abs=alone.standard_error)
+    assert estimate.rows == pytest.approx(alone.rows, abs=40)
+    assert min(point.value for point in estimate.modifiers["age"]) >= 65
+
+
+def test_its_planning_rounds_are_those_of_the_wider_study(main, older):
+    assert [*map(estimation.essence, older[1][1:-1])] == [*map(estimation.essence, main[:-1])]
+
+
+def test_the_wider_studys_score_request_saves_those_rounds_and_changes_nothing(main, older, tmp_path):
+    question = header_of(older[1][0]).question
+    standing = {
+        site: Standing.of(rows, question, Limits(), Workspace(tmp_path)) for site, rows in TABLES.items()
+    }
+    step, summaries = estimation.first_step(question, Registered(standing)), {WIDER_SCORE: main[-1]}
+    for site, rows in TABLES.items():
+        exact = estimation.answer(step.request, site, rows, Limits(), Workspace(tmp_path)).summary
+        summaries[site] = estimation.protect(step.request, site, exact, Limits()).summary
+    assert estimation.next_step(step, summaries).request.encode() == older[1][-1].encode()
+
+
+def test_a_site_fits_once_for_both_and_answers_the_same_if_it_has_not(main, older, tmp_path, monkeypatch):
+    def answer(request, workspace):
+        return estimation.answer(request, "s0", TABLES["s0"], Limits(), workspace).summary.encode()
+
+    fresh, workspace = answer(older[1][-1], Workspace(tmp_path)), Workspace(tmp_path)
+    answer(main[-1], workspace)
+    monkeypatch.setattr(nuisance, "correct", None)
+    assert answer(older[1][-1], workspace) == fresh
+
+
+@pytest.mark.parametrize(
+    "changes", [{"cohort": "age >= 86"}, {"cohort": "age >= 30 AND sex = 'f'", "modifiers": ["sex"]}]
+)
+def test_a_cohort_that_the_wider_models_would_serve_ill_fits_its_own(changes):
+    assert header_of(ran(**changes, fit_cohort=MAIN["cohort"])[1][-1]).fit_encoding is None
+
+
+def test_more_noise_costs_a_budget_less(main, tmp_path):
+    exact = estimation.answer(main[-1], "s0", TABLES["s0"], Limits(), Workspace(tmp_path)).summary
+    header = header_of(main[-1])
+    noisier = with_header(main[-1], replace(header, question=replace(header.question, noise=4)))
+    usual, less = (estimation.protect(each, "s0", exact, Limits()).spent for each in (main[-1], noisier))
+    assert less < 0.6 * usual

@@ -1,0 +1,94 @@
+"""What the studies of a series are."""
+
+import tomllib
+from pathlib import Path
+
+import pytest
+from msgspec import UNSET
+
+from fedeffect.study.model import StudyError
+from fedeffect.study.parse import parse_study
+from fedeffect.study.series import parse_series
+
+MAIN = {
+    "treatment": "drug",
+    "outcome": "died",
+    "outcome_type": "survival",
+    "cohort": "age >= 18 AND hospice = 0",
+    "covariates": ["age", "sex", "payer"],
+    "modifiers": ["age", "payer"],
+    "follow_up": {"time": "days", "horizon": 90},
+}
+
+
+def variant(**changes):
+    return parse_series(MAIN | {"variants": {"v": changes}})[1]
+
+
+def test_each_variant_is_the_study_that_one_would_write_out():
+    members = parse_series(
+        MAIN
+        | {"title": "T", "outcomes": {"cost": {"outcome": "cost", "outcome_type": "continuous"}}}
+        | {"variants": {"short": {"follow_up": {"horizon": 30}}, "lean": {"drop_covariates": ["Payer"]}}}
+    )
+    lean = {"covariates": ["age", "sex"], "modifiers": ["age"]}
+    cost = {"outcome": "cost", "outcome_type": "continuous", "follow_up": None}
+    expected = {"main": {}, "short": {"follow_up": {"time": "days", "horizon": 30}}, "lean": lean}
+    expected |= {"cost": cost, "cost, lean": cost | lean}
+    assert [(member.name, member.study) for member in members] == [
+        (name, parse_study(MAIN | changes | {"title": f"T: {name}"})) for name, changes in expected.items()
+    ]
+    assert [member.changes for member in members[:3]] == [
+        (),
+        ("follow_up.horizon: 30",),
+        ("covariates without payer", "modifiers without payer"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("changes", "shares"),
+    [
+        ({"restrict": "sex = 'f' OR age > 80"}, True),
+        ({"cohort": "hospice = 0 AND age BETWEEN 65 AND 80"}, True),
+        ({"restrict": "old", "derived": {"old": "age / 10 >= 7"}, "subgroups": {"a": "x"}}, True),
+        ({"restrict": "first_admission"}, False),
+        ({"restrict": "age > weight"}, False),
+        ({"restrict": "died OR age > 80"}, False),
+        ({"cohort": "age >= 65"}, False),
+        ({"cohort": "age >= 16 AND hospice = 0"}, False),
+        ({"cohort": "(age >= 65 OR age IS NULL) AND hospice = 0"}, False),
+        ({"cohort": ""}, False),
+        ({"restrict": "age >= 65", "seed": 1}, False),
+        ({"restrict": "age >= 65", "sites": {"exclude": ["a"]}}, False),
+    ],
+)
+def test_a_variant_shares_models_only_if_covariates_cut_it_out_of_the_main_cohort(changes, shares):
+    study = variant(**changes).study
+    assert study.fit_cohort == (MAIN["cohort"] if shares else UNSET)
+
+
+@pytest.mark.parametrize(
+    ("document", "cause"),
+    [
+        ({"variants": {"v": {"restict": "a"}}}, "Did you mean 'restrict'"),
+        ({"variants": {"v": {"drop_covariates": ["payor"]}}}, "In 'v'.*Did you mean 'payer'"),
+        ({"variants": {"v": {"add_covariates": ["age"]}}}, "In 'v'.*twice"),
+        ({"variants": {"v": {"restrict": "a) OR (b"}}}, "In 'v': Cannot read"),
+        ({"variants": {"v": {"follow_up": {"horizn": 3}}}}, "Did you mean 'horizon'"),
+        ({"variants": {"v": {}}}, "changes nothing"),
+        ({"variants": {"Main": {"seed": 1}}}, "would be called"),
+        ({"variants": {str(k): {"seed": k} for k in range(100)}}, "at most 100"),
+        ({"outcomes": ["a", "b"]}, r"\[outcomes.NAME\]"),
+        ({"outcomes": {"a": {"cohort": "x"}}}, "Unknown .* key 'cohort'"),
+        ({"variants": {"v": {"fit_cohort": "age >= 30"}}}, "every criterion"),
+        ({"variants": {"v": {"fit_cohort": "age >= 18"}}}, "'hospice', which is not a covariate"),
+    ],
+)
+def test_a_mistake_names_its_study(document, cause):
+    with pytest.raises(StudyError, match=cause):
+        parse_series(MAIN | document)
+
+
+def test_the_example_is_a_series_of_twelve():
+    path = Path(__file__).parents[2] / "examples/series/readmission.toml"
+    assert len(parse_series(tomllib.loads(path.read_text()))) == 12
