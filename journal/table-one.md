@@ -35,7 +35,8 @@ they are 0.1 and 0.04. No share of the headline changed.
 | With noise | 94 of 104 | 0.011 | 99% | 0.4% |
 
 So at a few thousand patients the noise is about as large as the sampling error, and a weighted difference can pass 0.1 by noise alone.
-Every figure therefore has its margin. The best linear reader of two tables told whether a patient was in a cohort in 49% of 500 trials
+Every figure therefore has its margin. After weighting it is for the study's own weights: against a study with no noise at all, whose
+models differ too, the errors at 2,700 rows were 1.0 to 1.6 times as large as it says. The best linear reader of two tables told whether a patient was in a cohort in 49% of 500 trials
 with one covariate, and 53% with 30.
 
 ## Small cells

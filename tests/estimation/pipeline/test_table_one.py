@@ -1,15 +1,20 @@
 """Table 1, subgroups' arms and crude rates, against pandas on the pooled rows."""
 
+from pathlib import Path
+from tempfile import mkdtemp
+
 import numpy as np
 import pandas as pd
 import pytest
 from scipy.special import expit
 
 from benchmarks import table_one
-from fedeffect.console import tables
+from fedeffect import estimation
+from fedeffect.console import tables as text_tables
+from fedeffect.estimation.estimate import combine
 from fedeffect.estimation.estimate.types import Estimate
-from fedeffect.estimation.protocol import Limits
-from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, joined, run, ward, wards
+from fedeffect.estimation.protocol import Limits, Workspace
+from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, joined, run, tables, ward, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 ARMS = (("control", 0), ("treated", 1))
@@ -90,16 +95,29 @@ def test_a_large_sites_sample_counts_for_all_of_its_patients_even_in_a_rare_arm(
         assert abs(figure.value - rows.age[rows.treated == arm].mean()) < 1.5 * figure.margin < 0.3
 
 
-def test_the_margins_hold_the_exact_figures_and_no_more():
+def test_the_margins_hold_the_exact_figures_and_no_more(tmp_path):
+    """The request is fixed, since a margin is for the weights that the study used."""
     sites = with_blanks(wards(1500, 900, 300))
-    exact, errors = lines(run(sites, EXACT).estimate), []
-    for secret in range(12):
-        for key, line in lines(run(sites, {"limits": Limits(secret=str(secret))}).estimate).items():
-            for when in ("before", "after"):
-                noisy, true = getattr(line, when), getattr(exact[key], when)
-                errors += [(noisy.treated.value - true.treated.value) / noisy.treated.margin]
-                errors += [(noisy.difference - true.difference) / noisy.margin]
-    assert (np.mean(errors), 1.96 * np.std(errors)) == pytest.approx((0, 1), abs=0.2)
+    request = run(sites).request
+    drafts = {
+        site: estimation.answer(
+            request, site, table, Limits(), Workspace(Path(mkdtemp(dir=tmp_path)))
+        ).summary
+        for site, table in tables(sites).items()
+    }
+
+    def with_noise(limits):
+        sent = {site: estimation.protect(request, site, drafts[site], limits).summary for site in drafts}
+        return lines(combine(request, sent, []))
+
+    exact, draws = with_noise(Limits(mu=np.inf)), [with_noise(Limits(secret=str(at))) for at in range(60)]
+    for when in ("before", "after"):
+        errors = []
+        for key, line in (item for draw in draws for item in draw.items() if item[0] in exact):
+            noisy, true = getattr(line, when), getattr(exact[key], when)
+            errors += [(noisy.treated.value - true.treated.value) / noisy.treated.margin]
+            errors += [(noisy.difference - true.difference) / noisy.margin]
+        assert (np.mean(errors), 1.96 * np.std(errors)) == pytest.approx((0, 1), abs=0.15)
 
 
 @pytest.mark.parametrize("mu", [1, 100])
@@ -187,7 +205,7 @@ def test_levels_add_up_and_odd_covariates_stop_nothing():
     assert table["constant", "mean"].before.treated.value == pytest.approx(7, abs=0.5)
     assert table["none", "1"].before.treated.value is None
     assert Estimate.decode(estimate.encode()) == estimate
-    assert tables.table_one(estimate).lines
+    assert text_tables.table_one(estimate).lines
 
 
 @needs_public_data
