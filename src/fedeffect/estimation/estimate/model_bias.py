@@ -17,12 +17,13 @@ from fedeffect.estimation.score.view import SiteSums
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 
-_LEARNED_DOUBT = 1.2
-"""The learned terms' figure is taken out whole, and may be wrong by so many times itself."""
-_FIXED_SHARE, _FIXED_DOUBT, _HINT_DOUBT = 0.8, 1.6, 0.65
-"""Likewise for the fixed terms', while they are all that a search of the usual size has to show. Otherwise
-they are only a hint, and none of it is taken out."""
-_FEW_TERMS = 8
+_SLIGHT = 0.5
+"""The learned terms' figure is allowed for whole. Half of it is taken out if it is so many standard errors,
+and more of a larger one: a search that leaves no bias still finds a few faint terms."""
+_FIXED_SHARE, _FIXED_DOUBT, _HINT_DOUBT = 0.8, 1.7, 0.6
+"""How much of the fixed terms' figure is taken out and allowed for, while they are all that a search of the
+usual size has to show. Otherwise they are only a hint, and are allowed for by the third."""
+_FEW_TERMS = 6
 """With so many learned terms, the fixed ones are half way to being a hint."""
 _MISFIT_DOUBT, _CHANCE = 0.65, 1.5
 """Standard errors allowed for each one of the misfit, once chance has had so many of them in quadrature."""
@@ -40,24 +41,24 @@ def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
     found = int(np.count_nonzero(request.message.arrays["nuisance.worth"]))
     alone = min(reach / USUAL_REACH, 1.0) / (1 + found / _FEW_TERMS)
     learned = learned * math.sqrt(max(USUAL_REACH / reach, 1.0))
-    doubts = [_LEARNED_DOUBT * learned, (_HINT_DOUBT + (_FIXED_DOUBT - _HINT_DOUBT) * alone) * fixed, least]
+    doubts = [learned, (_HINT_DOUBT + (_FIXED_DOUBT - _HINT_DOUBT) * alone) * fixed, least]
     means = matvec(doubts, rows / total(rows))
-    largest = np.argmax(np.abs(means))
+    largest, error = np.argmax(np.abs(means)), pooled([site.everyone for site in sites]).standard_error
+    sure = means[0] * means[0] / (means[0] * means[0] + _SLIGHT * _SLIGHT * error * error + 1e-300)
     # Every site has the same part of the misfit's allowance, which adds to the network's in quadrature.
-    mean, unfound = float(means[largest]), _unfound(sites, rows, *signs[SIZES:])
+    mean, unfound = float(means[largest]), error * _unfound(rows, *signs[SIZES:])
     further = math.copysign(math.sqrt(mean * mean + unfound * unfound) - abs(mean), mean)
-    return np.column_stack([learned + _FIXED_SHARE * alone * fixed, doubts[largest] + further])
+    return np.column_stack([sure * learned + _FIXED_SHARE * alone * fixed, doubts[largest] + further])
 
 
-def _unfound(sites: Sequence[SiteSums], rows: Floats, misfits: Floats, noises: Floats) -> float:
-    """The allowance for the confounding that the sites' residuals still show."""
+def _unfound(rows: Floats, misfits: Floats, noises: Floats) -> float:
+    """The allowance for the confounding that the sites' residuals still show, in standard errors."""
     if not (tested := np.minimum(rows, SAMPLE_ROWS) * (misfits != 0)).any():
         return 0.0
     weights = tested / (1 + np.maximum(noises, 0.0))
     misfit = float(dot(weights, misfits)) / math.sqrt(dot(weights, tested))
     blur = math.sqrt(dot(tested, tested) / dot(weights, tested))  # with noise, a bias shows this much less
-    error = pooled([site.everyone for site in sites]).standard_error
-    return _MISFIT_DOUBT * math.sqrt(max(misfit * misfit - _CHANCE * _CHANCE, 0.0)) * blur * error
+    return _MISFIT_DOUBT * math.sqrt(max(misfit * misfit - _CHANCE * _CHANCE, 0.0)) * blur
 
 
 def _from_probes(sites: Sequence[SiteSums], rows: Floats, measured: Floats, least: Floats) -> list[float]:

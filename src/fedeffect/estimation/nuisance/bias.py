@@ -24,7 +24,7 @@ from fedeffect.estimation.nuisance.misfit import importance_of, misfit
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.predictor import Predictor
 from fedeffect.estimation.nuisance.probe import measured_bias
-from fedeffect.estimation.nuisance.reading import Reading, log_odds, projections, read
+from fedeffect.estimation.nuisance.reading import log_odds, projections, read
 from fedeffect.estimation.nuisance.sample import with_arm
 from fedeffect.estimation.nuisance.terms import Map, Term
 from fedeffect.exact import linalg
@@ -33,13 +33,13 @@ from fedeffect.exact.maths import Floats, total
 # Fitted to simulated networks of 1,000 to 60M rows: journal/sharp-intervals.md and small-studies.md.
 _FAINT = 36.0
 """A term counts half where the product of its chi-squares in the two models is this."""
-_CROWD = 4.5
+_CROWD = 5.0
 """How many times the faintest terms count."""
-_LATE, _LONG_MAP = 9.0, 30
-"""How many times a term counts if it lies in the later half of the learned ones, and after so many."""
+_LATE, _LATE_FAINT, _LONG_MAP = 10.0, 100 * _FAINT, 30
+"""The same two, for a term that lies in the later half of the learned ones, and after so many."""
 USUAL_REACH = 30_000
 """A search of more rows than this leaves less of that crowd, and one of fewer rows more."""
-_OFFSET_SHARE = 0.2
+_OFFSET_SHARE = 0.18
 """Of the faint terms' sizes, the share that a large search allows for even if their signs cancel."""
 _TESTED_REACH = 20_000
 """A larger search has found what the test of the residuals could."""
@@ -90,23 +90,22 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> Signs:
         found = misfit(design, rows, residuals, importance_of(design.columns, terms, coefficients))
     reach, known = max(design.reach, LEAST_REACH), max(_mean(reading.known.astype(np.float64)), _LEAST_KNOWN)
     removed = confounded * coefficients[0] * coefficients[1]
-    missed = removed * _crowds(coefficients, reach * known, _mean(spread), reading)
+    products = reach * known * coefficients[0] * coefficients[1]
+    strengths = products * products * _mean(spread) / (reading.noise + 1e-12)  # of chi-squares, multiplied
+    missed, late = (
+        _CROWD * removed / (1 + strengths / _FAINT),
+        _LATE * removed / (1 + strengths / _LATE_FAINT),
+    )
     # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
     missed[: len(linear)] *= prior_of(design.columns, linear).group == SPARSE
     first, shortfall = len(linear) + len(design.ladders), math.sqrt(USUAL_REACH / max(reach, USUAL_REACH))
     start, count = first + len(heads), len(design.learned)
     least = _OFFSET_SHARE * (1 - shortfall) * float(total(np.abs(missed[start:])))
     missed[start:][np.flatnonzero(design.worth[: len(missed[start:])] == 0)] = 0  # guesses are mostly noise
-    late = removed[start + max(count // 2, _LONG_MAP) : start + count]
-    learned = float(total(missed[start:]) + _LATE * total(late)) / known
+    late = late[start + max(count // 2, _LONG_MAP) : start + count]
+    learned = float(total(missed[start:]) + total(late)) / known
     learned *= math.sqrt(shortfall * math.sqrt(shortfall))
     return Signs(learned, float(total(missed[:first])) * shortfall, least, measured, found)
-
-
-def _crowds(coefficients: Floats, rows: float, spread: float, reading: Reading) -> Floats:
-    """How many times each term counts, by its chi-squares in a search of so many rows."""
-    strengths = np.square(rows * coefficients[0] * coefficients[1]) * spread / (reading.noise + 1e-12)
-    return _CROWD / (1 + strengths / _FAINT)
 
 
 def selection(means: Mapping[str, Floats]) -> Floats:
