@@ -1,6 +1,7 @@
 """A result, as a terminal shows it: the headline and its warnings come last, where the eye lands."""
 
 import sys
+import textwrap
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -98,12 +99,19 @@ def _counts(counts: Sequence[SiteCount]) -> Table:
 
 
 def _laid_out(made: tables.TextTable | None) -> Iterator[RenderableType]:
-    """Its headings and figures may fold at a space, so that a narrow terminal cuts off no number."""
-    if made is not None:
-        laid = table(made.headings, (["  " * line.is_inset + line.name, *line.cells] for line in made.lines))
-        for column in laid.columns[1:]:
-            column.justify = "right"
-        yield Group("", text(made.title, "bold"), laid, *(text(note, "dim") for note in made.notes))
+    """Where the terminal is too narrow for all the columns, they are given three at a time."""
+    if made is None:
+        return
+
+    def part(columns: slice) -> Table:
+        headings = [f">{textwrap.fill(heading, 14)}" for heading in made.headings[1:][columns]]
+        lines = (["  " * line.is_inset + line.name, *line.cells[columns]] for line in made.lines)
+        return table([made.headings[0], *headings], lines)
+
+    out, parts = console(), [part(slice(None))]
+    if out.measure(parts[0], options=out.options.update(width=1000)).maximum > out.width:
+        parts = [part(slice(start, start + 3)) for start in range(0, len(made.headings) - 1, 3)]
+    yield Group("", text(made.title, "bold"), *parts, *(text(note, "dim") for note in made.notes))
 
 
 def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]:

@@ -1,0 +1,30 @@
+"""A paper's tables, as a terminal prints them."""
+
+import re
+
+import pytest
+from rich.console import Console
+
+from fedeffect.cli import results, terminal
+from fedeffect.wire.shown import Shown
+from tests.console.results import described, estimate, shown
+
+
+def printed(of, width, monkeypatch, capsys):
+    for module in (terminal, results):
+        monkeypatch.setattr(module, "console", lambda: Console(width=width, markup=False))
+    results.finish(Shown(shown(of)), as_json=False)
+    return capsys.readouterr().out
+
+
+@pytest.mark.parametrize("width", [80, 120])
+def test_no_number_is_cut_or_folded(width, monkeypatch, capsys):
+    words = printed(described(estimate()), width, monkeypatch, capsys).split()
+    assert {"71.3", "(12.3)", "12,345,678", "(42.0%)", "<0.8%", "2,000,216", "360,000", "12,030"} <= {*words}
+
+
+def test_the_tables_come_before_the_headline_and_an_older_estimate_has_none(monkeypatch, capsys):
+    titles = re.compile("Attrition|Table 1|Crude rates|Subgroups by arm|With treatment")
+    new, old = (printed(each, 120, monkeypatch, capsys) for each in (described(estimate()), estimate()))
+    assert titles.findall(new) == titles.pattern.split("|")
+    assert titles.findall(old) == ["With treatment"]
