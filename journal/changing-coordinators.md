@@ -33,9 +33,10 @@ would be worse than staying at one.
 | Two rival changes from one list, each installed by a few, have majorities that need not overlap. Raft's single-server change had this fault | On paper | A change's witnesses must come straight from one installed epoch, with no other seal between |
 | The first coordinator gets back a disk from when it was alone, and serves alone | On paper | Its home notes who has voted. With no trusted majority, all of those must answer |
 | A lone coordinator may be renamed, so we let any one-voter store take its own name. A learner of a one-voter network then founded a second history | Simulator, 1 of 120 schedules | Only a replica with no peers at all may do that |
-| Only the voter that was leaving installed the epoch that left it out, and then all restarted. Each list of voters pointed to the other, for ever | Simulator, 2 of the next few hundred | The latest store counts if enough of the voters that it names know of nothing later, whether or not it is one of them |
+| Only the voter that was leaving installed the epoch that left it out, and then all restarted. Each list of voters pointed to the other, for ever | Simulator, 2 of the next few hundred | A store that is ahead of all the voters that it names counts, whether or not it is one of them |
+| That cure first said "not behind". An emptied voter's settings then made a learner's store a source for its own epoch, which lost acknowledged writes | Simulator, 1 of about 1,000 | Strictly ahead |
 
-We had expected the first to be the hard one. The last came from a rule that looked obviously complete: "use the list whose own latest stores name it".
+We had expected the first to be the hard one. The fourth came from a rule that looked obviously complete: "use the list whose own latest stores name it".
 
 The `resize` scenario draws a new list every few seconds, tells the replicas at different times, and runs the storm's faults meanwhile.
 The Promela model does not cover changes of voters.

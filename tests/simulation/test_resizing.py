@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from fedeffect.ledger import Unavailable
-from fedeffect.ledger.epoch import Epoch
+from fedeffect.ledger.epoch import Epoch, Standing, sources
 from fedeffect.ledger.membership import Seal
 from tests.simulation.ledger_scenarios import Clients, eventually
 from tests.simulation.resize_scenario import found, tell, until_voting
@@ -64,6 +64,23 @@ def test_a_disk_from_when_there_was_one_voter_does_not_serve_alone():
         await eventually(world, a, clients.audit, 5)
 
     simulate(scenario, 0, sizes=(3,))
+
+
+def stores(**states):
+    return {
+        name: Standing("", installed, installed, False, ("ours",) * (installed > 0), False, tuple(voters))
+        for name, (installed, voters) in states.items()
+    }
+
+
+def test_a_learners_store_does_not_stand_in_for_the_voters_of_its_epoch():
+    blank, four = (0, "abe"), (15, "abcd")
+    assert sources(stores(a=blank, b=four, c=four, d=four, e=four), ()) == ("b", "c", "d")
+
+
+def test_a_restart_goes_on_from_an_epoch_that_only_the_leaving_voter_installed():
+    five = 10, "abcde"
+    assert sources(stores(a=(15, "bcde"), b=five, c=five, d=five, e=five), ()) == ("a",)
 
 
 def test_dead_voters_can_be_taken_out():

@@ -84,7 +84,8 @@ def majority(replicas: int) -> int:
 def sources(witnesses: Mapping[str, Standing], veterans: Collection[str]) -> tuple[str, ...]:
     """As `sources_among`, for witnesses that may disagree on who votes.
 
-    Stores count if enough of the voters that they name are here, and know of no later epoch.
+    The latest stores among the voters that those stores name will do. So will one that is ahead of all those
+    voters, such as a voter's on its way out: its epoch has had no majority, so it holds all that came before.
     `veterans` are known to have voted. Without that, a disk from when there was one voter would serve alone.
     """
     latest = {
@@ -93,12 +94,13 @@ def sources(witnesses: Mapping[str, Standing], veterans: Collection[str]) -> tup
     }
     found = []
     for names in filter(None, latest.values()):
-        voters, installed = witnesses[names[0]].voters, witnesses[names[0]].installed
-        stands = latest[voters] and witnesses[latest[voters][0]].installed <= installed
-        stands = stands and all(witnesses[name].voters == voters for name in names)
-        trusted = _is_vouched_for(names[0], witnesses)
-        if stands and (trusted or all(name in witnesses for name in veterans)):
-            found.append((trusted, len({*voters} & {*veterans}), installed, names))
+        store = witnesses[names[0]]
+        if not (own := latest[store.voters]) or any(witnesses[name].voters != store.voters for name in names):
+            continue
+        theirs, trusted = witnesses[own[0]], _is_vouched_for(names[0], witnesses)
+        is_ahead = store.installed > theirs.installed and leads_to(theirs.timeline, store.timeline)
+        if (names == own or is_ahead) and (trusted or all(name in witnesses for name in veterans)):
+            found.append((trusted, len({*store.voters} & {*veterans}), store.installed, names))
     return max(found)[-1] if found else ()
 
 
