@@ -94,6 +94,35 @@ async def test_a_coordinator_that_answers_only_pings_does_not_hold_an_analyst(di
     assert dialler._preferred == 1
 
 
+@pytest.mark.parametrize(("has_begun", "asked"), [(False, ["first", "second"]), (True, ["first"])])
+async def test_a_call_that_is_later_than_usual_goes_elsewhere_unless_its_answer_has_begun(
+    dial, has_begun, asked
+):
+    seen = []
+
+    async def first(request):
+        if request.path == api.PING.path:
+            return await sound(request)
+        seen.append("first")
+        response = web.StreamResponse()
+        if has_begun:
+            await response.prepare(request)
+        await asyncio.sleep(0.7)
+        await response.prepare(request)
+        await response.write(b"whole")
+        return response
+
+    async def second(request):
+        seen.append("second")
+        return await sound(request)
+
+    dialler = await dial(first, second)
+    for _ in range(2):
+        await dialler.fetch(api.PING)
+    assert await dialler.fetch(api.SITES) == b"whole"
+    assert seen == asked
+
+
 async def test_a_pause_that_has_ended_does_not_make_the_next_one_slower_to_notice(dial):
     awake = asyncio.Event()
 

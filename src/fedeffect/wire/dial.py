@@ -19,17 +19,20 @@ import msgspec
 from fedeffect.wire.addresses import HomeError, Network
 from fedeffect.wire.api import BEAT_S, NETWORK, PING, Route
 from fedeffect.wire.home import Home
-from fedeffect.wire.line import IDLE_S, Failed, Line, Reader, Rejected
+from fedeffect.wire.line import IDLE_S, LAST_LOOK_S, Failed, Line, Reader, Rejected
 
 __all__ = ["Body", "Dialler", "Query", "Rejected", "Unreachable"]
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | float | None] | None
 Body = msgspec.Struct | bytes | None
+Due = Callable[[], float] | None
 
 RETRY_AFTER_S = 0.1
-SECOND_OPINION_S = 1.0
-"""A coordinator with a slow disk still answers pings, so a person's overdue call also goes to one other.
+SECOND_OPINION_S = (0.12, 1.0)
+"""A person's call that has had no word also goes to one other coordinator: after the first of these and
+twice what calls usually take, or the second at most. That is sooner than a ping could tell, and a
+coordinator with a slow disk still answers pings (journal/reads-and-stalls.md).
 Sites' calls do not: a thousand of them, doubled, would turn a busy spell into an overload."""
 SITE_FIRST_BEAT_S = 3.5
 """Until a coordinator says otherwise: a thousand sites may be starting together."""
@@ -59,6 +62,7 @@ class Dialler:
         self._context = home.client_context()
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, -math.inf
+        self._usual_s = SECOND_OPINION_S[1]
         self._homing: asyncio.Task[None] | None = None
         self._is_site = home.credential().identity.role == "site"
         self._first_beat_s = SITE_FIRST_BEAT_S if self._is_site else BEAT_S[0]
@@ -83,7 +87,7 @@ class Dialler:
         self._is_learning = True
         try:
             with suppress(Failed, Rejected, TimeoutError):
-                async with asyncio.timeout(SECOND_OPINION_S):
+                async with asyncio.timeout(SECOND_OPINION_S[1]):
                     answer = await line.request("GET", NETWORK.path, aiohttp.ClientResponse.read)
                 later = msgspec.json.decode(answer, type=Network)
                 self._dial(self._network.updated(later))
@@ -112,9 +116,26 @@ class Dialler:
 
     async def fetch(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> bytes:
         """Make a call, and return its answer undecoded."""
-        due_s = None if self._is_site else _wait_s(query) + SECOND_OPINION_S
-        read = aiohttp.ClientResponse.read
-        return await self._race(route.method, route.url(**parts), body, query, read, due_s)
+        clock, wait_s, (soonest_s, latest_s) = (
+            asyncio.get_running_loop().time,
+            _wait_s(query),
+            SECOND_OPINION_S,
+        )
+        began, is_arriving = clock(), False
+
+        def due_at() -> float:
+            is_early = not (wait_s or is_arriving)
+            return began + (min(soonest_s + 2 * self._usual_s, latest_s) if is_early else wait_s + latest_s)
+
+        async def read(response: aiohttp.ClientResponse) -> bytes:
+            nonlocal is_arriving
+            is_arriving = True
+            if not wait_s:
+                self._usual_s = min(clock() - began, 2 * self._usual_s)  # one slow call says little
+            return await response.read()
+
+        path = route.url(**parts)
+        return await self._race(route.method, path, body, query, read, None if self._is_site else due_at)
 
     async def page(self, path: str) -> tuple[str, bytes]:
         """The content type and content of one of the console's pages."""
@@ -140,7 +161,7 @@ class Dialler:
         await self._race(route.method, route.url(**parts), None, query, save)
 
     async def _race(
-        self, method: str, path: str, body: Body, query: Query, read: Reader[T], due_s: float | None = None
+        self, method: str, path: str, body: Body, query: Query, read: Reader[T], due_at: Due = None
     ) -> T:
         is_message = isinstance(body, msgspec.Struct)
         options: dict[str, Any] = {
@@ -155,7 +176,7 @@ class Dialler:
         )
         lines, first = self._lines, self._preferred
         try:
-            winner, answer = await race.run(lines, first, self._patience_s, due_s)
+            winner, answer = await race.run(lines, first, self._patience_s, due_at)
         finally:
             await race.stop()
         if lines is self._lines:
@@ -202,15 +223,15 @@ class _Race(Generic[T]):
         self._causes: dict[str, str] = {}
 
     async def run(
-        self, lines: list[Line], index: int, patience_s: float, due_s: float | None
+        self, lines: list[Line], index: int, patience_s: float, due_at: Due
     ) -> tuple[Line, "asyncio.Task[T]"]:
         """The first attempt to be answered, with a yes or a no."""
         clock = asyncio.get_running_loop().time
         began, rest_s = clock(), RETRY_AFTER_S
         while True:
             line = lines[index]
-            await self._try(line, due_s)
-            due_s = None
+            await self._try(line, due_at)
+            due_at = None
             for finished, (task, _) in list(self._running.items()):
                 if task.done():
                     if not isinstance(error := task.exception(), Failed):
@@ -231,7 +252,7 @@ class _Race(Generic[T]):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def _try(self, line: Line, due_s: float | None) -> None:
+    async def _try(self, line: Line, due_at: Due) -> None:
         """Returns when any attempt ends, this line falls silent, or its answer is overdue."""
         task, cuts = self._running.get(line, (None, line.cuts))
         if task is not None and line.cuts > cuts and not self._is_large and task.cancel():
@@ -241,8 +262,11 @@ class _Race(Generic[T]):
         suspicious = "no answer" in self._causes.values()
         watch = asyncio.create_task(line.until_silent(suspicious=suspicious, every_s=self._ping_every_s))
         try:
-            attempts = [task for task, _ in self._running.values()]
-            await asyncio.wait([*attempts, watch], timeout=due_s, return_when=asyncio.FIRST_COMPLETED)
+            clock, events = asyncio.get_running_loop().time, [watch, *(t for t, _ in self._running.values())]
+            while not any(event.done() for event in events):
+                if (left_s := due_at and due_at() - clock()) is not None and left_s < LAST_LOOK_S:
+                    break
+                await asyncio.wait(events, timeout=left_s, return_when=asyncio.FIRST_COMPLETED)
         finally:
             watch.cancel()
         if watch.done():
