@@ -58,9 +58,12 @@ def serve(path: Path) -> None:
 
 
 def _keep_pauses_short() -> None:
-    """Every reader waits while the collector walks the heap, or while a thread holds the interpreter."""
+    """Every reader waits while the collector walks the heap, or while a thread holds the interpreter.
+
+    So young objects are walked often and few at a time (journal/reads-and-stalls.md).
+    """
     gc.freeze()
-    gc.set_threshold(20_000)
+    gc.set_threshold(2_000, 100)
     sys.setswitchinterval(0.001)
 
 

@@ -24,6 +24,8 @@ MAX_MESSAGE_BYTES = 32 << 20
 SILENCE_S = 2.0
 """After a long cut TCP may not resend for a minute, but a new connection works. So a silent one goes."""
 CONNECT_S = 3.0
+RECONNECT_S = 0.05
+"""A refusal stands for this long. Otherwise every read would dial a coordinator that is down."""
 
 Outcome = Literal["done", "full", "unavailable"]
 _decode_call = msgpack.Decoder(tuple[int, str, Raw]).decode
@@ -55,6 +57,7 @@ class Channel:
         self._loop, self._numbers = asyncio.get_running_loop(), count()
         self._open: _Connection | None = None
         self._opening: asyncio.Task[_Connection] | None = None
+        self._refusal, self._refused_until = "", 0.0
 
     async def call(self, request: Request[T]) -> T:
         connection = self._open or await self._connected()
@@ -76,6 +79,8 @@ class Channel:
         raise (DiskFull if outcome == "full" else Unavailable)(f"{self._peer}: {msgpack.decode(body)}")
 
     async def _connected(self) -> _Connection:
+        if self._loop.time() < self._refused_until:
+            raise Unavailable(self._refusal)
         if self._opening is None or self._opening.done():
             self._opening = self._tasks.spawn(self._connect())
         return await asyncio.shield(self._opening)
@@ -88,7 +93,9 @@ class Channel:
             cause = f"{self._peer} has another name, arbiter or version"
             raise Unavailable(cause) from error
         except (aiohttp.ClientError, OSError) as error:
-            raise Unavailable(str(error) or f"{self._peer} did not answer") from error
+            self._refusal = str(error) or f"{self._peer} did not answer"
+            self._refused_until = self._loop.time() + RECONNECT_S
+            raise Unavailable(self._refusal) from error
         self._open = connection = _Connection(socket, self._loop.time())
         connection.reading = self._tasks.spawn(self._read(connection))
         return connection
@@ -128,5 +135,9 @@ async def answer_calls(mesh: Mesh, request: web.Request) -> web.StreamResponse:
             await socket.send_bytes(msgpack.encode((number, *reply)))
 
     while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY:
-        mesh.tasks.spawn(answer(*_decode_call(message.data)))
+        number, name, body = _decode_call(message.data)
+        if mesh.is_instant(name):
+            await answer(number, name, body)
+        else:
+            mesh.tasks.spawn(answer(number, name, body))
     return socket

@@ -23,7 +23,7 @@ STEP_S = 2.0
 
 
 class Greet(Request[Card], frozen=True):
-    pass
+    instant = True
 
 
 class Seal(Request[Standing], frozen=True):

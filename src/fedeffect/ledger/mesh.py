@@ -3,7 +3,6 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
-from functools import partial
 from random import Random
 from typing import Any, TypeVar
 
@@ -32,7 +31,7 @@ class Mesh:
         """The replicas that should vote, and those that do in the installed epoch."""
         self._veterans, self._changed = veterans, asyncio.Event()
         self.tasks = Tasks()
-        self._handlers: dict[str, tuple[type, Callable[[Any], Awaitable[Any]]]] = {}
+        self._handlers: dict[str, tuple[type[Request[Any]], Callable[[Any], Awaitable[Any]]]] = {}
         self.round_trip_s = defaultdict[str, float](float)
         self.due_at = defaultdict[str, float](float)
         """When each other replica's next heartbeat should have come."""
@@ -78,6 +77,9 @@ class Mesh:
     def kind_named(self, name: str) -> type:
         return self._handler(name)[0]
 
+    def is_instant(self, name: str) -> bool:
+        return name in self._handlers and self._handlers[name][0].instant
+
     def _handler(self, name: str) -> tuple[type, Callable[[Any], Awaitable[Any]]]:
         if name not in self._handlers:
             raise Unavailable("it is starting")
@@ -113,22 +115,23 @@ class Mesh:
         replies: dict[str, T] = {}
         errors: list[BaseException] = []
 
-        def note(name: str, task: asyncio.Task[T]) -> None:
-            if outcome.done():
-                return
+        async def hear(name: str) -> None:
+            reply = await call(name)
+            if not outcome.done():
+                replies[name] = reply
+                if until(replies):
+                    outcome.set_result(replies)
+
+        def note_end(task: asyncio.Task[None]) -> None:
             if error := Unavailable("stopping") if task.cancelled() else task.exception():
                 errors.append(error)
-            else:
-                replies[name] = task.result()
-            if until(replies):
-                outcome.set_result(replies)
-            elif len(replies) + len(errors) == len(names):
+            if not outcome.done() and len(replies) + len(errors) == len(names):
                 full = [error for error in errors if isinstance(error, DiskFull)]
                 causes = "; ".join(map(str, errors))
                 outcome.set_exception(full[0] if full else Unavailable(f"too few replicas agree: {causes}"))
 
         for name in names:
-            self.tasks.spawn(call(name)).add_done_callback(partial(note, name))
+            self.tasks.spawn(hear(name)).add_done_callback(note_end)
         return outcome
 
     async def ask_all(self, names: Collection[str], request: Request[T]) -> dict[str, T]:

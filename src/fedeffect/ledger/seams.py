@@ -17,6 +17,8 @@ class Request(Struct, Generic[T], frozen=True):
 
     bulky: ClassVar[bool] = False
     """It or its reply may be megabytes, so it must not travel in front of the others."""
+    instant: ClassVar[bool] = False
+    """Its answer waits for nothing, so it needs no task of its own."""
 
 
 class Transport(Protocol):

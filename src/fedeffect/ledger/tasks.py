@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 from fedeffect.ledger.interface import MissingFile, Unavailable
@@ -49,21 +50,40 @@ class Shared(Generic[T]):
         self._tasks, self._work = tasks, work
         self._turn = asyncio.Semaphore(at_once)
         self._next: asyncio.Task[T] | None = None
+        self._callers: list[asyncio.Future[T]] = []
         self.latest: asyncio.Task[T] | None = None
         """The run that began last."""
 
     def start(self) -> asyncio.Task[T]:
         if self._next is None:
-            self._next = self._tasks.spawn(self._run())
+            self._callers = []
+            self._next = self._tasks.spawn(self._run(self._callers))
+            self._next.add_done_callback(partial(_pass_on_failure, self._callers))
         return self._next
 
     async def __call__(self) -> T:
-        return await asyncio.shield(self.start())
+        """As a shielded wait for the run, but the result comes a pass of the event loop sooner."""
+        self.start()
+        self._callers.append(outcome := asyncio.get_running_loop().create_future())
+        return await outcome
 
-    async def _run(self) -> T:
+    async def _run(self, callers: "list[asyncio.Future[T]]") -> T:
         async with self._turn:
             self.latest, self._next = self._next, None
-            return await self._work()
+            result = await self._work()
+        for caller in callers:
+            if not caller.done():
+                caller.set_result(result)
+        return result
+
+
+def _pass_on_failure(callers: "list[asyncio.Future[T]]", run: "asyncio.Task[T]") -> None:
+    for caller in callers:
+        if not caller.done():
+            if error := not run.cancelled() and run.exception():
+                caller.set_exception(error)
+            else:
+                caller.cancel()
 
 
 async def for_each(items: Iterable[T], work: Callable[[T], Awaitable[object]], at_once: int) -> None:

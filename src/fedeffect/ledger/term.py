@@ -17,7 +17,7 @@ from fedeffect.ledger.tasks import Shared
 T = TypeVar("T")
 
 TAIL_PAGE = 1000
-INSIST_S = 0.03
+INSIST_S, GONE_S = 0.03, 1.0
 SURVEYS_AT_ONCE = 4
 """So a read seldom waits for an earlier one's round trip, yet a thousand reads share a few."""
 
@@ -32,6 +32,7 @@ class Put(Request[None], frozen=True):
 class Tail(Request[list[tuple[int, str]]], frozen=True):
     """The positions and keys of the next records that you stored in this epoch."""
 
+    instant = True
     nonce: str
     after: int
 
@@ -84,12 +85,17 @@ class Term:
         """Replies from a majority of the epoch's voters.
 
         A member that refuses may only be a moment behind, so it is asked again. Waiting on the others
-        instead would let one silent member hold everything up.
+        instead would let one silent member hold everything up. One that is long gone is asked only if
+        the rest are slow, since failed calls leave garbage, and collecting that holds up every reader.
         """
         clock = asyncio.get_running_loop().time
         deadline = clock() + CALL_S
 
         async def insist(name: str) -> T:
+            if not self.mesh.is_prompt(name, GONE_S):
+                await asyncio.sleep(INSIST_S)
+                if outcome.done():
+                    raise Unavailable(f"{name} was not needed")
             while True:
                 try:
                     return await call(name)
