@@ -8,20 +8,19 @@ import shutil
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial
 
 from msgspec import UNSET
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from fedeffect import estimation
 from fedeffect.checked import Damaged
-from fedeffect.estimation.cohort.pairs import count_pairs
-from fedeffect.estimation.cohort.standing import standing_profile
 from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.estimation.request import header_of
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.site import catalogue
 from fedeffect.site.approvals import Approvals
 from fedeffect.site.budget import Budget
-from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.gate import Answer, Refusal, denied_use
@@ -84,7 +83,7 @@ class Responder:
 
     def registration(self, policy: Policy) -> api.Registration:
         """Reads the table again if it has changed. The gate trims this to what the policy allows."""
-        table, min_cell = self._snapshots.recent(), policy.release.min_cell
+        table = self._snapshots.recent()
         limits = policy.release.limits(table.version, self._home.pin_secret())
         allowed = tuple(
             name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
@@ -92,20 +91,12 @@ class Responder:
         selecting = tuple(name for name in allowed if "cohort" in policy.columns.roles(name))
         key = (table.version, limits, allowed, selecting)
         if key not in self._offers:
-            offers = {name: offer(table, name, min_cell) for name in sorted(table.kinds)}
-            columns = tuple(api.Column(name=name, **asdict(o)) for name, o in offers.items())
             lent = self._workspaces.lend(_REGISTRATION, table.version, policy.resources, lambda: True)
-            workspace = Workspace(lent.folder, lent.threads, common=lent.common)
-
-            def profiled(workspace: Workspace) -> api.Registration:
-                profile = standing_profile(table, allowed, limits, workspace)
-                pairs = count_pairs(table, {name: profile[name] for name in selecting}, limits, workspace)
-                return api.Registration(rows=table.rows, columns=columns, profile=profile, pairs=pairs)
-
+            profiled = partial(catalogue.registration, table, allowed, selecting, limits)
             try:
-                self._offers = {key: profiled(workspace)}
+                self._offers = {key: profiled(Workspace(lent.folder, lent.threads, common=lent.common))}
             except OSError:  # the common files only save time, and a full disk must not keep a site out
-                self._offers = {key: profiled(Workspace(workspace.folder))}
+                self._offers = {key: profiled(Workspace(lent.folder))}
             give_back()  # a new table has been read
         return replace(self._offers[key], extract_date=table.extract_date.isoformat())
 
