@@ -55,11 +55,10 @@ class Posterior:
         The slope is nearly a combination of the other coordinates, so even a near centre's row would mislead.
         With curvature H = L L' - P, that row is L' c - L^-1 P c, and what is left is c' P c - |L^-1 P c|^2.
         """
-        factor, penalty = self.factor.copy("K"), self.dispersion / self.variance
-        lower, pull = factor[:-1, :-1], penalty[:-1] * centre
-        solved = linalg.solve_lower(lower, pull[:, None])[:, 0]
-        factor[-1, :-1] = matvec(lower.T, centre) - solved
-        factor[-1, -1] = np.sqrt(max(dot(centre, pull) - dot(solved, solved), 0.0) + penalty[-1])
+        factor, penalty, padded = self.factor.copy("K"), self.dispersion / self.variance, np.append(centre, 0)
+        solved = linalg.solve_lower(factor, (penalty * padded)[:, None])[:-1, 0]
+        factor[-1, :-1] = matvec(factor.T, padded)[:-1] - solved
+        factor[-1, -1] = np.sqrt(max(dot(padded, penalty * padded) - dot(solved, solved), 0.0) + penalty[-1])
         return replace(self, factor=factor)
 
 

@@ -88,26 +88,29 @@ INLINE Raw sum_tile(Operand first, Operand second, Size count, Raw *beyond) {
 
 /* Whole numbers times a rounded b are exact, and so are their sums as doubles while those stay under 2**25. That
  * takes two operations for each product. Returns 0, having added nothing, if b is too large for it. */
-INLINE int sum_as_doubles(const Step *step, const int together, Raw *sums) {
+INLINE int sum_as_doubles(const Step *step, const int width, Raw *sums) {
     const Doubles rounder = ROUNDER - (Doubles){0};
     Doubles lanes[MOST_TOGETHER] = {0}, size = {0};
+    const Doubles *wholes[MOST_TOGETHER];
+    EACH(k, width) wholes[k] = step[least(k, step->together - 1)].a.at;
     double largest = 0;
     for (int j = 0; j < SLICE_VECTORS; j++) {
         const Doubles b = step->b.at[j] + rounder - rounder;
         size += (Doubles)((Longs)b & INT64_MAX);
-        EACH(k, together) lanes[k] += step[k].a.at[j] * b;
+        EACH(k, width) lanes[k] += wholes[k][j] * b;
     }
-    EACH(k, together) largest = entry_of(step[k].c, 0) > largest ? entry_of(step[k].c, 0) : largest;
+    for (int k = 0; k < step->together; k++) largest = entry_of(step[k].c, 0) > largest ? entry_of(step[k].c, 0) : largest;
     const Longs small = size * largest < 0x1p24;
     int64_t sound = -1;
     EACH(i, DOUBLES) sound &= small[i];
-    if (sound) EACH(k, together) sums[step[k].place] += raw(lanes[k] + rounder) - raw(rounder);
+    EACH(k, width) if (sound && k < step->together) sums[step[k].place] += raw(lanes[k] + rounder) - raw(rounder);
     return sound != 0;
 }
 
 KERNEL void sum_together(const Step *step, Size count, Totals *totals) {
-    EACH(more, MOST_TOGETHER)
-        if (step->together == more + 1 && count == SLICE && sum_as_doubles(step, more + 1, totals->sums)) return;
+    if (count == SLICE && (2 * step->together > MOST_TOGETHER ? sum_as_doubles(step, MOST_TOGETHER, totals->sums)
+                                                              : sum_as_doubles(step, MOST_TOGETHER / 2, totals->sums)))
+        return;
     Doubles rounded[SLICE_VECTORS];
     for (int j = 0; j < SLICE_VECTORS; j++) rounded[j] = step->b.at[j] + ROUNDER - ROUNDER;
     for (const Step *each = step; each < step + step->together; each++)
@@ -115,7 +118,7 @@ KERNEL void sum_together(const Step *step, Size count, Totals *totals) {
 }
 
 /* Four vectors become one of shorts. That mixes the rows, but alike for every column. */
-INLINE void stage_shorts(Operand a, Size count, Shorts *staged, Raw *beyond) {
+KERNEL void stage_shorts(Operand a, Size count, Shorts *staged, Raw *beyond) {
     const Doubles raiser = WHOLE + GRAM_LIMIT - (Doubles){0};
     Doubles padded[SLICE_VECTORS];
     if (count < SLICE) {
@@ -123,7 +126,7 @@ INLINE void stage_shorts(Operand a, Size count, Shorts *staged, Raw *beyond) {
         a = (Operand){padded, 1};
     }
     Raw seen = {0};
-    for (int j = 0; j < SLICE_VECTORS / 4; j++) {
+    _Pragma("GCC unroll 1") for (int j = 0; j < SLICE_VECTORS / 4; j++) {
         Raw four = {0};
         EACH(k, 4) {
             const Raw raised = raw(a.at[(4 * j + k) * a.stride] + raiser) ^ WHOLE_BITS;
