@@ -69,11 +69,9 @@ async def scenario(seed, cost, figures, world):
     cohorts = [cohort_rows(meridian, studies[arrival.study].cohort) for arrival in plan]
     schedule = Schedule({site.name: site.rows for site in meridian.sites}, 3, 2, seed)
 
-    async def seats(_, question):
-        rows = cohorts[question.seed]
-        return {
-            s: Seat(week_model.bound(rows[s], table), table_rows=table) for s, table in schedule.rows.items()
-        }
+    def bounded(_, question, site):
+        table = schedule.rows[site]
+        return Seat(week_model.bound(cohorts[question.seed][site], table), table_rows=table)
 
     toy.install(world)
     world.boot_all()
@@ -87,7 +85,7 @@ async def scenario(seed, cost, figures, world):
         site.start()
     troubles = [asyncio.create_task(afflict(site, schedule.spells[site.name], now() + 10)) for site in sites]
     await asyncio.sleep(10)
-    with mock.patch.object(Roster, "seats", seats):
+    with mock.patch.object(Roster, "bounded", bounded):
         waits = (follow(world, schedule, cohorts[n], now(), n, arrival) for n, arrival in enumerate(plan))
         figures += await asyncio.gather(*waits)
     for trouble in troubles:

@@ -11,7 +11,7 @@ import shutil
 import time
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from io import FileIO
 from itertools import count
 from pathlib import Path
@@ -54,6 +54,17 @@ def make_shelves(folder: Path) -> None:
     for shelf in SHELVES:
         (folder / shelf).mkdir(parents=True, exist_ok=True)
     sync_path(folder)
+
+
+def _sync_with(syncs: ExitStack, file: FileIO) -> None:
+    """Start writing it out, and sync it when the stack closes.
+
+    The first sync then commits them all, which is five times quicker (journal/own-slowness.md).
+    """
+    syncs.callback(os.close, descriptor := os.dup(file.fileno()))
+    syncs.callback(os.fsync, descriptor)
+    if hasattr(os, "posix_fadvise"):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class _Draft:
@@ -219,7 +230,8 @@ class FileFolder:
 
     async def secure(self, digests: Collection[str]) -> list[str]:
         def sync_files(page: Sequence[str]) -> list[str]:
-            return [digest for digest in page if not self._is_sound(digest, sync=True)]
+            with ExitStack() as syncs:
+                return [digest for digest in page if not self._is_sound(digest, syncs)]
 
         def sync_shelves(shelves: Sequence[str]) -> list[str]:
             for shelf in shelves:
@@ -295,13 +307,13 @@ class FileFolder:
                 return content
         return None
 
-    def _is_sound(self, digest: str, *, sync: bool = False) -> bool:
+    def _is_sound(self, digest: str, syncs: ExitStack | None = None) -> bool:
         with suppress(FileNotFoundError), open(self._place(digest), "rb", buffering=0) as file:
             total = hashlib.sha256()
             while chunk := file.read(SMALL_BYTES):
                 total.update(chunk)
-            if (is_sound := self._judge(digest, total.hexdigest(), file)) and sync:
-                os.fsync(file.fileno())
+            if (is_sound := self._judge(digest, total.hexdigest(), file)) and syncs is not None:
+                _sync_with(syncs, file)
             return is_sound
         return False
 
