@@ -34,7 +34,7 @@ class Recorded(Struct, frozen=True, tag=True):
     def among(cls, column: str, sites: Sequence[Description]) -> "Recorded | None":
         """Only where some site may be at fault."""
         varied = [share for site in sites if (share := _varied_share(site))]
-        if not varied or not any(cls(column, min(varied), True).is_doubted(site) for site in sites):
+        if not varied or not any(map(cls(column, min(varied), True).is_doubted, sites)):
             return None
         return cls(column, float(coarse(min(varied), 4)), 2 * len(varied) >= len(sites))
 
