@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
@@ -34,7 +35,7 @@ class FileNotebook:
         self._append([entry])
 
     def _append(self, entries: Iterable[Entry]) -> None:
-        for round, alike in groupby(entries, lambda entry: entry.round):
+        for round, alike in groupby(sorted(entries, key=_round), _round):
             with suppress(OSError), self._path(round).open("ab") as file:
                 file.writelines(b"\n" + _line(msgspec.json.encode(entry)) for entry in alike)
 
@@ -70,6 +71,9 @@ class BackgroundNotebook(FileNotebook):
 
     def close(self) -> None:
         self._thread.shutdown()
+
+
+_round = attrgetter("round")
 
 
 def _line(content: bytes) -> bytes:

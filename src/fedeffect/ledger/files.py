@@ -6,17 +6,20 @@
 import asyncio
 import errno
 import hashlib
+import importlib
 import os
 import shutil
 import time
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import suppress
+from functools import partial
 from io import FileIO
 from itertools import count
 from pathlib import Path
 from tempfile import TemporaryFile
 from threading import Lock
+from types import ModuleType
 from typing import TypeVar
 
 from cachetools import LRUCache
@@ -30,12 +33,18 @@ from fedeffect.ledger.tasks import Shared, Tasks, for_each, pages
 S = TypeVar("S")
 T = TypeVar("T")
 
-THREADS, PAGE = 8, 32
+THREADS, PAGE, LEAST_TOGETHER = 8, 32, 4
 RESERVE_BYTES, ROOM_HOLDS_S = 8 << 20, 0.02
 WRITE_BYTES = 1 << 20
 SMALL_BYTES, FRESH_BYTES = 256 << 10, 24 << 20
 """A small upload stays in memory for a while, since the other replicas are about to ask for it."""
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+_native: ModuleType | None = None
+"""Takes a page of small files in one call. From Python each system call hands the interpreter over, which
+stalls the event loop for longer than the call takes (journal/own-slowness.md)."""
+with suppress(ImportError):  # installed without a compiler
+    _native = importlib.import_module("fedeffect.ledger._pages")
 
 
 def path_of(folder: Path, digest: str) -> Path:
@@ -54,17 +63,6 @@ def make_shelves(folder: Path) -> None:
     for shelf in SHELVES:
         (folder / shelf).mkdir(parents=True, exist_ok=True)
     sync_path(folder)
-
-
-def _sync_with(syncs: ExitStack, file: FileIO) -> None:
-    """Start writing it out, and sync it when the stack closes.
-
-    The first sync then commits them all, which is five times quicker (journal/own-slowness.md).
-    """
-    syncs.callback(os.close, descriptor := os.dup(file.fileno()))
-    syncs.callback(os.fsync, descriptor)
-    if hasattr(os, "posix_fadvise"):
-        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class _Draft:
@@ -197,10 +195,18 @@ class FileFolder:
 
     async def _write_unwritten(self) -> None:
         def write(page: Sequence[str]) -> list[str]:
-            return [self._shelve(self._draft(), batch[digest], digest) for digest in page]
+            return [self._shelve(self._draft(), batch[d], d) for d in self._write_quickly(page, batch)]
 
         batch, self._unwritten = self._unwritten, {}
         await self._run_pages(write, list(batch))
+
+    def _write_quickly(self, page: Sequence[str], contents: dict[str, bytes]) -> Sequence[str]:
+        """Returns those that are left to do, because their names are taken or something failed."""
+        if _native is None:
+            return page
+        files = [(os.fsencode(self._draft().path), os.fsencode(self._place(d)), contents[d]) for d in page]
+        with self._naming:
+            return [digest for digest, done in zip(page, _native.write((*files,)), strict=True) if not done]
 
     def _draft(self) -> _Draft:
         return _Draft(f"{self._drafts}/{next(self._numbers)}")
@@ -229,16 +235,12 @@ class FileFolder:
         return is_free
 
     async def secure(self, digests: Collection[str]) -> list[str]:
-        def sync_files(page: Sequence[str]) -> list[str]:
-            with ExitStack() as syncs:
-                return [digest for digest in page if not self._is_sound(digest, syncs)]
-
         def sync_shelves(shelves: Sequence[str]) -> list[str]:
             for shelf in shelves:
                 sync_path(self._folder / shelf)
             return []
 
-        unsound = await self._run_pages(sync_files, list(digests))
+        unsound = await self._run_pages(partial(self._unsound, sync=True), list(digests))
         await self._run_pages(sync_shelves, sorted({digest[0] for digest in {*digests} - {*unsound}}))
         self._disowned(list(digests))
         return unsound
@@ -263,10 +265,14 @@ class FileFolder:
         return await self._run(lambda: [d for d in unknown if not os.path.exists(self._place(d))], reads=True)
 
     async def unsound(self, digests: Collection[str]) -> list[str]:
-        def check(page: Sequence[str]) -> list[str]:
-            return [digest for digest in page if not self._is_sound(digest)]
+        return self._disowned(await self._run_pages(self._unsound, list(digests)))
 
-        return self._disowned(await self._run_pages(check, list(digests)))
+    def _unsound(self, page: Sequence[str], *, sync: bool = False) -> list[str]:
+        if _native is not None and len(page) >= LEAST_TOGETHER:
+            contents = _native.read((*(os.fsencode(self._place(d)) for d in page),), SMALL_BYTES, sync)
+            found = zip(page, contents, strict=True)
+            page = [d for d, content in found if content is None or hashlib.sha256(content).hexdigest() != d]
+        return [digest for digest in page if not self._is_sound(digest, sync=sync)]
 
     def _disowned(self, digests: list[str]) -> list[str]:
         """From now on only the disk speaks for these."""
@@ -307,13 +313,13 @@ class FileFolder:
                 return content
         return None
 
-    def _is_sound(self, digest: str, syncs: ExitStack | None = None) -> bool:
+    def _is_sound(self, digest: str, *, sync: bool = False) -> bool:
         with suppress(FileNotFoundError), open(self._place(digest), "rb", buffering=0) as file:
             total = hashlib.sha256()
             while chunk := file.read(SMALL_BYTES):
                 total.update(chunk)
-            if (is_sound := self._judge(digest, total.hexdigest(), file)) and syncs is not None:
-                _sync_with(syncs, file)
+            if (is_sound := self._judge(digest, total.hexdigest(), file)) and sync:
+                os.fsync(file.fileno())
             return is_sound
         return False
 
