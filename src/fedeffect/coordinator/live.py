@@ -9,7 +9,7 @@ from fedeffect.coordinator.presence import task_name
 from fedeffect.coordinator.records import Answer, Seat, Seats, Stage, Submitted
 from fedeffect.coordinator.stragglers import StragglerDetector
 from fedeffect.study.model import Question, Study
-from fedeffect.wire.api import Task
+from fedeffect.wire.api import Need, Task
 
 BOUNDS_AT_ONCE = 50
 """Each takes about a millisecond of the event loop."""
@@ -43,7 +43,7 @@ class Live:
             final=bool(stage.round and stage.round.final),
         )
         self.has_place = not self.published
-        self.need: rounds.Need = "spare" if self.published else "usual"
+        self.need: Need = "spare" if self.published else "usual"
         self.able: frozenset[str] = frozenset()
         """The silent sites that could answer, as of `weighed_at`."""
         self.weighed_at = -math.inf

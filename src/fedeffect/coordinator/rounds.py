@@ -16,7 +16,7 @@ from fedeffect.coordinator.records import Answer, Round, Seat, Seats
 from fedeffect.estimation.protocol import Bystander
 from fedeffect.study.model import Coverage
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.api import Refusal
+from fedeffect.wire.api import Need, Refusal
 
 EVERY_SITE = Coverage(wait_s=math.inf)
 """The rule of a study that states none."""
@@ -28,8 +28,6 @@ ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
 WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
 MAX_NAMED = 8
-
-Need = Literal["blocking", "usual", "spare"]
 
 
 @dataclass(frozen=True)

@@ -132,6 +132,9 @@ class Poll(Wire, frozen=True):
     trouble: Trouble | None = None
 
 
+Need = Literal["blocking", "usual", "spare"]
+
+
 class Task(Wire, frozen=True):
     """One round of one study, wanted from this site. `request` is the SHA-256 of the round's request.
 
@@ -152,7 +155,7 @@ class Task(Wire, frozen=True):
     late: bool = False
     pin: str | None = None
     dry_run: bool = False
-    need: Literal["blocking", "usual", "spare"] = "usual"
+    need: Need = "usual"
     rows: int = 0
 
 
