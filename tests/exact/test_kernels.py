@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from fedeffect.exact import feature_map, linalg, lines, maths, native
 from fedeffect.exact import features as exact
 from fedeffect.exact import whole as products
+from fedeffect.exact.cells import CELLS, cell_sums
 from fedeffect.exact.feature_map import FeatureMap, Gate, atom
 from fedeffect.exact.features import BINS, NUMBER, Shape
 from fedeffect.exact.logistic import logistic_errors
@@ -237,6 +238,21 @@ def test_histogram(rng, features, rows, models):
 
     def added():
         exact.histogram(codes, covariate, *arrays, total := np.ones((features, BINS, 2, models), np.int64))
+        return total
+
+    assert_twins(added)
+
+
+@thorough
+@given(generators, sizes(8, 64, 150), sizes(32, 300, 4096, 4200), st.integers(0, 3), st.integers(0, 3))
+def test_cell_sums(rng, features, rows, models, tables):
+    block, weights = block_of(rng, features, rows), whole(rng, (models, rows), np.int16, -256, 256)
+    block, dither = np.maximum(block, -127), whole(rng, rows, np.int16, 0, 255)
+    steps, strides = sparse(rng, block_of(rng, 7, rows)), sparse(rng, whole(rng, (tables, 7), np.uint8))
+
+    def added():
+        total = np.ones((tables, CELLS, models, features), np.int32)
+        cell_sums(block, weights, dither, steps, strides, total)
         return total
 
     assert_twins(added)

@@ -41,6 +41,10 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
     left, right = floats(a), floats(b)
     if left.shape[-1] != right.shape[-2]:
         raise ValueError(f"cannot multiply shapes {left.shape} and {right.shape}")
+    if native.kernels and left.ndim == right.ndim == 2 and left.flags.aligned:  # many are tiny
+        product = np.zeros((1, len(left), right.shape[1]))
+        native.kernels.matmul(left[None], *native.dense(right[None]), product)
+        return product[0]
     alike = left.shape[:-2] == right.shape[:-2]  # asking NumPy takes longer than a small product
     stack = left.shape[:-2] if alike else np.broadcast_shapes(left.shape[:-2], right.shape[:-2])
     product = np.zeros((*stack, left.shape[-2], right.shape[-1]))

@@ -12,7 +12,7 @@ PATHS = ("avx512", "avx2", "portable", "numpy")
 """Fastest first."""
 
 VARIABLE = "FEDEFFECT_KERNELS"
-_INTERFACE = 15
+_INTERFACE = 16
 
 
 def _compiled() -> ModuleType | None:

@@ -1,23 +1,28 @@
 """What the search for terms finds, and what it leaves alone."""
 
 from dataclasses import replace
+from itertools import chain
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance.basis import ladder_terms
 from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import CODE_UNIT
+from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Covariate
 from fedeffect.estimation.nuisance.proposals import seconded
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search import local
 from fedeffect.estimation.nuisance.search.choose import renew
-from fedeffect.estimation.nuisance.search.grow import additive
+from fedeffect.estimation.nuisance.search.cross_tables import residual_sums
+from fedeffect.estimation.nuisance.search.grow import additive, by_relevance, grow
+from fedeffect.estimation.nuisance.search.narrowing import narrowed
 from fedeffect.estimation.nuisance.search.offers import Scope
-from fedeffect.estimation.nuisance.terms import Atom, Columns, column, line, pack, product, unpack
+from fedeffect.estimation.nuisance.terms import Atom, Columns, Room, column, line, pack, product, unpack
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.exact.features import Shape
+from fedeffect.exact.random import Stream
 from tests.estimation.nuisance.network import (
     make_site,
     make_sites,
@@ -135,3 +140,37 @@ def test_a_small_study_keeps_only_the_guesses_that_three_sites_share():
         [(term(0, 1, 5), 0)],
         [(term(0, 1), 6)],
     ]
+
+
+def test_cross_tables_give_the_sums_of_residual_times_parent_times_step():
+    study, site = problem(), make_site(20_000, 0, protocol)
+    columns = Columns(study.covariates)
+    state = additive(Sample(site, (0, 1), site.rows), study.models, columns, [])
+    ladders = [[Atom(column(j), Shape.RAMP, cut, 1) for cut in (-400, 0, 150, 700)] for j in range(6)]
+    ladders += [[columns.linear(j)] for j in range(6, columns.treatment)]
+    parents = [(), *((columns.linear(j),) for j in range(8)), (ladders[4][1],)]
+    sums, rows = residual_sums(state, parents, ladders)
+
+    residuals = np.hstack([state.residuals(chunk)[0] for chunk in state.sample.chunks()])
+    residuals /= np.sqrt(np.mean(residuals**2, axis=1, keepdims=True))
+    left, right = (
+        state.features(terms, rows) / 127 for terms in (parents, [(), *((a,) for a in chain(*ladders))])
+    )
+    plain = np.einsum("mr,pr,sr->mps", residuals, left, right) / np.sqrt(rows)
+    assert np.abs(plain).max() > 3
+    assert sums / 127**2 / np.sqrt(rows) == pytest.approx(plain, abs=0.04)
+
+
+def test_among_hundreds_of_flags_the_search_drops_the_idle_ones_and_still_finds_a_rule():
+    random, site = np.random.default_rng(1), make_site(40_000, 0, protocol)
+    flags = (random.random((300, site.rows)) < 0.1).astype(np.int16)
+    site = site.changed(codes=np.vstack([flags, site.all_rows.codes]))
+    study = structs.replace(problem(), covariates=(Covariate(2),) * 300 + problem().covariates)
+    sample, columns = Sample(site, (0, 1), site.rows), Columns(study.covariates)
+    wide = additive(sample, study.models, columns, [])
+    few, _ = narrowed(wide, sample, by_relevance(wide)[:20])
+    assert len(few.terms) < 50 < 300 < len(wide.terms)
+    assert few.losses == pytest.approx(wide.losses, rel=0.002)
+
+    found = grow(sample, study.models, columns, [], Room(50, 0, 0), Stream(0))
+    assert [column(2), column(3), column(6 + 300 + 1)] in [[atom.source for atom in term] for term in found]

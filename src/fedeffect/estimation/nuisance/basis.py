@@ -90,6 +90,7 @@ def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
     return Prior(prior.group + _GROUPS * corrected, variance)
 
 
+@lru_cache(maxsize=4096)
 def _group(columns: Columns, term: Term) -> int:
     atoms = [atom for atom in term if atom != columns.arm]
     if not atoms:

@@ -20,13 +20,14 @@ from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.terms import REACH, Columns, Map, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import Shape
-from fedeffect.exact.rows import Shorts, look_up
+from fedeffect.exact.rows import Shorts, Words, look_up, pack, pair_counts
 
-Counts = NDArray[np.int64]
+Counts = NDArray[np.int32]
 
 WITHHELD = -1
 
 _COUNTED_ROWS = 32768
+_WORDS = 64  # `pair_counts` is quickest on a multiple of so many
 _MOST_LEVELS = 256  # a level is stored in a byte
 
 
@@ -88,18 +89,15 @@ def view(samples: Sequence[Sample], columns: Columns, terms: Sequence[Term], lea
     stand_in = np.where(cells >= least, np.arange(len(terms)), WITHHELD)
     _hide_remainders(stand_in, columns, terms, sizes.sum(axis=(0, 1)))
     for group, shared in zip(groups, zip(*together, strict=True), strict=True):
-        apart = sizes[:, :, group, None] + sizes[:, :, None, group] - 2 * np.array(shared)
-        alike = sizes[:, :, group[0], None, None] - apart  # what the two leave of the group's first term
-        fewest, outside = ((n if twin[group[0]] else n.sum(axis=1, keepdims=True)) for n in (apart, alike))
-        outside = np.where(outside > 0, outside, fewest) if group[0] < 2 else fewest
-        _merge(
-            stand_in,
-            cells,
-            group,
-            np.minimum(fewest, outside).min(axis=(0, 1)),
-            apart.sum(axis=1).max(axis=0),
-            least,
-        )
+        own, both = sizes[:, :, group], np.array(shared)
+        if not twin[group[0]]:
+            own, both = (count.sum(axis=1, keepdims=True, dtype=np.int32) for count in (own, both))
+        fewest = apart = own[..., None] + own[..., None, :] - 2 * both
+        if group[0] < 2:
+            outside = own[..., :1, None] - apart  # what the two leave of the group's first term
+            fewest = np.where(outside > 0, np.minimum(apart, outside), apart)
+        most = apart.sum(axis=1, dtype=np.int32).max(axis=0)
+        _merge(stand_in, cells, group, fewest.min(axis=(0, 1)), most, least)
     return View(stand_in, cells[stand_in == np.arange(len(terms))])
 
 
@@ -130,19 +128,24 @@ def _count(sample: Sample, fmap: Map, ends: Sequence[int]) -> tuple[Counts, list
 
     The groups are the map's leading terms, one after another.
     """
-    holds = np.zeros((2, len(fmap)), np.int64)
-    together = [np.zeros((2, end - start, end - start), np.int64) for start, end in pairwise(ends)]
+    holds = np.zeros((2, len(fmap)), np.int32)
+    together = [np.zeros((2, end - start, end - start), np.int32) for start, end in pairwise(ends)]
+    bits = []
     for chunk in sample.chunks():
-        counted = chunk.first & chunk.known.all(axis=0)
-        for arm in (0, 1):
-            if len(rows := np.flatnonzero(counted & (chunk.codes[-1] == arm))):
-                support = fmap.features(exact.take(chunk.codes, rows))
-                np.not_equal(support, 0, out=support.view(bool))
-                holds[arm] += exact.accumulate(support, np.ones((1, len(rows)), np.int16))[0]
-                for (start, end), sums in zip(pairwise(ends), together, strict=True):
-                    members = support[start:end]
-                    exact.curvature(members, members, sums[arm])
+        counted, treated = chunk.first & chunk.known.all(axis=0), chunk.codes[-1] == 1
+        rows = [np.flatnonzero(counted & (treated == arm)) for arm in (0, 1)]
+        bits.append([pack(fmap.features(exact.take(chunk.codes, own)) != 0) for own in rows])
+    for arm, parts in enumerate(zip(*bits, strict=True)):
+        holds[arm] = np.bitwise_count(support := np.hstack(parts)).sum(axis=1)
+        for (start, end), sums in zip(pairwise(ends), together, strict=True):
+            sums[arm] = shared_bits(support[start:end])
     return holds, together
+
+
+def shared_bits(masks: Words) -> Counts:
+    """For each two masks, the bits that are set in both."""
+    lower = pair_counts(np.pad(masks, ((0, 0), (0, -masks.shape[1] % _WORDS)))).astype(np.int32)
+    return np.maximum(lower, lower.T)
 
 
 def _hide_remainders(stand_in: Index, columns: Columns, terms: Sequence[Term], sizes: Counts) -> None:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.disclosure import coarse
+from fedeffect.estimation.nuisance.cells import shared_bits
 from fedeffect.estimation.nuisance.likelihood import Index
 from fedeffect.estimation.nuisance.newton import factorise
 from fedeffect.estimation.nuisance.sample import Sample
@@ -21,6 +22,7 @@ from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Stream
+from fedeffect.exact.rows import pack
 
 _JITTER = 1e-6
 _POOLED_PAIRS = 20
@@ -50,28 +52,26 @@ def crossings(
 ) -> Iterator[Crossing]:
     """For each of the sample's models. Those whose labels are known for the same rows share their counts."""
     wanted = np.unique(np.concatenate(used))
-    fmap, blocks = columns.compile([terms[at] for at in wanted]), list(sample)
-    counted = np.hstack([block.known & block.first for block in blocks])
+    fmap, chunks = columns.compile([terms[at] for at in wanted]), list(sample.chunks())
+    counted = np.hstack([chunk.known & chunk.first for chunk in chunks])
     shared = [next(at for at, other in enumerate(counted) if (other == rows).all()) for rows in counted]
-    counts = {at: np.zeros((2, len(wanted), len(wanted)), np.int32) for at in shared}
+    bits = {at: [[np.zeros((len(wanted), 0), np.uint64)] for _ in range(2)] for at in shared}
     flag = np.ones(len(wanted), bool)
     ones = exact.FULL_SCALE * np.array([[-1 if columns.arm in terms[at] else 1, 1] for at in wanted], np.int8)
-    for block in blocks:
+    for chunk in chunks:
         for arm in (0, 1):
-            if not len(rows := np.flatnonzero(block.codes[-1] == arm)):
+            if not len(rows := np.flatnonzero(chunk.codes[-1] == arm)):
                 continue
-            features = fmap.features(exact.take(block.codes, rows))
-            holds = features != 0
-            flag &= ((features == ones[:, arm, None]) == holds).all(axis=1)
-            for at, sums in counts.items():
-                support = (holds & (block.known[at] & block.first)[rows]).view(np.int8)
-                more = np.zeros(sums[arm].shape, np.int64)
-                exact.curvature(support, support, more)
-                sums[arm] += more
+            features = fmap.features(exact.take(chunk.codes, rows))
+            holds = pack(features != 0)
+            flag &= (pack(features == ones[:, arm, None]) == holds).all(axis=1)
+            for at, arms in bits.items():
+                arms[arm].append(holds & pack((chunk.known[at] & chunk.first)[rows]))
+    counts = {at: np.array([shared_bits(np.hstack(parts)) for parts in arms]) for at, arms in bits.items()}
     for at, index in zip(shared, used, strict=True):
         own, places = np.searchsorted(wanted, index), {terms[term]: j for j, term in enumerate(index)}
         base = [places.get(tuple(a for a in term if a != columns.arm), j) for term, j in places.items()]
-        yield Crossing(counts[at][:, own[:, None], own], flag[own], np.array(base))
+        yield Crossing(counts[at].take(own, 1).take(own, 2), flag[own], np.array(base))
 
 
 def safe_factor(curvature: Floats, crossing: Crossing, least: int) -> Floats:
@@ -81,7 +81,7 @@ def safe_factor(curvature: Floats, crossing: Crossing, least: int) -> Floats:
     that. One that had to be large would damp every rare flag, so the few worst directions are turned first.
     """
     matrix = curvature if least == 1 else without_small_cells(curvature, crossing, least)
-    patient = linalg.diagonal(matrix) / np.maximum(np.diagonal(crossing.patients.sum(axis=0)), least)
+    patient = linalg.diagonal(matrix) / np.maximum(np.diagonal(crossing.patients, 0, 1, 2).sum(axis=0), least)
     patient = (matrix != curvature).any(axis=1) * np.maximum(patient, _JITTER)
     factor, patients = _ridged(matrix, patient, 8)
     if patients > 8:
@@ -123,63 +123,60 @@ def _turning(factor: Floats, scale: Floats, patients: int) -> Floats:
 
 
 def without_small_cells(curvature: Floats, crossing: Crossing, least: int) -> Floats:
-    both = crossing.patients.sum(axis=0)
+    both = crossing.patients[0] + crossing.patients[1]
     each, everyone = np.diagonal(both), both[0, 0]
     matrix = _without_small_arms(curvature, crossing, least)
     rare = each < least  # in the subsample, though not at the site
     rare[[0, crossing.arm]] = False
     matrix[rare], matrix[:, rare] = 0.0, 0.0
     # Where flag k holds for nearly all who have j, x_j x_k is x_j, or x_j times the arm.
-    always = np.where(crossing.twin, crossing.arm, 0)
-    alone, inner = matrix[:, always], np.flatnonzero((crossing.base != 0) & ~rare)
-    within = crossing.flag & (each[:, None] - both < least)
+    always, inner = np.where(crossing.twin, crossing.arm, 0), (crossing.base != 0) & ~rare
+    small, within = both < least, crossing.flag & (each[:, None] - both < least)
     neither = crossing.flag & crossing.flag[:, None] & (everyone - each - each[:, None] + both < least)
-    replaced = np.select(
-        [both < least, within, within.T, neither],
-        [
-            _independent(matrix, crossing.arm) * _affinity(both, least),
-            alone,
-            alone.T,
-            alone + alone.T - alone[always],
-        ],
-        matrix,
+    j, k = np.nonzero(np.tril((small | within | within.T | neither) & inner & inner[:, None], -1))
+    alone, other = matrix[j, always[k]], matrix[k, always[j]]
+    chance = _independent(matrix, crossing.arm, j, k) * _affinity(both, least, j, k)
+    matrix[j, k] = np.select(
+        [small[j, k], within[j, k], within[k, j]],
+        [chance, alone, other],
+        alone + other - matrix[always[j], always[k]],
     )
-    matrix[np.ix_(inner, inner)] = replaced[np.ix_(inner, inner)]
+    matrix[k, j] = matrix[j, k]
     np.fill_diagonal(
         matrix, np.where(rare, coarse(linalg.diagonal(curvature), 1), linalg.diagonal(curvature))
     )
-    return np.tril(matrix) + np.tril(matrix, -1).T
+    return matrix
 
 
 def _without_small_arms(curvature: Floats, crossing: Crossing, least: int) -> Floats:
     """An entry with the arm in it once is treated less control. A small arm is counted with the other."""
-    enough, signed = crossing.patients >= least, crossing.twin != crossing.twin[:, None]
-    usual = curvature[0, crossing.arm] / max(curvature[0, 0], _JITTER)
-    lean = np.where(enough.any(axis=0), enough[1] * 2.0 - 1, usual)
-    total = curvature[np.ix_(crossing.base, crossing.base)]
-    return np.where(signed & ~enough.all(axis=0), lean * total, curvature)
+    control, treated = crossing.patients >= least
+    j, k = np.nonzero((crossing.twin != crossing.twin[:, None]) & ~(control & treated))
+    usual, matrix = curvature[0, crossing.arm] / max(curvature[0, 0], _JITTER), curvature.copy()
+    lean = np.where(control[j, k] | treated[j, k], treated[j, k] * 2.0 - 1, usual)
+    matrix[j, k] = lean * curvature[crossing.base[j], crossing.base[k]]
+    return matrix
 
 
-def _affinity(both: NDArray[np.int64], least: int) -> Floats:
-    """Patients over those expected by chance, pooled over the small pairs that expect about as many.
+def _affinity(both: NDArray[np.int32], least: int, j: Index, k: Index) -> Floats:
+    """For those entries: patients over those expected by chance, pooled over small pairs that expect as many.
 
     Rare diagnoses go together, and leaving that out would make a Newton step overshoot. A pool of too few
     pairs is taken as unrelated, or as exclusive if chance would have filled its cells.
     """
-    each = np.diagonal(both)
-    expected = np.outer(each, each) / max(both[0, 0], 1)
-    pools = np.frexp(np.maximum(expected * expected, 2.0**-20))[1] + 20
-    small = np.tril(both < least, -1) & (each >= least) & (each >= least)[:, None]
+    each = np.diagonal(both).astype(np.int64)
+    small = np.nonzero(np.tril(both < least, -1) & (each >= least) & (each >= least)[:, None])
+    every, expected = (each[rows] * each[columns] / max(both[0, 0], 1) for rows, columns in (small, (j, k)))
+    pools, own = (np.frexp(np.maximum(count * count, 2.0**-20))[1] + 20 for count in (every, expected))
     pairs, seen, chance = (
-        np.bincount(pools[small], weights, pools.max() + 1)
-        for weights in (None, both[small], expected[small])
+        np.bincount(pools, weights, own.max(initial=0) + 1) for weights in (None, both[small], every)
     )
     pooled = (pairs >= _POOLED_PAIRS) & (seen >= _POOLED_PAIRS * least)
-    return np.where(pooled[pools], coarse(seen / np.maximum(chance, 1.0), 5)[pools], expected < least)
+    return np.where(pooled[own], coarse(seen / np.maximum(chance, 1.0), 5)[own], expected < least)
 
 
-def _independent(matrix: Floats, arm: int) -> Floats:
-    """Each entry as it would be if its two terms were unrelated, within each arm if the model has arms."""
+def _independent(matrix: Floats, arm: int, j: Index, k: Index) -> Floats:
+    """Those entries as they would be if their terms were unrelated, within each arm if the model has arms."""
     sides = [(matrix[0] + sign * matrix[arm]) / 2 for sign in (1, -1)]
-    first, second = (np.outer(side, side) / max(side[0], _JITTER) for side in sides)
+    first, second = (side[j] * side[k] / max(side[0], _JITTER) for side in sides)
     return first + second

@@ -9,6 +9,7 @@ import msgspec
 
 from fedeffect.estimation.disclosure import coarse
 from fedeffect.estimation.disclosure.thinning import IN_SUMS
+from fedeffect.estimation.nuisance import triangle
 from fedeffect.estimation.nuisance.inputs import Problem
 from fedeffect.estimation.nuisance.terms import LONGEST_RULE, MOST_ATOMS, Columns, Room
 from fedeffect.estimation.protocol import Limits
@@ -16,6 +17,9 @@ from fedeffect.exact.random import hash64
 
 FIT_ROWS = 800_000
 """The most rows, over all folds, on which a site fits coefficients. Every row is scored."""
+
+ROUGH_ROWS = 131_072
+"""Enough for curvature, and a rough fit that the exact step mends. See journal/quick-planning.md."""
 
 _USUAL = Limits()
 _LEAST_SEARCH_ROWS, SEARCH_ROWS, _SEARCH_CODES = 300, 400_000, 100_000_000
@@ -30,7 +34,7 @@ _MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000  # sites, and rows; more would onl
 _FITTED_SHARE = 0.97  # of the rows. The smallest sites would add little to the fit, and one may be slow
 _LEAST_POOLED = 5  # sites, so that a bad one is outvoted
 _MOST_WAVE_SITES = 16
-_CURVATURE_BYTES = 6_000_000  # from all sites together
+_CURVATURE_BYTES = 3_200_000  # from all sites together
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -144,7 +148,7 @@ def fitting_sites(plan: Plan, sizes: Mapping[str, int], width: int) -> list[str]
 
 def curvature_sites(plan: Plan, sizes: Mapping[str, int], width: int, entries: int) -> tuple[str, ...]:
     """As many as may send `entries` numbers each."""
-    most = min(max(_CURVATURE_BYTES // (2 * entries), _LEAST_POOLED), 48)
+    most = min(max(_CURVATURE_BYTES // (entries * triangle.kind(entries).itemsize), _LEAST_POOLED), 48)
     return tuple(fitting_sites(plan, sizes, width)[:most])
 
 

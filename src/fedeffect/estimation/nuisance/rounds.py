@@ -27,6 +27,7 @@ from fedeffect.estimation.nuisance.pooling import Expansion
 from fedeffect.estimation.nuisance.proposals import merge, seconded
 from fedeffect.estimation.nuisance.terms import unpack
 from fedeffect.estimation.nuisance.waves import pooled
+from fedeffect.exact.maths import total
 from fedeffect.exact.message import Message, sha256
 
 Arrays = Mapping[str, NDArray[Any]]
@@ -34,6 +35,7 @@ Arrays = Mapping[str, NDArray[Any]]
 _HOPEFUL_WIDTH = 96
 _SMALL_REACH = 8000
 _LEAST_WEIGHT = 1e-3
+_ROUGH = 2.0  # the step's rows over its start's; see journal/quick-planning.md
 _LEAST_DEPARTURE, _USUAL_DEPARTURE = 0.003, 0.03
 
 
@@ -179,14 +181,16 @@ def _noise_key(answers: Mapping[str, Arrays], name: str = "score") -> str:
 
 
 def _stepped(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> Design:
-    """Both the step and its starting point go to the sites, which keep whichever fits them better.
+    """The step's starting point goes to the sites too, unless it rests on far fewer rows.
 
+    A site keeps whichever fits it better, and its own quirks would often favour a rough start.
     Over the same sites, both get the same noise, since two draws could be averaged.
     """
     summaries = list(answers.values())
     key = memo.meta["key"] if set(answers) == set(memo.meta["expanded"]) else _noise_key(answers)
     prior, (before,) = design.prior, design.candidates
     after, departures, rows = before.copy(), list(design.departures), sum(memo.meta["sizes"].values())
+    is_rough = False
     for m, (index, part) in enumerate(zip(design.pooled, design.parts, strict=True)):
         senders = [arrays for arrays in summaries if arrays["weight"][m] > _LEAST_WEIGHT]
         if senders and f"{m}.scale" in memo.arrays:
@@ -201,10 +205,12 @@ def _stepped(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> De
             pool = Expansion(curvature, before[:, part], weight)
             noise = GradientNoise(f"{key} {m}", memo.meta["caution"], design.plan.folds, dispersion)
             after[:, part] = pooling.step(pool, prior.of(index), before[:, part], sites, rows, noise)
+            is_rough |= m == 0 and bool(total(sites.weight) > _ROUGH * weight)
             if len(senders) > 2:
                 found = pooling.departure(pool, prior.of(index), sites)
                 departures[m] = min(max(found, _LEAST_DEPARTURE), 1.0)
-    return replace(design, candidates=np.array([after, before]), departures=tuple(departures))
+    candidates = np.array([after] if is_rough else [after, before])
+    return replace(design, candidates=candidates, departures=tuple(departures))
 
 
 def _ask_for_waves(design: Design, memo: Message) -> Round | Shared:

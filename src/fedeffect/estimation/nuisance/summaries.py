@@ -18,7 +18,7 @@ from fedeffect.estimation.nuisance.inputs import Cohort
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, fit
 from fedeffect.estimation.nuisance.pairs import crossings, safe_factor
-from fedeffect.estimation.nuisance.plan import FIT_ROWS, fit_rows, search_room, search_rows
+from fedeffect.estimation.nuisance.plan import FIT_ROWS, ROUGH_ROWS, fit_rows, search_room, search_rows
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.grow import grow
 from fedeffect.estimation.nuisance.terms import Columns, Room, pack, unpack
@@ -57,7 +57,8 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
         }
     found = {"weight": ("float64", (models,)), "score": ("float64", (plan.folds, size))}
     if header.task == "curvature":
-        found["factor"] = "int16", (sum(map(triangle.entries, header.sizes)),)
+        entries = sum(map(triangle.entries, header.sizes))
+        found["factor"] = triangle.kind(entries).name, (entries,)
         found["caution"] = "float64", (1,)  # how much noise the site wants on the pooled fit: 1 / mu squared
         found["steps"], found["dispersion"] = ("float64", (size,)), ("float64", (models,))
     else:
@@ -78,7 +79,7 @@ def check(request: Message, site: str, summary: Message) -> None:
         "weight": (0, FIT_ROWS),
         "score": (-_LARGEST, _LARGEST),
         "sums": (-_LARGEST, _LARGEST),
-        "steps": (0, 1),
+        "steps": (0, 256),
         "caution": (0, 1e4),
         "loss": (0, _LARGEST),
         "dispersion": (1e-5, 1e6),
@@ -102,12 +103,14 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
         return _search(design, site, cohort, limits, arrays)
     if "dispersion" in arrays:
         arrays["dispersion"] += 1
-    parts = _releasable(design, cohort, limits)
+    parts, counted = _releasable(design, cohort, limits)
     if not parts:
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
     cohort = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
-    every = Sample(cohort, tuple(parts), fit_rows(design.plan.problem), folds)
+    most = fit_rows(design.plan.problem)
+    rows = min(max(ROUGH_ROWS, counted), most) if design.task == "curvature" else most
+    every = Sample(cohort, tuple(parts), rows, folds)
     samples = without_rare_levels(
         [every.fold(fold) for fold in range(folds)], design.plan.problem.covariates, limits.min_cell
     )
@@ -144,10 +147,10 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
     )
 
 
-def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, list[Part]]:
+def _releasable(design: Design, cohort: Cohort, limits: Limits) -> tuple[dict[int, list[Part]], int]:
     """The models that have rows enough behind their sums, each with the sizes of those sums.
 
-    Rows are counted only until every model has enough.
+    Rows are counted only until every model has enough, and the second result is how many were.
     """
     folds, stop = design.plan.folds, min(cohort.rows, fit_rows(design.plan.problem))
     inside, found = np.zeros((folds, len(design.models)), np.int64), {}
@@ -155,8 +158,8 @@ def _releasable(design: Design, cohort: Cohort, limits: Limits) -> dict[int, lis
         rows = cohort.read(start, min(start + _COUNTED_ROWS, stop))
         inside += [np.count_nonzero(rows.known & (rows.lots % folds == k), axis=1) for k in range(folds)]
         if len(found := _with_enough(design, inside, limits)) == len(design.models):
-            break
-    return found
+            return found, start + _COUNTED_ROWS
+    return found, stop
 
 
 def _with_enough(design: Design, inside: NDArray[np.int64], limits: Limits) -> dict[int, list[Part]]:
@@ -184,14 +187,16 @@ def _expand(
     used = [np.append(0, design.pooled[m][allowed.own[design.pooled[m]]]) for m in sent]
 
     fits: list[Fit] = []
+    sample = likelihoods[0].sample
+    steps, refreshes = (3, 1) if sample.stop < sample.cohort.rows else (4, 2)  # a rough fit need not converge
     for likelihood in likelihoods:
         start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
         priors, like = [design.prior] * len(sent), fits[0].descents if fits else ()
-        fits.append(fit(likelihood, used, priors, start, borrowed=False, steps=4, refreshes=2, like=like))
-    whole = replace(likelihoods[0].sample, folds=1)
-    needed = max(
-        triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(likelihoods[0].sample)
-    )
+        fits.append(
+            fit(likelihood, used, priors, start, borrowed=False, steps=steps, refreshes=refreshes, like=like)
+        )
+    whole = replace(sample, folds=1)
+    needed = max(triangle.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(sample))
     rows = max(
         curvature_rows(used), int(1.2 * needed * limits.rows_per_entry / len(design.plan.problem.covariates))
     )
@@ -206,7 +211,9 @@ def _expand(
         place, part = _places(allowed, index, design.pooled[m]), design.parts[m]
         lower = np.zeros((len(place), len(place)))
         lower[:, : len(index) - 1] = factor[place, 1:]
-        arrays["factor"][ends[m] : ends[m + 1]], arrays["steps"][part] = triangle.narrow(lower)
+        arrays["factor"][ends[m] : ends[m + 1]], arrays["steps"][part] = triangle.narrow(
+            lower, arrays["factor"].dtype
+        )
         curvature = triangle.square(arrays["factor"][ends[m] : ends[m + 1]], arrays["steps"][part])
         for row, result in zip(arrays["score"], fits, strict=True):
             score = result.score[at, index] - factor[:, 0] / factor[0, 0] * result.score[at, 0]

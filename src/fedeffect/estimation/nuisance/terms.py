@@ -123,7 +123,7 @@ class Columns:
             weights[row, [mixed[index] for index, _ in source]] = [weight for _, weight in source]
         sources = {column(index): at for index, at in used.items()}
         sources |= {source: len(order) + row for source, row in directions.items()}
-        units = _numbered((index for index in used if index >= _FIRST_UNIT), int(self.covariate[-1]) + 1)
+        units = _numbered((index for index in used if index >= _FIRST_UNIT), int(self.covariate.max()) + 1)
         levels = [NUMBER if i in units else int(self.level[i]) for i in order]
         places = [sources[atom.source] for atom in atoms]
         indicators = [level != NUMBER for level in levels] + [False] * len(directions)

@@ -1,27 +1,41 @@
-"""Curvature in transit: a Cholesky factor in 16 bits.
+"""Curvature in transit: a Cholesky factor in 16 bits, or in 8 if it is large.
 
-It is an eighth of the size of the matrix, and whatever numbers arrive, their square is a valid curvature.
+It is a small part of the size of the matrix, and whatever numbers arrive, their square is a valid curvature.
 """
 
-import numpy as np
-from numpy.typing import NDArray
+from typing import Any
 
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from fedeffect.exact import features as exact
 from fedeffect.exact.maths import Floats
+
+_LARGE = 50_000  # entries. Rounding to 8 bits then costs no accuracy; see journal/quick-planning.md
 
 
 def entries(size: int) -> int:
     return size * (size + 1) // 2
 
 
-def narrow(factor: Floats) -> tuple[NDArray[np.int16], Floats]:
+def kind(entries: int) -> np.dtype[Any]:
+    """The type in which a site sends so many entries."""
+    return np.dtype(np.int8 if entries > _LARGE else np.int16)
+
+
+def narrow(factor: Floats, kind: DTypeLike = np.int16) -> tuple[NDArray[Any], Floats]:
     """The lower triangle, and the size of one step in each of its rows."""
-    steps = np.abs(factor).max(axis=1, initial=0.0) / 32767
-    whole = np.rint(factor / np.maximum(steps, 1e-300)[:, None]).astype(np.int16)
+    steps = np.abs(factor).max(axis=1, initial=0.0) / np.iinfo(np.dtype(kind).name).max
+    whole = np.rint(factor / np.maximum(steps, 1e-300)[:, None]).astype(kind)
     return whole[np.tri(len(factor), dtype=bool)], steps
 
 
-def square(triangle: NDArray[np.int16], steps: Floats) -> Floats:
+def square(triangle: NDArray[Any], steps: Floats) -> Floats:
     """L L'. The product is of whole numbers that stay far below 2**53, so it is exact in any order."""
-    whole = np.zeros((len(steps), len(steps)))
+    whole = np.zeros((len(steps), len(steps)), np.int8 if triangle.itemsize == 1 else np.float64)
     whole[np.tri(len(steps), dtype=bool)] = triangle
-    return (whole @ whole.T + 0.0) * np.outer(steps, steps)
+    if triangle.itemsize == 1:
+        exact.curvature(whole, whole, sums := np.zeros(whole.shape, np.int64))
+    product: Floats = np.outer(steps, steps)
+    product *= sums if triangle.itemsize == 1 else whole @ whole.T + 0.0
+    return product

@@ -4,7 +4,7 @@
 
 typedef ptrdiff_t Size;
 
-enum { BINS = 4096, CODE_LIMIT = 2047, BLANK = -32768 };
+enum { BINS = 4096, CELLS = 64, CODE_LIMIT = 2047, BLANK = -32768 };
 enum { NUMBER = 32768, INDICATOR = 512, WEIGHT_UNIT = 256, FULL_SCALE = 127, ONE = 32767, FACTORS = 5 };
 enum { LINE, RAMP, WAVE, SIGMOID, BUMP, ABOVE, BELOW, SIGN };
 enum { LAYER_ROWS = 64, LAYER_LANES = 16 };
@@ -79,8 +79,12 @@ typedef struct {
     Status (*curvature)(const int8_t *left, Size lefts, const int8_t *right, Size rights, Size rows, int64_t *total);
     void (*weigh)(const int8_t *block, Size features, Size rows, const int16_t *weights, const int16_t *dither,
                   int8_t *weighed);
-    Status (*histogram)(const int16_t *codes, const int8_t *feature, Size rows, const int16_t *residuals,
-                        const int16_t *weights, Size models, int64_t *total);
+    Status (*histogram)(const int16_t *codes, const int32_t *covariate, const int8_t *block, Size features,
+                        Size rows, const int16_t *residuals, const int16_t *weights, Size models,
+                        int64_t *total);
+    Status (*cell_sums)(const int8_t *block, Size features, Size rows, const int16_t *weights, Size models,
+                        const int16_t *dither, const int8_t *steps, Size count, const uint8_t *strides, Size groups,
+                        int32_t *total);
     void (*matmul)(Strided a, const double *b, Size m, Size k, Size n, double *product);
     Size (*cholesky)(Strided a, Size n, double *upper); /* the first pivot that is not positive, or n */
     void (*solve_lower)(Strided lower, Size n, Size m, double *x);

@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 15, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 16, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -145,16 +145,14 @@ FUNCTION(weigh, "bfr hr hr bfr!") {
 }
 
 FUNCTION(histogram, "hvr if bfr hmr hmr qfb2m!") {
-    const int16_t *codes = ARRAY(0);
-    const int32_t *covariate = ARRAY(1);
-    const int8_t *block = ARRAY(2);
-    int64_t *total = ARRAY(5);
-    const Size rows = SIZE('r'), models = SIZE('m');
-    Status status = SIZE('b') == BINS && all_below(covariate, SIZE('f'), SIZE('v')) ? DONE : OUT_OF_RANGE;
-    for (Size f = 0; status == DONE && f < SIZE('f'); f++)
-        status = kernels->histogram(codes + covariate[f] * rows, block + f * rows, rows, ARRAY(3), ARRAY(4), models,
-                                    total + f * BINS * 2 * models);
-    return status;
+    if (SIZE('b') != BINS || !all_below(ARRAY(1), SIZE('f'), SIZE('v'))) return OUT_OF_RANGE;
+    return kernels->histogram(ARRAY(0), ARRAY(1), ARRAY(2), SIZE('f'), SIZE('r'), ARRAY(3), ARRAY(4), SIZE('m'), ARRAY(5));
+}
+
+FUNCTION(cell_sums, "bfr hmr hr bsr Bgs igcmf!") {
+    if (SIZE('c') != CELLS) return OUT_OF_RANGE;
+    return kernels->cell_sums(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1), SIZE('m'), ARRAY(2), ARRAY(3), SIZE('s'), ARRAY(4),
+                              SIZE('g'), ARRAY(5));
 }
 
 static Status take_any(Call *call) {
@@ -390,7 +388,7 @@ static PyMethodDef methods[] = {
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),
-    METHOD(take),      METHOD(take_bytes), METHOD(look_up), METHOD(tally),
+    METHOD(take),      METHOD(take_bytes), METHOD(look_up), METHOD(tally), METHOD(cell_sums),
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
     METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values), METHOD(pair_counts),
     METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program),

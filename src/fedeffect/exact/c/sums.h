@@ -125,29 +125,49 @@ KERNEL void weigh(const int8_t *restrict block, Size features, Size rows, const 
             weighed[row] = (int8_t)((uint16_t)(block[row] * weights[row] + dither[row]) >> 8);
 }
 
-/* One feature's sums, by the codes of its own covariate. Most features are rules, so zeros are first left out. */
-KERNEL Status histogram(const int16_t *codes, const int8_t *feature, Size rows, const int16_t *residuals,
-                        const int16_t *weights, Size models, int64_t *total) {
-    int sound = 1;
-    for (Size row = 0; row < rows; row++) sound &= (codes[row] == BLANK) | ((uint16_t)(codes[row] + BINS / 2) < BINS);
-    if (!sound) return OUT_OF_RANGE;
-    for (Size start = 0; start < rows; start += 64) {
-        uint64_t present = 0;
-        for (Size at = 0; at < 64 && start + at < rows; at += 8) {
-            uint64_t bytes = 0;
-            if (start + at + 8 <= rows) memcpy(&bytes, feature + start + at, 8);
-            else memcpy(&bytes, feature + start + at, rows - start - at);
-            const uint64_t low = UINT64_C(0x7f7f7f7f7f7f7f7f), tops = (((bytes & low) + low) | bytes) & ~low;
-            present |= (tops >> 7) * UINT64_C(0x0102040810204080) >> 56 << at; /* gathers the eight top bits */
-        }
-        for (; present; present &= present - 1) {
-            const Size row = start + __builtin_ctzll(present);
-            const int32_t value = feature[row], square = value * value;
-            int64_t *sums = total + ((codes[row] == BLANK ? 0 : codes[row]) + BINS / 2) * 2 * models;
-            if (models == 2) EACH(m, 2) sums[m] += value * residuals[m * rows + row], sums[2 + m] += square * weights[m * rows + row];
-            else for (Size m = 0; m < models; m++)
-                sums[m] += value * residuals[m * rows + row], sums[models + m] += square * weights[m * rows + row];
-        }
+/* One row's residuals and weights for two models, or a bin's sums of them. */
+typedef int64_t Tally __attribute__((vector_size(32), aligned(8), may_alias));
+
+/* Which of up to 64 rows are not zero. */
+INLINE uint64_t present_rows(const int8_t *feature, Size rows) {
+    uint64_t present = 0;
+    for (Size at = 0; at < 64 && at < rows; at += 8) {
+        uint64_t bytes = 0;
+        if (at + 8 <= rows) memcpy(&bytes, feature + at, 8);
+        else memcpy(&bytes, feature + at, rows - at);
+        const uint64_t low = UINT64_C(0x7f7f7f7f7f7f7f7f), tops = (((bytes & low) + low) | bytes) & ~low;
+        present |= (tops >> 7) * UINT64_C(0x0102040810204080) >> 56 << at; /* gathers the eight top bits */
     }
-    return DONE;
+    return present;
+}
+
+/* Most features are rules, so zeros are left out, and with two models a full feature's row is one addition. */
+KERNEL Status histogram(const int16_t *codes, const int32_t *covariate, const int8_t *block, Size features,
+                        Size rows, const int16_t *residuals, const int16_t *weights, Size models,
+                        int64_t *total) {
+    uint16_t *bins = scratch(rows * sizeof *bins);
+    Tally *full = scratch(rows * sizeof *full);
+    Status status = bins && full ? DONE : NO_MEMORY;
+    for (Size row = 0; status == DONE && models == 2 && row < rows; row++) EACH(m, 2) {
+        full[row][m] = FULL_SCALE * residuals[m * rows + row];
+        full[row][2 + m] = FULL_SCALE * FULL_SCALE * weights[m * rows + row];
+    }
+    for (Size f = 0; status == DONE && f < features; f++, block += rows, total += BINS * 2 * models) {
+        const int16_t *own = codes + covariate[f] * rows;
+        uint16_t seen = 0;
+        for (Size row = 0; row < rows; row++) seen |= bins[row] = (uint16_t)((own[row] == BLANK ? 0 : own[row]) + BINS / 2);
+        if (seen >= BINS) status = OUT_OF_RANGE;
+        for (Size start = 0; status == DONE && start < rows; start += 64)
+            for (uint64_t present = present_rows(block + start, rows - start); present; present &= present - 1) {
+                const Size row = start + __builtin_ctzll(present);
+                const int32_t value = block[row], square = value * value;
+                int64_t *sums = total + bins[row] * 2 * models;
+                if (models == 2 && value == FULL_SCALE) *(Tally *)sums += full[row];
+                else if (models == 2) EACH(m, 2) sums[m] += value * residuals[m * rows + row], sums[2 + m] += square * weights[m * rows + row];
+                else for (Size m = 0; m < models; m++)
+                    sums[m] += value * residuals[m * rows + row], sums[models + m] += square * weights[m * rows + row];
+            }
+    }
+    free(bins), free(full);
+    return status;
 }

@@ -1,6 +1,7 @@
 /* The kernels are written once, and compiled for each path. */
 #include "sums.h"
 
+#include "cells.h"
 #include "curvature.h"
 #include "maths.h"
 #include "whole.h"
@@ -14,7 +15,7 @@
 
 const Kernels KERNELS = {
     features, predict_codes, predict_shorts, accumulate_codes, regression_pass,
-    predict, accumulate, curvature, weigh, histogram,
+    predict, accumulate, curvature, weigh, histogram, cell_sums,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logarithm, logistic_errors, encode,
     take, look_up, decode, spread_bits, take_bits, number_values, pair_counts,
     short_product, short_gram,

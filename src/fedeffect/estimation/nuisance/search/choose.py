@@ -101,9 +101,9 @@ def _earning(state: State, terms: Sequence[Term], costs: Floats) -> Floats:
 def _quadratic(state: State, offered: Sequence[Term]) -> tuple[Floats, Floats, Floats]:
     """One curvature for all the models, their scores standardised to match it, and their mean weights."""
     likelihood, padded = state.likelihood(offered), np.pad(state.coefficients, ((0, 0), (0, len(offered))))
-    score, subsample = likelihood.evaluate(padded).score, likelihood.first(_ROWS_PER_TERM * padded.shape[1])
-    _, _, first = next(likelihood.first(1).stream(padded))
-    weight = total(first.weight) / first.weight.shape[1] / state.dispersion + 1e-6
+    score, subsample = state.score(likelihood), likelihood.first(_ROWS_PER_TERM * padded.shape[1])
+    weights = state.residuals(next(state.sample.chunks()))[1].astype(np.float64)
+    weight = total(weights) / weights.shape[1] + 1e-6
     scale = 8 * len(weight) * weight * state.dispersion
     (gram,) = subsample.grams(
         padded, [(slice(None), lambda weights: total(weights / scale[:, None], axis=0))]

@@ -11,20 +11,20 @@ from itertools import cycle, islice, pairwise
 import numpy as np
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import Features, Linear, weigh
+from fedeffect.estimation.nuisance.likelihood import Features, Linear
 from fedeffect.estimation.nuisance.search.state import State, moments
 from fedeffect.estimation.nuisance.terms import Map, Source, Term, directions_of
 from fedeffect.exact import features as exact
-from fedeffect.exact import linalg
+from fedeffect.exact import layers, linalg
 from fedeffect.exact.features import FULL_SCALE, WEIGHT_BUDGET, WEIGHT_UNIT
-from fedeffect.exact.layers import Singles
+from fedeffect.exact.layers import ROWS, Singles
 from fedeffect.exact.linalg import dot, matmul
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
-_UNITS, _BATCH_ROWS = 32, 2048
-_MOST_STEPS = 900
-_LEAST_STEPS = 200
+_UNITS, _BATCH_ROWS = 32, 29 * ROWS  # nine batches to a chunk
+_LEAST_STEPS, _ROWS_PER_STEP, _MOST_STEPS = 200, 512, 900
+_CREASE = np.array([0.5, 0], np.float32)
 _RATE, _DECAY = 0.035, 0.03
 _ALIKE = 0.9  # the correlation beyond which two directions count as one
 FAINT = 0.02  # weights well under this are drawn to zero
@@ -100,9 +100,10 @@ def summed(state: State, space: Space, first: int) -> Source:
 
 
 def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
-    """Fit one layer of hinges to the residuals. Gives each unit's weights and its share of the fit."""
-    network, fmap = _Network(space, len(state.models), stream), state.columns.compile([*space.terms, ()])
-    steps = min(_MOST_STEPS, _LEAST_STEPS + int(state.sample.known.max()) // 512)
+    """Fit one layer of creases to the residuals. Gives each unit's weights and its share of the fit."""
+    fmap, rows = state.columns.compile([*space.terms, ()]), min(state.sample.stop, state.sample.cohort.rows)
+    network = _Network(space, len(state.models), min(-(-rows // ROWS) * ROWS, _BATCH_ROWS), stream)
+    steps = min(_MOST_STEPS, _LEAST_STEPS + int(state.sample.known.max()) // _ROWS_PER_STEP)
     for step, batch in enumerate(islice(cycle(_batches(state, fmap)), steps)):
         network.learn(*batch, _RATE * min(1.0, 2 - 2 * step / steps))
     weights = network.inner[:_UNITS, :-1]
@@ -120,46 +121,47 @@ def _batches(state: State, fmap: Map) -> Iterator[tuple[Features, Singles, Singl
 
 
 class _Network:
-    """Hinge units, and then a linear unit for each model. The last inner weight is a unit's threshold.
+    """Creases, which are hinges less half a line, and then a linear unit for each model.
 
-    Steps are whitened by the columns' covariance, normalised for each unit, and given momentum.
+    The last inner weight is a unit's threshold. Steps are whitened by the columns' covariance, normalised for
+    each unit, and given momentum.
     """
 
-    def __init__(self, space: Space, models: int, stream: Stream) -> None:
+    def __init__(self, space: Space, models: int, rows: int, stream: Stream) -> None:
         size = len(space.indices)
         self._whiten = np.eye(size + 1)
         self._whiten[:size, :size] = linalg.inverse(space.covariance + 0.05 * np.eye(size))
         weights = matmul(stream.normal((_UNITS, size)), linalg.cholesky(self._whiten[:size, :size]).T)
-        hinges = np.column_stack(
+        creases = np.column_stack(
             [0.3 * weights / space.spread(weights)[:, None], 0.15 * stream.normal(_UNITS)]
         )
-        self.inner, self.outer = np.pad(hinges, ((0, models), (0, 0))), 0.02 * stream.normal((_UNITS, models))
+        self.inner, self.outer = (
+            np.pad(creases, ((0, models), (0, 0))),
+            0.02 * stream.normal((_UNITS, models)),
+        )
         self._mean, self._unit = np.append(space.mean, 0.0), np.append(space.unit, 1 / FULL_SCALE)
         self._inner_steps, self._outer_steps = _Adam(), _Adam()
+        self._signals, self._errors = (
+            layers.block(size + 1 + _UNITS, rows),
+            layers.block(_UNITS + models, rows),
+        )
+        self._sums, self._fitted = layers.block(_UNITS, rows), layers.block(2 * models, rows)
 
     def learn(self, block: Features, residual: Singles, weight: Singles, rate: float) -> None:
-        slopes = self.inner * self._unit * FULL_SCALE
-        slopes[:, -1] -= linalg.matvec(self.inner, self._mean)
-        linear = Linear(slopes)
-        signals = exact.predict(block, linear.whole)
-        on = signals[:_UNITS] > 0
-        hidden = np.maximum(signals[:_UNITS], 0, out=signals[:_UNITS]).astype(np.float64)
-        fitted = (
-            matmul((self.outer * linear.unit[:_UNITS]).T, hidden) + signals[_UNITS:] * linear.unit[_UNITS:]
-        )
-        error = residual - weight * fitted
-        # A unit's gradient is its outer weights times sums of error x column over the rows where it is on.
-        top = float(np.abs(error).max()) + 1e-30
-        gates = np.ones((_UNITS + 1, block.shape[1]), np.int8)
-        gates[:_UNITS] = on
-        whole = np.zeros((len(error), _UNITS + 1, len(block)), np.int64)
-        for own, row in zip(whole, error / top, strict=True):
-            exact.curvature(gates, weigh(block, row), own)
-        sums = whole.transpose(1, 0, 2).reshape(-1, len(block)) * (top * self._unit)
-        sums -= sums[:, -1:] * self._mean
-        by_model = sums[: _UNITS * len(error)].reshape(_UNITS, len(error), -1)
-        pushes = np.vstack([total(by_model * self.outer[:, :, None], axis=1), sums[_UNITS * len(error) :]])
-        pulls, natural = dot(by_model, self.inner[:_UNITS, None]), matmul(pushes, self._whiten)
+        (size, rows), models = block.shape, len(residual)
+        inputs, hidden, error = self._signals[:size], self._signals[size:], self._errors[_UNITS:]
+        slopes = self.inner * self._unit
+        slopes[:, -1] -= linalg.matvec(self.inner, self._mean) / FULL_SCALE
+        slopes32, outer = slopes.astype(np.float32), self.outer.astype(np.float32)
+        inputs[:, :rows], fitted = block, self._fitted[:models]
+        layers.forward(slopes32[:_UNITS], inputs, _CREASE, self._sums, hidden)
+        heads = np.concatenate([slopes32[_UNITS:], outer.T], axis=1)
+        layers.forward(heads, self._signals, _CREASE, fitted, self._fitted[models:])
+        error[:, :rows], error[:, rows:] = residual - weight * fitted[:, :rows], 0
+        layers.backward(outer, error, _CREASE, self._sums, self._errors[:_UNITS])
+        pushes, pulls = layers.products(self._errors, inputs) * self._unit, layers.products(hidden, error)
+        pushes -= pushes[:, -1:] * self._mean
+        natural = matmul(pushes, self._whiten)
         sizes = dot(natural, pushes)[:, None] / len(self._whiten)
         self.inner += rate * (self._inner_steps(natural, sizes) / 3 - _DECAY * self.inner)
         self.outer += rate * (self._outer_steps(pulls, pulls * pulls) / 3 - _DECAY * self.outer)

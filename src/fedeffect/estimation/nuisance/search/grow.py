@@ -19,6 +19,7 @@ from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.search.choose import Found, renew
 from fedeffect.estimation.nuisance.search.directions import discover
+from fedeffect.estimation.nuisance.search.narrowing import narrowed
 from fedeffect.estimation.nuisance.search.offers import Scope
 from fedeffect.estimation.nuisance.search.refine import refine
 from fedeffect.estimation.nuisance.search.scores import with_score
@@ -30,12 +31,14 @@ from fedeffect.exact.random import Stream
 
 # At each level: the share of the rows, the most stages, how many new directions its first stage seeks, and
 # how many the model must already have for that to be worth while.
-_LEVELS = ((0.1, 3, 6, 0), (0.33, 2, 4, 0), (1.0, 3, 3, 3))
+_LEVELS = ((0.1, 3, 6, 0), (0.33, 2, 4, 1), (1.0, 3, 3, 3))
 _LEAST_STAGE_ROWS = 49152
 _FIRST_MIXED_STAGE = 2  # until directions are well aimed, products with them would only patch their errors
 _MOST_SCREENED = 96
 _MOST_GUESSES, _ROWS_PER_GUESS = 40, 100
-_PROGRESS, _ROWS_PER_PROGRESS = 20.0, 10_000  # the more rows a stage reads, the more it must gain
+# What a stage must gain for another to follow on the same rows; see journal/quick-planning.md.
+_PROGRESS, _ROWS_PER_PROGRESS = 20.0, 6_500  # the more rows it reads, the more it must gain
+_EARLY_PROGRESS = 100.0  # on under half of the rows, since the next level finds whatever is fainter
 
 
 def grow(
@@ -48,7 +51,9 @@ def grow(
 ) -> dict[Term, float]:
     """Terms, best first, each with its worth."""
     state = additive(_share(sample, _LEVELS[0][0]), models, columns, ladders)
-    scope = Scope.of(state, by_relevance(state), int(sample.known.max()), room.atoms)
+    relevant = by_relevance(state)
+    state, sample = narrowed(state, sample, relevant)
+    scope = Scope.of(state, relevant, int(sample.known.max()), room.atoms)
     if room.units:
         state, scores = with_score(replace(state, sample=_share(sample, _LEVELS[1][0])), sample, scope, room)
         scope, room = replace(scope, scores=scores), room._replace(directions=room.directions // 2)
@@ -60,7 +65,8 @@ def stages(state: State, sample: Sample, scope: Scope, room: Room, stream: Strea
     found, offered, stage = Found(state, []), list[Term](), 0
     for share, most, wanted, needed in _LEVELS:
         rows, known = _share(sample, share), len(directions_of(found.state.learned))
-        enough = _PROGRESS + rows.stop / _ROWS_PER_PROGRESS
+        early = 2 * rows.stop < sample.stop
+        enough = _EARLY_PROGRESS if early else _PROGRESS + rows.stop / _ROWS_PER_PROGRESS
         again = stage > 0 and found.state.sample.stop == rows.stop
         wanted = min(wanted, room.directions - known, len(scope.relevant) - 1) * (
             known >= max(needed, 2 * again)

@@ -1,16 +1,13 @@
-"""Candidate terms: every parent term times every simple atom, ranked by one product of matrices."""
+"""Candidate terms: every parent term times every simple atom, ranked by sums over small cross-tables."""
 
-import threading
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import groupby
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.likelihood import weigh
-from fedeffect.estimation.nuisance.sample import BLOCK_ROWS
+from fedeffect.estimation.nuisance.search.cross_tables import residual_sums
 from fedeffect.estimation.nuisance.search.state import State, mean_squares, moments
 from fedeffect.estimation.nuisance.terms import (
     MOST_ATOMS,
@@ -24,7 +21,6 @@ from fedeffect.estimation.nuisance.terms import (
     product,
     rung,
 )
-from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, Shape
 from fedeffect.exact.maths import Floats, total
@@ -38,7 +34,7 @@ _FAMILY = (
     (Shape.WAVE, 3 * CODE_UNIT, (0.0, 0.75)),
     (Shape.BUMP, 4 * CODE_UNIT, (0.0, -0.8, 0.8)),
 )
-_PROBES = 6  # the line and the steps, which nearly span the rest of a family
+_STEPS, _TAILS = slice(1, 6), (-2.1, 2.1)  # a family's steps, and two more, nearly span the rest of it
 _PARENT_ATOMS = (0, 1, 6)  # the line, and the central step and hinge
 _NEAR = 175  # under half of the way to the next step of a family
 _MOMENT_ROWS = 4096
@@ -170,54 +166,40 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
     times that line may be in the model already. Variances treat parent and atom as independent. Only the
     probes are summed over the rows: an atom is judged by its regression on its family's probes.
     """
-    probes = [(), *((atom,) for atoms in families for atom in atoms[:_PROBES])]
-    sums, spread, rows = _residual_sums(state, parents, probes)
-    sums /= spread[:, None, None]
-    values = state.features([(atom,) for atoms in families for atom in atoms], _MOMENT_ROWS)
+    probes = list(map(_probes, families))
+    sums, rows = residual_sums(state, parents, probes)
+    members = [[*own, *atoms] for own, atoms in zip(probes, families, strict=True)]
+    values = state.features([(atom,) for atoms in members for atom in atoms], _MOMENT_ROWS)
     size = mean_squares(state.features(parents, _MOMENT_ROWS))
 
     def statistic(score: Floats, variance: Floats) -> Floats:
         return total(score * score, axis=0) / (rows * size[:, None] * variance + 5.0 * FULL_SCALE**4)
 
-    gain, at, probe = np.zeros((len(parents), len(values))), 0, 1
-    for members, alike in groupby(map(len, families)):  # the numbers' families together, and then the flags
-        count, stack = min(members, _PROBES), len(list(alike))
-        own = values[at : at + stack * members].reshape(stack, members, -1)
+    gains, at, probe = [], 0, 1
+    shapes = zip(map(len, probes), map(len, families), strict=True)
+    for (count, atoms), alike in groupby(shapes):  # the numbers' families together, and then the flags
+        stack = len(list(alike))
+        own = values[at : (at := at + stack * (count + atoms))].reshape(stack, count + atoms, -1)
         mean, covariance = map(np.array, zip(*map(moments, own), strict=True))
-        fits = linalg.solve(covariance[:, :count, :count] + np.eye(count), covariance[:, :count])
-        variance = total(fits * covariance[:, :count], axis=1)[:, None]
-        summed = sums[:, :, probe : probe + stack * count].reshape(*sums.shape[:2], stack, count)
+        shared = covariance[:, :count, count:]
+        fits = linalg.solve(covariance[:, :count, :count] + np.eye(count), shared)
+        variance, with_line = (
+            total(fits * shared, axis=1)[:, None],
+            total(fits * shared[..., :1], axis=1)[:, None],
+        )
+        summed = sums[:, :, probe : (probe := probe + stack * count)].reshape(*sums.shape[:2], stack, count)
         centred = (summed - sums[:, :, :1, None] * mean[:, :count] / FULL_SCALE).swapaxes(1, 2)
-        score, with_line = linalg.matmul(centred, fits), covariance[:, :1]
-        slope = with_line / (with_line[:, :, :1] + 1)
-        curved = statistic(score - centred[..., :1] * slope, np.abs(variance - slope * with_line) + 1)
-        tables = np.array([statistic(score, variance), curved])  # (2, families, parents, members)
-        best = (tables * (tables.argmax(axis=3)[..., None] == np.arange(members))).max(axis=0)
-        gain[:, at : at + stack * members] = best.swapaxes(0, 1).reshape(len(parents), -1)
-        at, probe = at + stack * members, probe + stack * count
-    return gain
+        score, slope = linalg.matmul(centred, fits), with_line / (with_line[:, :, :1] + 1)
+        curved = statistic(score - score[..., :1] * slope, np.abs(variance - slope * with_line) + 1)
+        tables = np.array([statistic(score, variance), curved])  # (2, families, parents, atoms)
+        best = (tables * (tables.argmax(axis=3)[..., None] == np.arange(atoms))).max(axis=0)
+        gains.append(best.swapaxes(0, 1).reshape(len(parents), -1))
+    return np.hstack([np.zeros((len(parents), 0)), *gains])
 
 
-def _residual_sums(
-    state: State, parents: Sequence[Term], atoms: Sequence[Term]
-) -> tuple[Floats, Floats, int]:
-    """Sums of residual x parent x atom, (models, parents, atoms); the residuals' spread; and the rows."""
-    fmap = state.columns.compile([*parents, *atoms])
-    logistic = np.array([model.link == "logistic" for model in state.models])
-    scale = np.where(logistic, 1.0, np.sqrt(state.dispersion) / 4)[:, None]
-    tallies: dict[int, NDArray[np.int64]] = defaultdict(
-        lambda: np.zeros((len(scale) * len(parents), len(atoms)), np.int64)
-    )
-
-    def work(codes: NDArray[np.int16], errors: NDArray[np.float32]) -> NDArray[np.int64]:
-        scaled = (errors[0] * scale).clip(-1, 1)
-        for start in range(0, codes.shape[1], BLOCK_ROWS):
-            rows = slice(start, start + BLOCK_ROWS)
-            block = fmap.features(codes[:, rows])
-            weighed = np.vstack([weigh(block[: len(parents)], residual) for residual in scaled[:, rows]])
-            exact.curvature(weighed, block[len(parents) :], tallies[threading.get_ident()])
-        return np.append(np.rint(scaled * scaled * 2**24).astype(np.int64).sum(axis=1), codes.shape[1])
-
-    *squares, rows = np.sum(list(state.each(work)), axis=0).tolist()
-    sums = np.sum(list(tallies.values()), axis=0).reshape(len(scale), len(parents), -1)
-    return sums.astype(np.float64), np.sqrt((np.array(squares) + 1) / 2**24 / rows), rows
+def _probes(atoms: Sequence[Atom]) -> list[Atom]:
+    """A flag itself, or a number's steps from the lowest up."""
+    if len(atoms) == 1:
+        return list(atoms)
+    tails = [Atom(atoms[0].source, Shape.RAMP, atoms[0].start + round(cut * CODE_UNIT), 1) for cut in _TAILS]
+    return sorted([*atoms[_STEPS], *tails])

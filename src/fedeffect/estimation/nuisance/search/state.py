@@ -15,7 +15,7 @@ from fedeffect.estimation.nuisance.sample import Block, Result, Sample
 from fedeffect.estimation.nuisance.terms import Columns, Map, Term
 from fedeffect.exact import features as exact
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.regression import LOSS_UNIT
+from fedeffect.exact.regression import LOSS_UNIT, whole_residuals
 
 
 @dataclass(frozen=True)
@@ -67,6 +67,16 @@ class State:
         """The work on each chunk's codes and `residuals`."""
         errors, dispersion = self._errors, self.dispersion[:, None].astype(np.float32)
         return self.sample.each_chunk(lambda chunk: work(chunk.codes, errors[chunk.number] / dispersion))
+
+    def score(self, likelihood: Likelihood) -> Floats:
+        """(models, features): the sums of these residuals times the features of another map."""
+
+        def work(chunk: Block) -> NDArray[np.int64]:
+            residuals = whole_residuals(likelihood.logistic, errors[chunk.number][0].astype(np.float64))
+            return likelihood.fmap.accumulate(chunk.codes, residuals)
+
+        errors = self._errors
+        return likelihood.unscaled(np.sum(list(self.sample.each_chunk(work)), axis=0))
 
     def features(self, terms: Sequence[Term], rows: int) -> NDArray[np.int8]:
         """Of the first so many rows."""

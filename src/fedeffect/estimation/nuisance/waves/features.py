@@ -88,5 +88,7 @@ class Waves:
 
 def in_laps(values: Floats, lap: int) -> Floats:
     """Adds up the entries that lie a multiple of `lap` apart on the last axis."""
+    if values.shape[-1] == lap:
+        return values
     padding = [(0, 0)] * (values.ndim - 1) + [(0, -values.shape[-1] % lap)]
     return total(np.pad(values, padding).reshape(*values.shape[:-1], -1, lap), axis=-2)

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedeffect.estimation.nuisance.cells import WITHHELD, view, without_rare_levels
 from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import Cohort
+from fedeffect.estimation.nuisance.inputs import Cohort, Problem
 from fedeffect.estimation.nuisance.likelihood import Likelihood, Linear
 from fedeffect.estimation.nuisance.plan import fit_rows
 from fedeffect.estimation.nuisance.sample import Block, Sample
@@ -16,13 +16,17 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
 _CALIBRATION_ROWS = 16_384
+_CURVATURE_ROWS = 200_000  # as good as 800,000; see journal/quick-planning.md
 
 
 def answer(design: Design, waves: Waves, cohort: Cohort, limits: Limits) -> Draft:
     """Zeros, if the site has too few rows. Its own intercepts are profiled out."""
     problem, folds, width = design.plan.problem, design.plan.folds, design.width
     arrays = {"sums": np.zeros(waves.whole.shape), "weight": np.zeros(len(problem.guides))}
-    samples = list(map(Sample(cohort, problem.guides, fit_rows(problem), folds).fold, range(folds)))
+    rows = fit_rows(problem)
+    if waves.law.turn:  # curvature needs fewer rows than the gradient
+        rows = min(rows, _rows_for_curvature(cohort, problem, waves, limits))
+    samples = list(map(Sample(cohort, problem.guides, rows, folds).fold, range(folds)))
     part = Part("Fourier features", waves.whole.shape[-1], min(int(sample.known.min()) for sample in samples))
     if part.entries * limits.rows_per_entry > part.behind:
         return Draft(Message(arrays=arrays))
@@ -48,6 +52,12 @@ def answer(design: Design, waves: Waves, cohort: Cohort, limits: Limits) -> Draf
 
     arrays["weight"][:] = total(list(map(fill, range(folds))), axis=0) / folds
     return Draft(Message(arrays=arrays), {"terms": allowed.cells}, (part,))
+
+
+def _rows_for_curvature(cohort: Cohort, problem: Problem, waves: Waves, limits: Limits) -> int:
+    """With a margin of twice the rows that the site's limit asks of one fold in two."""
+    known = Sample(cohort, problem.guides, _CALIBRATION_ROWS).known.min() / _CALIBRATION_ROWS
+    return int(max(_CURVATURE_ROWS, 4 * waves.whole.shape[-1] * limits.rows_per_entry / max(known, 1e-3)))
 
 
 def _sums(likelihood: Likelihood, start: Floats, whole: Map, along: Floats | None) -> list[Floats]:

@@ -1,0 +1,29 @@
+"""The first pooled fit rests on few rows and a rounded curvature, and the exact step mends it."""
+
+import numpy as np
+
+from fedeffect.estimation.nuisance import summaries, triangle
+from fedeffect.estimation.nuisance.design import Design
+from tests.estimation.nuisance.network import make_sites, problem, rule, share
+
+
+def test_a_large_factor_in_eight_bits_gives_nearly_the_same_newton_step():
+    random = np.random.default_rng(0)
+    terms = random.normal(size=(400, 4000)) * random.uniform(0.01, 1, (400, 1)) + 0.1 * random.normal(
+        size=4000
+    )
+    curvature, step = terms @ terms.T, random.normal(size=400)
+    sent = triangle.narrow(np.linalg.cholesky(curvature), triangle.kind(triangle.entries(400)))
+    assert sent[0].itemsize == 1
+    error = np.linalg.solve(triangle.square(*sent), curvature @ step) - step
+    assert error @ curvature @ error < 0.02 * step @ curvature @ step
+
+
+def test_the_step_makes_up_for_the_rows_that_the_first_fit_left_out(monkeypatch):
+    sites = make_sites([60_000] * 3, rule)
+    whole = Design.of(share(problem(features=20), sites).message)
+    monkeypatch.setattr(summaries, "ROUGH_ROWS", 16_384)
+    rough = Design.of(share(problem(features=20), sites).message)
+    assert (len(whole.candidates), len(rough.candidates)) == (2, 1)
+    mended, between_folds = rough.candidates[0] - whole.candidates[0], np.diff(whole.candidates[0], axis=0)
+    assert np.std(mended) < np.std(between_folds) / 4
