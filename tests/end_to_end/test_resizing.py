@@ -7,7 +7,6 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from itertools import count
 from pathlib import Path
 
 import pyarrow.parquet
@@ -93,7 +92,7 @@ def test_a_network_grows_moves_and_shrinks_while_studies_run(study, tmp_path, mo
 
     def analyse():
         with Client(Path("ada"), patience_s=PATIENCE_S) as client:
-            for _ in count():
+            while True:
                 result = client.run(study, progress=False)
                 digests[result.id] = result.publication.digest
                 if is_over.wait(0.2):
@@ -136,6 +135,11 @@ def test_a_network_grows_moves_and_shrinks_while_studies_run(study, tmp_path, mo
         machines.await_coordinators("c3", "c4", "c5")
         machines.kill("c4")
         shutil.rmtree("c4/data")
+        one_more_study()
+        machines.follow(documented("Shrink").replace("c1 c2", "c4 c5"))
+        for name in ("c5", "c3"):
+            machines.kill(name)
+        machines.start("c3")
         one_more_study()
         is_over.set()
         analyst.result()

@@ -1,5 +1,6 @@
 """What a running coordinator does with callers and input that it must refuse."""
 
+import gzip
 import http.client
 import json
 import signal
@@ -48,13 +49,23 @@ def test_nothing_answers_without_this_networks_certificate(network, tmp_path):
             get(connect(network, context), "/v1/ping")
 
 
+def test_a_result_is_compressed_only_on_request(network):
+    study = network.client.run(STUDY, progress=False).id
+    connection, path = connect(network, Home(network.home).client_context()), f"/v1/studies/{study}"
+    connection.request("GET", path, headers={"Accept-Encoding": "gzip"})
+    packed, (_, plain) = connection.getresponse().read(), get(connection, path)
+    connection.close()
+    assert gzip.decompress(packed) == plain
+    assert json.loads(plain)["state"] == "published"
+
+
 def test_each_route_is_closed_to_every_other_role(network):
     homes = {
         role: network.member(role, f"some-{role}") for role in ("site", "analyst", "auditor", "operator")
     }
     for route in api.ROUTES:
         for role in homes.keys() - set(route.roles):
-            path = route.url(study="s", round=1, request="r", site="north")
+            path = route.url(study="s", round=1, request="r", site="north", series="s")
             assert network.ask(ONLY, path, method=route.method, home=homes[role])[0] == 403, (
                 route.name,
                 role,

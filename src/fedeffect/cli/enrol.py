@@ -18,7 +18,7 @@ _NEXT = {
     "site": "Name your table in {home}/site.toml and your columns in {home}/policy.toml. Then:\n"
     "  fedeffect site check --home {home}\n  fedeffect site --home {home}",
     "coordinator": "For a new network, once: fedeffect coordinator found --home {home}\n"
-    "Then, or for a replacement machine: fedeffect coordinator --home {home}",
+    "Then, or for a replacement or added machine: fedeffect coordinator --home {home}",
 }
 _SITE_TEMPLATE = """\
 # Where this hospital's table is. docs/data-sources.md lists the other settings.

@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterable, AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import aiohttp
 from aiohttp import web
@@ -20,7 +20,7 @@ from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request
-from fedeffect.ledger.tasks import Tasks, for_each, log, pages
+from fedeffect.ledger.tasks import Tasks, for_each, pages
 
 T = TypeVar("T")
 
@@ -154,14 +154,6 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
             yield transport
         finally:
             await transport.tasks.close()
-
-
-def report_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """For a loop that serves TLS. A caller that hangs up in the middle of a message is no error of ours."""
-    if "SSL" in context["message"]:
-        log.debug("connection dropped", extra={"cause": repr(context.get("exception"))})
-    else:
-        loop.default_exception_handler(context)
 
 
 @asynccontextmanager

@@ -14,11 +14,12 @@ from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.folder import FILES, locked, open_store
 from fedeffect.ledger.interface import DiskFull, LedgerError
 from fedeffect.ledger.mesh import Mesh
-from fedeffect.ledger.network import HttpTransport, dial, listen, report_error
+from fedeffect.ledger.network import HttpTransport, dial, listen
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import RETRY_S, Replica
 from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.volume import Volume
+from fedeffect.wire.dropped import overlook_dropped_connections
 
 
 def _own_address(config: LedgerConfig) -> Peer | None:
@@ -78,7 +79,7 @@ class Node(Replica):
 async def open_ledger(config: LedgerConfig) -> AsyncIterator[Node]:
     """Runs this replica until the block ends. With peers, it may not be serving yet: see `ready`."""
     own = _own_address(config)
-    asyncio.get_running_loop().set_exception_handler(report_error)
+    overlook_dropped_connections()
     async with AsyncExitStack() as stack:
         stack.enter_context(locked(config.folder))
         files = stack.enter_context(closing(FileFolder(config.folder / FILES)))

@@ -18,6 +18,7 @@ import msgspec
 
 from fedeffect.wire.addresses import HomeError, Network
 from fedeffect.wire.api import BEAT_S, NETWORK, PING, Route
+from fedeffect.wire.dropped import overlook_dropped_connections
 from fedeffect.wire.home import Home
 from fedeffect.wire.line import IDLE_S, LAST_LOOK_S, Failed, Line, Reader, Rejected
 
@@ -68,6 +69,7 @@ class Dialler:
         self._first_beat_s = SITE_FIRST_BEAT_S if self._is_site else BEAT_S[0]
 
     async def __aenter__(self) -> Self:
+        overlook_dropped_connections()
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=IDLE_S)
         self._session = aiohttp.ClientSession(connector=connector)
         self._opened: dict[str, Line] = {}

@@ -19,6 +19,7 @@ SILENCE_S = 60.0
 SLICE_BYTES = 256 << 10
 JSON = {"Content-Type": "application/json"}
 FILE = {"Content-Type": "application/octet-stream"}
+GZIP = {"Content-Encoding": "gzip"}
 
 
 @dataclass(frozen=True)
@@ -36,6 +37,10 @@ class Call:
     def round(self) -> RoundKey:
         parts = self.request.match_info
         return RoundKey(self.study, _convert("round", parts["round"], api.Count), parts["request"])
+
+    @property
+    def takes_gzip(self) -> bool:
+        return "gzip" in self.request.headers.get("Accept-Encoding", "")
 
     def query(self, name: str, default: Any = None) -> Any:
         text = self.request.query.get(name)

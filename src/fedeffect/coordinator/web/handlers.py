@@ -1,6 +1,7 @@
 """The API's routes, each a few lines between HTTP and a desk."""
 
 import asyncio
+import gzip
 import secrets
 import tempfile
 from collections.abc import AsyncIterator
@@ -14,11 +15,12 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from fedeffect.coordinator.address_book import AddressBook
 from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.home_record import HomeRecord
+from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.replica import Coordinator
-from fedeffect.coordinator.results import Results
+from fedeffect.coordinator.results import Pieces, Results
 from fedeffect.coordinator.study_desk import Found
 from fedeffect.coordinator.waiting import now
-from fedeffect.coordinator.web.call import FILE, JSON, SLICE_BYTES, Call, Handler, content
+from fedeffect.coordinator.web.call import FILE, GZIP, JSON, SLICE_BYTES, Call, Handler, content
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.outflow import Outflow
 from fedeffect.ledger import MissingFile, Unavailable
@@ -28,6 +30,7 @@ from fedeffect.wire.addresses import Network
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
 """A poll is also a heartbeat, so its answer stays small, and waits little for a file."""
 UNCOUNTED_BYTES = 4 << 10
+COMPRESSED_BYTES = 16 << 20
 
 
 class Handlers:
@@ -46,6 +49,7 @@ class Handlers:
             coordinator.network,
         )
         self._record, self._book, self._outflow = record, book, Outflow()
+        self._compressed: Recent[bytes] = Recent(COMPRESSED_BYTES, len)
         self._series = coordinator.series
         self._parts, self._results, self._metrics, self._scratch = (
             coordinator.parts,
@@ -119,8 +123,8 @@ class Handlers:
 
     async def _request(self, call: Call) -> web.Response:
         digest = await self._sites.request(call.caller.name, call.round)
-        if "gzip" in call.request.headers.get("Accept-Encoding", ""):
-            body, headers = await self._results.compressed(digest), FILE | {"Content-Encoding": "gzip"}
+        if call.takes_gzip:
+            body, headers = await self._results.compressed(digest), FILE | GZIP
         else:
             body, headers = await self._results.file(digest), FILE
         with self._parts.presence.attending(call.caller.name, now()):
@@ -152,7 +156,12 @@ class Handlers:
 
     async def _show(self, call: Call) -> web.Response:
         version, wait_s, after = call.query("version"), call.query("wait_s", 0.0), call.query("after", 0)
-        return await self._shown(await self._studies.wait(call.study, version, wait_s, after))
+        pieces = await self._results.shown(await self._studies.wait(call.study, version, wait_s, after))
+        if len(pieces) == 1 or not call.takes_gzip:
+            return content(pieces, JSON)
+        # The first piece has the estimate's digest, so it names the whole.
+        body = await self._compressed.get(pieces[0], lambda: asyncio.to_thread(_compress, pieces))
+        return content([body], JSON | GZIP)
 
     async def _list(self, call: Call) -> api.Listing:
         filters = call.query("before"), call.query("owner"), call.query("state")
@@ -197,6 +206,10 @@ class Handlers:
 
     async def _shown(self, found: Found) -> web.Response:
         return content(await self._results.shown(found), JSON)
+
+
+def _compress(pieces: Pieces) -> bytes:
+    return gzip.compress(b"".join(pieces), compresslevel=3)
 
 
 async def _download(file: BinaryIO) -> AsyncIterator[bytes]:
