@@ -7,7 +7,7 @@ import pytest
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance import plan
-from fedeffect.estimation.nuisance.merging import pruned
+from fedeffect.estimation.nuisance.merging import for_rows, pruned
 from tests.estimation.nuisance import network
 
 
@@ -34,6 +34,7 @@ def test_dropped_terms_stay_in_the_outcome_on_average_and_never_enlarge_a_weight
     sites = network.make_sites([16_192, 9000], network.rule)
     predictor = nuisance.correct(network.share(network.problem(), sites).message, sites["site 0"])
     (first, long), (second, short) = predictor.merged
+    assert for_rows(predictor, 8192 + 800).merged[1][0] == 8192 + 100
     dropped = ~long.coefficients[0].astype(bool)
     assert dropped.sum() >= len(long.fmap) - len(short.fmap) > 0
     mean = np.mean([fold.coefficients for fold in predictor.folds], axis=0)
@@ -43,11 +44,18 @@ def test_dropped_terms_stay_in_the_outcome_on_average_and_never_enlarge_a_weight
 
 def test_the_faintest_terms_are_dropped_up_to_what_is_allowed():
     coefficients = np.r_[np.ones(10), np.full(100, 0.02), np.full(100, 0.01)][None]
-    assert pruned(np.eye(210), coefficients, np.array([0.0141]))[0].tolist() == list(range(100))
+    assert pruned(np.eye(210), coefficients, np.array([0.0141]), np.array([0.1]))[0].tolist() == list(
+        range(100)
+    )
+
+
+def test_a_strong_term_stays_however_rare():
+    moments, coefficients = np.diag([1, 1e-4, 0.1, 0.1]), np.array([[0.0, 0.5, 0.05, 0.01]])
+    assert pruned(moments, coefficients, np.array([1.0]), np.array([0.1]))[0].tolist() == [0, 1]
 
 
 def test_a_kept_term_stands_in_for_its_twin():
     moments = np.array([[1, 0, 0], [0, 1, 0.9999], [0, 0.9999, 1]])
-    kept, coefficients = pruned(moments, np.array([[0.5, 0.3, 0.2]]), np.array([1e-4]))
+    kept, coefficients = pruned(moments, np.array([[0.5, 0.3, 0.2]]), np.array([1e-4]), np.array([1.0]))
     assert kept.tolist() == [0, 1]
     assert coefficients == pytest.approx(np.array([[0.5, 0.5]]), abs=1e-3)

@@ -29,6 +29,7 @@ _LEAST_ROWS = 1.4  # times those fitted. With fewer, merging takes longer than i
 _ONE_IN, _GAIN = 8, 12  # half as much again, since the penalties have shrunk faint terms
 _MOST_LOGITS, _MOST_DEVIATIONS = 0.055, 0.015
 """The most that is dropped from a model, as a root mean square. Enlarged, it adds 0.4% to the variance."""
+_STRONG = 2  # times those. A larger coefficient stays, however rare its term: that may be someone's subgroup
 _WEIGHING = ("treatment", "observed", "censored")  # the models whose inverse the score takes
 
 
@@ -46,33 +47,39 @@ def with_merged(predictor: Predictor, cohort: Cohort) -> Predictor:
         return replace(predictor, merged=[(fitted, Fold(fmap, mean, chances))])
     moments, departures = _second_moments(predictor, cohort), versions - mean
     noise = total(total(linalg.matmul(departures, moments) * departures), 0) / len(folds)
-    most = np.square([_MOST_DEVIATIONS if table is None else _MOST_LOGITS for table in chances])
-    kept, short = pruned(moments, mean, np.minimum(noise + 1e-12, most))
+    most = np.array([_MOST_DEVIATIONS if table is None else _MOST_LOGITS for table in chances])
+    kept, short = pruned(moments, mean, np.minimum(noise + 1e-12, most * most), _STRONG * most)
     long = np.zeros_like(mean)
     long[:, kept] = short
     gains = [_GAIN * (m.name not in _WEIGHING) for m in predictor.models for _ in range(1 + m.by_arm)]
     long += np.array(gains)[:, None] * (mean - long)
     short_map = predictor.design.columns.compile([predictor.terms[at] for at in kept])
-    starts = fitted, fitted + (cohort.rows - fitted) // _ONE_IN
-    return replace(
-        predictor,
-        merged=[(starts[0], Fold(fmap, long, chances)), (starts[1], Fold(short_map, short, chances))],
-    )
+    merged = [(fitted, Fold(fmap, long, chances)), (fitted, Fold(short_map, short, chances))]
+    return for_rows(replace(predictor, merged=merged), cohort.rows)
 
 
-def pruned(moments: Floats, coefficients: Floats, allowed: Floats) -> tuple[Index, Floats]:
+def for_rows(predictor: Predictor, rows: int) -> Predictor:
+    """For a cohort of so many rows within the one fitted, whose later rows are no earlier in that one."""
+    if len(predictor.merged) < 2:
+        return predictor
+    (first, long), (_, short) = predictor.merged
+    return replace(predictor, merged=[(first, long), (first + max(rows - first, 0) // _ONE_IN, short)])
+
+
+def pruned(moments: Floats, coefficients: Floats, allowed: Floats, largest: Floats) -> tuple[Index, Floats]:
     """The features to keep, and their coefficients. Feature 0 is the constant.
 
-    `allowed` is the mean square that each output may lose. With the features in order of their worth, one
-    factor gives the regression on every leading set of them, and what each such set leaves out.
+    Each output may lose a mean square of `allowed`, and no coefficient over `largest`. With the features in
+    order of their worth, one factor gives the regression on every leading set, and what each set leaves out.
     """
     worth = total(coefficients * coefficients / allowed[:, None], 0) * (
         linalg.diagonal(moments) - moments[0] * moments[0]
     )
-    order = np.append(0, 1 + np.argsort(-worth[1:], kind="stable"))
+    stays = (np.abs(coefficients) > largest[:, None]).any(0) | (np.arange(len(worth)) == 0)
+    order = np.argsort(np.where(stays, -np.inf, -worth), kind="stable")
     factor = linalg.cholesky(moments[np.ix_(order, order)])
     parts = linalg.matmul(coefficients[:, order], factor)
-    errors = np.add.accumulate((parts * parts)[:, :0:-1], 1)
+    errors = np.add.accumulate((parts * parts)[:, : np.count_nonzero(stays) - 1 : -1], 1)
     count = len(order) - int(np.count_nonzero((errors <= allowed[:, None]).all(0)))
     return order[:count], linalg.solve_upper(factor[:count, :count].T, parts[:, :count].T).T
 

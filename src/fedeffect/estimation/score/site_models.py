@@ -1,12 +1,12 @@
 """The models with which a site scores a cohort: fitted on its rows, or on those of its `fit_cohort`."""
 
-import dataclasses
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.cohort.encoded import EncodedCohort, encoded_cohort
+from fedeffect.estimation.nuisance.merging import for_rows
 from fedeffect.estimation.protocol import Limits, NotEstimable, Workspace
 from fedeffect.estimation.request import core_of, header_of, with_header
 from fedeffect.exact.message import Message
@@ -32,14 +32,14 @@ def site_models(
 
     def fit_wider() -> nuisance.Predictor | None:
         with suppress(NotEstimable), encoded_cohort(header, table, limits, workspace) as rows:
-            if not rows.odd_columns:  # merged folds go by places among the wider cohort's rows
-                return dataclasses.replace(_fitted(asked, rows, limits, workspace), merged=())
+            if not rows.odd_columns:
+                return _fitted(asked, rows, limits, workspace)
         return None
 
     shared = workspace.memo.recall(
         ("wider models", core_of(asked), limits, *header.question.modifiers), fit_wider
     )
-    return shared or _fitted(request, cohort, limits, workspace)
+    return for_rows(shared, cohort.rows) if shared else _fitted(request, cohort, limits, workspace)
 
 
 def _fitted(
