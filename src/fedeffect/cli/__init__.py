@@ -22,7 +22,7 @@ SECTIONS = {
     "Try it on one machine": {
         "demo": Entry("demo", "Run a study on synthetic hospitals, and compare with the truth."),
         "synth": Entry("synth", "Write synthetic hospitals, a study and the true effects."),
-        "run": Entry("local", "Run one study on a folder of tables."),
+        "run": Entry("run", "Run one study on a folder of tables."),
         "up": Entry("local", "Keep a local network running."),
     },
     "Analysts": {

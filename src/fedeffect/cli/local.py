@@ -1,9 +1,9 @@
-"""`run` and `up`: a whole network on this machine."""
+"""`up`, and the work of `run`: a whole network on this machine."""
 
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from types import FrameType
 
@@ -17,6 +17,7 @@ from fedeffect.cli.terminal import note
 from fedeffect.client import Result, SeriesResult, Unreachable
 from fedeffect.client.progress import Steps
 from fedeffect.console.wording import plural
+from fedeffect.local.head_start import HeadStart
 from fedeffect.local.network import LocalNetwork, NodeDied, local_network
 from fedeffect.local.processes import STOP_SIGNALS
 from fedeffect.local.scratch import scratch_home
@@ -27,28 +28,8 @@ from fedeffect.study.spelling import some_of
 from fedeffect.study.strict import read_toml
 from fedeffect.wire.api import Series, Status
 
-_sites = click.option(
-    "--sites",
-    type=options.EXISTING_FOLDER,
-    required=True,
-    help="A folder with one table for each hospital, named after it.",
-)
-_policy = click.option(
-    "--policy",
-    type=options.EXISTING_FILE,
-    help="Every site's policy.toml. Without it: the default limits, and every column but patient_id.",
-)
 
-
-@click.command()
-@options.study_file
-@_sites
-@options.replicas
-@_policy
-@click.option("--bundle", type=options.NEW_FILE, help="Also write a bundle, for `audit` and `predict`.")
-@click.option("--report", type=options.NEW_FILE, help="Also write the result page, as one HTML file.")
-@options.as_json
-def run(
+def run_file(
     study: Path,
     sites: Path,
     replicas: int | None,
@@ -56,24 +37,24 @@ def run(
     bundle: Path | None,
     report: Path | None,
     as_json: bool,
+    ahead: HeadStart | None,
 ) -> None:
-    """Start a local network, run the study in the file STUDY, print the result and stop everything."""
     if holds_series(study):
-        finish_series(_run_series(study, sites, replicas, policy, bundle, report), as_json)
+        finish_series(_run_series(study, sites, replicas, policy, bundle, report, ahead), as_json)
         return
     checked = read_study(study)
     with stoppable(), Steps() as steps:
         result = run_once(
-            checked, sites, steps, replicas=replicas, policy=policy, bundle=bundle, report=report
+            checked, sites, steps, replicas=replicas, policy=policy, bundle=bundle, report=report, ahead=ahead
         )
     finish(result, as_json)
 
 
 @click.command()
-@_sites
+@options.sites
 @click.option("--home", type=options.FOLDER, required=True, help="Where the network keeps its state.")
 @options.replicas
-@_policy
+@options.policy
 def up(sites: Path, home: Path, replicas: int | None, policy: Path | None) -> None:
     """Start, or restart, a local network. Prints `ready`, and stays until Ctrl-C or SIGTERM.
 
@@ -99,8 +80,9 @@ def run_once(
     policy: Path | None = None,
     bundle: Path | None = None,
     report: Path | None = None,
+    ahead: HeadStart | None = None,
 ) -> Result:
-    with _passing_network(sites, steps, replicas, policy) as network:
+    with _passing_network(sites, steps, replicas, policy, ahead) as network:
 
         def watch(status: Status) -> None:
             network.require_quorum_and_sites()
@@ -121,9 +103,10 @@ def _run_series(
     policy: Path | None,
     bundle: Path | None,
     report: Path | None,
+    ahead: HeadStart | None,
 ) -> SeriesResult:
     parse_series(document := read_toml(study, StudyError))
-    with stoppable(), Steps() as steps, _passing_network(sites, steps, replicas, policy) as network:
+    with stoppable(), Steps() as steps, _passing_network(sites, steps, replicas, policy, ahead) as network:
 
         def watch(series: Series) -> None:
             network.require_quorum_and_sites()
@@ -141,12 +124,14 @@ def _run_series(
 
 @contextmanager
 def _passing_network(
-    sites: Path, steps: Steps, replicas: int | None, policy: Path | None
+    sites: Path, steps: Steps, replicas: int | None, policy: Path | None, ahead: HeadStart | None
 ) -> Iterator[LocalNetwork]:
     with (
-        scratch_home() as home,
+        nullcontext(ahead.home) if ahead else scratch_home() as home,
         # The home is about to be deleted, so its nodes have nothing to finish.
-        local_network(sites, home, steps, replicas=replicas, policy=policy, grace_s=0) as network,
+        local_network(
+            sites, home, steps, replicas=replicas, policy=policy, grace_s=0, ahead=ahead
+        ) as network,
     ):
         try:
             yield network

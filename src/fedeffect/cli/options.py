@@ -61,3 +61,16 @@ def node_command(run: Callable[[Path], None]) -> click.Group:
 
 def print_json(value: object) -> None:
     click.echo(msgspec.json.encode(value))
+
+
+sites = click.option(
+    "--sites",
+    type=EXISTING_FOLDER,
+    required=True,
+    help="A folder with one table for each hospital, named after it.",
+)
+policy = click.option(
+    "--policy",
+    type=EXISTING_FILE,
+    help="Every site's policy.toml. Without it: the default limits, and every column but patient_id.",
+)

@@ -8,12 +8,13 @@ import resource
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from fedeffect import importing
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
+from fedeffect.local.head_start import HeadStart
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import GRACE_S, Death, Node, Processes
@@ -65,6 +66,7 @@ def local_network(
     replicas: int | None = None,
     policy: Path | None = None,
     grace_s: float = GRACE_S,
+    ahead: HeadStart | None = None,
 ) -> Iterator[LocalNetwork]:
     """A network that is ready for a study. This forks, so call it from the main thread, before any other."""
     sources = find_sources(sites.absolute())
@@ -75,6 +77,11 @@ def local_network(
         nodes = lay_out(
             home, sources, ports, replicas, policy, lambda done: steps.show("Enrolling", done, len(sources))
         )
+        if ahead:
+            nodes = [
+                _after(ahead, node) if (node.role, node.name) == ("site", ahead.site) else node
+                for node in nodes
+            ]
         processes = Processes()
         stack.callback(processes.stop, grace_s)
         write_file(
@@ -83,6 +90,14 @@ def local_network(
         network = LocalNetwork(home, stack.enter_context(Client(home)), nodes, processes)
         wait_until_ready(home, processes, _cores(), steps)
         yield network
+
+
+def _after(ahead: HeadStart, site: Node) -> Node:
+    def serve(home: Path) -> None:
+        ahead.hand_over(SiteHome(home).snapshots_folder)
+        site.serve(home)
+
+    return replace(site, serve=serve)
 
 
 @contextmanager

@@ -1,0 +1,34 @@
+"""`run`. It loads little code at first, so that a table is being read while it loads the rest."""
+
+from contextlib import nullcontext
+from pathlib import Path
+
+import click
+
+from fedeffect import importing
+from fedeffect.cli import options
+from fedeffect.local.head_start import head_start
+
+
+@click.command()
+@options.study_file
+@options.sites
+@options.replicas
+@options.policy
+@click.option("--bundle", type=options.NEW_FILE, help="Also write a bundle, for `audit` and `predict`.")
+@click.option("--report", type=options.NEW_FILE, help="Also write the result page, as one HTML file.")
+@options.as_json
+def run(
+    study: Path,
+    sites: Path,
+    replicas: int | None,
+    policy: Path | None,
+    bundle: Path | None,
+    report: Path | None,
+    as_json: bool,
+) -> None:
+    """Start a local network, run the study in the file STUDY, print the result and stop everything."""
+    with nullcontext() if policy else head_start(sites) as ahead:  # a policy may allow a site fewer cores
+        importing.load("fedeffect.cli.local").run_file(
+            study, sites, replicas, policy, bundle, report, as_json, ahead
+        )
