@@ -8,7 +8,7 @@ import os
 import signal
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -16,7 +16,7 @@ from typing import NoReturn
 from fedeffect import importing
 from fedeffect.local.scratch import scratch_home
 from fedeffect.site import memory, without_pandas
-from fedeffect.site.tables.source import Source, find_sources
+from fedeffect.site.tables.source import Source, TableError, find_sources
 
 _FOLDER = "head-start"
 _THREADS = 2  # as a site's usual policy allows
@@ -39,7 +39,9 @@ class HeadStart:
 @contextmanager
 def head_start(sites: Path) -> Iterator[HeadStart | None]:
     """With a scratch home for the network. This forks, so call it from the main thread, before any other."""
-    sources = find_sources(sites.absolute())
+    sources = {}
+    with suppress(TableError):  # the network's start reports it, once the study has been checked
+        sources = find_sources(sites.absolute())
     files = {name: Path(source.path or "") for name, source in sources.items()}
     sizes = {name: file.stat().st_size for name, file in files.items() if file.is_file()}
     if not sizes:
