@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from fedeffect.estimation import nuisance
 from fedeffect.estimation.nuisance import plan
@@ -40,6 +41,20 @@ def test_dropped_terms_stay_in_the_outcome_on_average_and_never_enlarge_a_weight
     mean = np.mean([fold.coefficients for fold in predictor.folds], axis=0)
     on_average = long.coefficients * (second - first) / 8000
     assert on_average[1:, dropped] == pytest.approx(1.5 * mean[1:, dropped], abs=0.02)
+
+
+def test_survival_models_are_averaged_but_lose_no_term(monkeypatch):
+    monkeypatch.setattr(plan, "FIT_ROWS", 4096)
+    site, problem = network.make_site(8000, 0), network.problem()
+    problem = structs.replace(
+        problem, models=(problem.models[0], structs.replace(problem.models[1], name="censored"))
+    )
+    predictor = nuisance.correct(network.share(problem, {"a": site}).message, site)
+    ((first, merged),) = predictor.merged
+    assert first == 4096
+    assert merged.coefficients == pytest.approx(
+        np.mean([fold.coefficients for fold in predictor.folds], axis=0)
+    )
 
 
 def test_the_faintest_terms_are_dropped_up_to_what_is_allowed():

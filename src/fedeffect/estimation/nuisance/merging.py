@@ -5,8 +5,8 @@ folds differ. The faintest terms are then dropped, and the rest refitted to stan
 error may have been put back.
 
 Each dropped term may still confound a little, and all of them the same way. So a random eighth of the rows
-keep those terms in the outcome's model, enlarged to match. The score is linear in that model, so
-its mean is about as if every row had kept them. journal/score-pass.md has the errors with and without this.
+keep those terms in the outcome's model, enlarged to match. The score is linear in that model, so its mean is
+about as if every row had kept them. The constants, and the errors, are in journal/merged-models.md.
 """
 
 from dataclasses import replace
@@ -30,7 +30,7 @@ _ONE_IN, _GAIN = 8, 12  # half as much again, since the penalties have shrunk fa
 _MOST_LOGITS, _MOST_DEVIATIONS = 0.055, 0.015
 """The most that is dropped from a model, as a root mean square. Enlarged, it adds 0.4% to the variance."""
 _STRONG = 2  # times those. A larger coefficient stays, however rare its term: that may be someone's subgroup
-_WEIGHING = ("treatment", "observed", "censored")  # the models whose inverse the score takes
+_WEIGHING = ("treatment", "observed")  # the models whose inverse the score takes
 
 
 def with_merged(predictor: Predictor, cohort: Cohort) -> Predictor:
@@ -43,7 +43,8 @@ def with_merged(predictor: Predictor, cohort: Cohort) -> Predictor:
         None if tables[0] is None else total(np.array(tables), 0) / len(folds)
         for tables in zip(*(fold.chances for fold in folds), strict=True)
     ]
-    if len(fmap) > _MOST_TERMS:
+    # In survival every model bears on the weights, so enlarged terms would be on both sides of the score.
+    if len(fmap) > _MOST_TERMS or any(model.name == "censored" for model in predictor.models):
         return replace(predictor, merged=[(fitted, Fold(fmap, mean, chances))])
     moments, departures = _second_moments(predictor, cohort), versions - mean
     noise = total(total(linalg.matmul(departures, moments) * departures), 0) / len(folds)
