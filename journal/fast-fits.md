@@ -1,5 +1,7 @@
 # Quicker fits, search and features
 
+[A later entry](merged-models.md) has newer figures for Score, and a fault in the sharing of factors between folds.
+
 ## The problem
 
 In release 0.2.0 the fits on a site's leading rows took 2.0 of a warm 8M-row study's 7.4 core-seconds, against a floor of 0.4, and nearly all

@@ -1,5 +1,7 @@
 # The pass over all rows
 
+[A later entry](merged-models.md) supersedes the roofline and what is left. The interpreter has two more steps there.
+
 ## The problem
 
 At 8M rows the Score round's pass took 4.1 core-seconds of a warm study's 7.4, on Zen 5, where its floor was 0.52. Under half of

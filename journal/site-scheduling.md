@@ -36,8 +36,9 @@ One real site of 1M rows and a scripted coordinator. Twenty Score tasks of twent
 In a real network, a new analyst's study behind 94 pending ones took 5.1 s. That also needed a change to admission: the study had never left the queue.
 
 **Pausing caused a deadlock.** In Python 3.11, `functools.cached_property` has one lock for all instances. A spare task paused inside one, and the task
-that it had paused for then waited for the lock. On separate machines a site answered no Score for 100 s, probably for this reason. Banning that decorator would
-mend one lock. Instead, spare work pauses only while every task ahead of it keeps passing checkpoints, and goes on if one stalls for half a second.
+that it had paused for then waited for the lock. On separate machines a site answered no Score for 100 s, probably for this reason. Spare work now pauses only
+while every task ahead of it keeps passing checkpoints, and goes on if one stalls for half a second. That escapes any lock, but late. So this one is also gone:
+`caching.py` has the decorator as Python 3.12 does, and ruff bans the other. The `cached-property` package has no type annotations, and is not the class that pydantic knows.
 
 **One pass for several queued tasks was not built.** Only reading and decoding rows could be shared, which is about a sixth of the pass, and only between studies with the
 same cohort and columns. Such studies are mostly variants, which share far more by reuse. It would also make the first task wait for the last.
@@ -89,6 +90,8 @@ need every row, and a changed modifier would gain nothing. It was not built.
 Working files used to be deleted at every start, in case a power cut had torn them. They have [checksums](damaged-sites.md), so a site that returns keeps them.
 
 ## Two cores
+
+[A later entry](merged-models.md) has newer figures.
 
 We expected that kernels which release the interpreter's lock would make the helper process needless, and **deleted it before measuring**. That was wrong, and it was back
 in half an hour. Wall seconds for two studies at once:
