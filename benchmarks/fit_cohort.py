@@ -36,11 +36,14 @@ def _remembered(kept: dict[Any, Any], ask: "partial[Any]", *arguments: Any) -> I
         yield kept[essence, site]
 
 
+def _network(rows: int, name: str, seed: int) -> tuple[synth.World, dict[str, synth.Sample]]:
+    world = synth.make_world(name, rows / sum(site.rows for site in synth.make_world(name).sites), seed)
+    return world, {site.name: synth.sample(world, site.name) for site in world.sites}
+
+
 def draw(rows: int, case: tuple[str, int]) -> list[list[list[float]]]:
     """For each cohort that shares models, and each way: the error, the width, and whether it covers."""
-    name, seed = case
-    world = synth.make_world(name, rows / sum(site.rows for site in synth.make_world(name).sites), seed)
-    samples = {site.name: synth.sample(world, site.name) for site in world.sites}
+    world, samples = _network(rows, *case)
     tables = {site: memory_table(each.table) for site, each in samples.items()}
     truth, main = reduce(or_, (each.truth for each in samples.values())), world.study.document()
     mapper, found = partial(_remembered, {}), []
@@ -61,6 +64,22 @@ def draw(rows: int, case: tuple[str, int]) -> list[list[list[float]]]:
     return found
 
 
+def horizons(rows: int, case: tuple[str, int]) -> list[list[float]]:
+    """How far `fit_horizon` and a new seed move an earlier horizon's estimate; and the widths' ratio."""
+    world, samples = _network(rows, *case)
+    tables = {site: memory_table(each.table) for site, each in samples.items()}
+    main, mapper, found = world.study.document(), partial(_remembered, {}), []
+    shared = {"fit_cohort": main.get("cohort", ""), "fit_horizon": main["follow_up"]["horizon"]}
+    for horizon in (14, 45):
+        study = main | {"follow_up": main["follow_up"] | {"horizon": horizon}}
+        ways = ({}, shared, {"seed": 1})
+        alone, *others = (run_study(parse_study(study | way), tables, mapper=mapper).estimate for way in ways)
+        widths = [each.effect.high - each.effect.low for each in (alone, others[0])]
+        moves = [(each.effect.estimate - alone.effect.estimate) / alone.standard_error for each in others]
+        found.append([*moves, widths[1] / widths[0]])
+    return found
+
+
 def _line(label: str, found: list[list[list[float]]]) -> str:
     cells = (
         f"{np.sqrt(np.mean(error**2)):.2f} {np.mean(width):.2f} {int(covers.sum()):>3}"
@@ -74,7 +93,20 @@ def _line(label: str, found: list[list[list[float]]]) -> str:
 @click.option("--rows", default=30_000)
 @click.option("--draws", default=4)
 @click.option("--cores", default=3)
-def main(worlds: tuple[str, ...], rows: int, draws: int, cores: int) -> None:
+@click.option(
+    "--horizons", "of_horizons", is_flag=True, help="Judge `fit_horizon` in survival worlds instead."
+)
+def main(worlds: tuple[str, ...], rows: int, draws: int, cores: int, of_horizons: bool) -> None:
+    if of_horizons:
+        with ProcessPoolExecutor(cores) as pool:
+            cases = itertools.product(("censored", "landmark"), range(100, 100 + draws))
+            moves, by_seed, widths = np.concatenate([*pool.map(partial(horizons, rows), cases)]).T
+        print(
+            f"{len(moves)} estimates moved {moves.mean():.2f} (SD {moves.std():.2f}) standard errors;",
+            end=" ",
+        )
+        print(f"a new seed moves them {by_seed.std():.2f}; intervals were {widths.mean():.2f} times as wide")
+        return
     print(f"world, cohorts; and for {', '.join(WAYS)}: root mean square error, width, how many cover")
     worlds, every = worlds or WORLDS, []
     with ProcessPoolExecutor(cores) as pool:

@@ -40,7 +40,7 @@ def test_a_series_is_compared_and_each_of_its_studies_stands_alone(network, stud
         assert member["figures"]["effect"] == member["result"]["effect"]
     assert members["main"]["figures"]["digest"] == network.json("submit", study, "--wait")["digest"]
     older = members["older"]["figures"]
-    alone = write_study(tmp_path / "alone.toml", cohort="(age >= 60)", fit_cohort="")
+    alone = write_study(tmp_path / "alone.toml", cohort="age >= 60", fit_cohort="")
     assert network.json("submit", alone, "--wait")["digest"] == older["digest"]
     released = fedeffect_json("site", "log", "--home", network.home_of("st_marys"))
     rounds = [sent["note"] for sent in released if sent.get("study") == members["older"]["study"]]

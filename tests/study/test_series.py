@@ -32,8 +32,9 @@ def test_each_variant_is_the_study_that_one_would_write_out():
         | {"variants": {"short": {"follow_up": {"horizon": 30}}, "lean": {"drop_covariates": ["Payer"]}}}
     )
     lean = {"covariates": ["age", "sex"], "modifiers": ["age"]}
+    short = {"follow_up": {"time": "days", "horizon": 30}, "fit_cohort": MAIN["cohort"], "fit_horizon": 90}
     cost = {"outcome": "cost", "outcome_type": "continuous", "follow_up": None}
-    expected = {"main": {}, "short": {"follow_up": {"time": "days", "horizon": 30}}, "lean": lean}
+    expected = {"main": {}, "short": short, "lean": lean}
     expected |= {"cost": cost, "cost, lean": cost | lean}
     assert [(member.name, member.study) for member in members] == [
         (name, parse_study(MAIN | changes | {"title": f"T: {name}"})) for name, changes in expected.items()
@@ -57,6 +58,8 @@ def test_each_variant_is_the_study_that_one_would_write_out():
         ({"cohort": "age >= 65"}, False),
         ({"cohort": "age >= 16 AND hospice = 0"}, False),
         ({"cohort": "(age >= 65 OR age IS NULL) AND hospice = 0"}, False),
+        ({"follow_up": {"horizon": 365}}, False),
+        ({"follow_up": {"competing": "left"}}, False),
         ({"cohort": ""}, False),
         ({"restrict": "age >= 65", "seed": 1}, False),
         ({"restrict": "age >= 65", "sites": {"exclude": ["a"]}}, False),
@@ -78,6 +81,7 @@ def test_a_variant_shares_models_only_if_covariates_cut_it_out_of_the_main_cohor
         ({"variants": {"v": {}}}, "changes nothing"),
         ({"variants": {"Main": {"seed": 1}}}, "would be called"),
         ({"variants": {str(k): {"seed": k} for k in range(100)}}, "at most 100"),
+        ({"variants": {"v": {"fit_horizon": 365}}}, "needs `fit_cohort`"),
         ({"outcomes": ["a", "b"]}, r"\[outcomes.NAME\]"),
         ({"outcomes": {"a": {"cohort": "x"}}}, "Unknown .* key 'cohort'"),
         ({"variants": {"v": {"fit_cohort": "age >= 30"}}}, "every criterion"),

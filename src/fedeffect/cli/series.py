@@ -46,7 +46,7 @@ def finish_series(result: SeriesResult, as_json: bool) -> None:
 def _parts(series: Series) -> Iterator[RenderableType]:
     yield ""
     yield table(
-        ["Study", "<Id", "Differs from the main study in"],
+        ["Study", "<Id", "Changes"],
         ([member.name, member.study, "; ".join(member.changes)] for member in series.members),
     )
     for measure, members in compare.by_measure(series).items():

@@ -75,6 +75,12 @@ def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
             "and assumed no unmeasured confounding."
         )
     yield f"The models were fitted across hospitals on {plural(estimate.features, 'shared feature')}."
+    if study.fit_cohort is not UNSET:
+        horizon = "" if study.fit_horizon is UNSET else f", for a horizon of {study.fit_horizon:g}"
+        wider = f"the patients with {study.fit_cohort}" if study.fit_cohort else "all patients"
+        yield f"Where they suited this cohort, the models were those fitted on {wider}{horizon}."
+    if study.noise_factor > 1:
+        yield f"The hospitals' noise had {study.noise_factor} times its least variance."
     varying = f" by {', '.join(study.modifiers)}" if study.modifiers else ""
     yield f"Each hospital's effect{varying} borrowed from similar hospitals through an empirical-Bayes model."
     if discordant := sum(site.status == "discordant" for site in estimate.sites):

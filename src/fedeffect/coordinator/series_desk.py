@@ -13,7 +13,7 @@ from fedeffect.coordinator.recent import Recent
 from fedeffect.coordinator.study_desk import StudyDesk
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
-from fedeffect.study.model import Study, StudyError
+from fedeffect.study.model import StudyError
 from fedeffect.study.series import Member, parse_series
 from fedeffect.wire import api
 
@@ -77,7 +77,7 @@ class SeriesDesk:
             dry_run=submission.dry_run,
             time=self._parts.calendar(),
             studies=sha256(canonical_json({member.name: member.study for member in members})),
-            members=tuple(_Entry(each.name, each.changes, _measure(each.study)) for each in members),
+            members=tuple(_Entry(each.name, each.changes, each.measure) for each in members),
         )
         if (value := (await self._parts.mirror.sync()).get(SERIES + id)) is None:
             await self._check(members)
@@ -149,10 +149,6 @@ class SeriesDesk:
 
 def _key(series: str, name: str) -> str:
     return f"{series}/{name}"
-
-
-def _measure(study: Study) -> str:
-    return f"Mean difference in {study.outcome}" if study.outcome_type == "continuous" else "Risk difference"
 
 
 def _counted(content: bytes) -> api.Figures:

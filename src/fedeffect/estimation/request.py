@@ -42,7 +42,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     on_behalf_of: Question | None = None
     """The study that this round serves, if `question` is that of its `fit_cohort`."""
     fit_encoding: Encoding | None = None
-    """In Score: that cohort's encoding, if the shared models are its own."""
+    """In Score: that cohort's encoding, if sites are to use their models of it too."""
     method: int = 1
     """Fixed when the Score round opens, so that a study's versions differ only in who answered."""
 

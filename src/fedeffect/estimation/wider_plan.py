@@ -117,7 +117,8 @@ def _scored(step: Step, own: _Own) -> Step:
         question=question,
         conventions=own.header.conventions,
         encoding=encoding,
-        fit_encoding=header.encoding,
+        # The bias and the knockouts are gauged on the models' own scale, so sites refit for another horizon.
+        fit_encoding=header.encoding if question.fit_horizon is UNSET else None,
         basis=plan_basis(question, encoding, list(own.sizes.values())),
     )
     return changed(step, request=with_header(step.request, header))

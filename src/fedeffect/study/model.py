@@ -69,6 +69,7 @@ class Question(_Section, frozen=True, kw_only=True):
     proxies: Proxies | None = None
     follow_up: FollowUp | None = None
     fit_cohort: str | UnsetType = UNSET
+    fit_horizon: float | UnsetType = UNSET
     noise: int | UnsetType = UNSET
     derived: dict[str, str] | UnsetType = UNSET
     sites: SiteChoice | UnsetType = UNSET

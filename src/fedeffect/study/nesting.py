@@ -3,6 +3,7 @@
 The chances of treatment and outcome, given the covariates, are then the same in both, as in a subgroup.
 """
 
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -18,14 +19,22 @@ from fedeffect.study.table import to_precision
 
 
 def wider(question: Question) -> Question:
-    """The same question of the cohort on which its models are fitted."""
+    """The same question of the cohort, and at the horizon, for which its shared models are fitted."""
     assert question.fit_cohort is not UNSET
+    if question.follow_up and question.fit_horizon is not UNSET:
+        follow_up = replace(question.follow_up, horizon=question.fit_horizon)
+        question = replace(question, follow_up=follow_up, fit_horizon=UNSET)
     return without_unused(
         replace(question, cohort=question.fit_cohort or None, fit_cohort=UNSET, noise=UNSET)
     )
 
 
 def check_fit_cohort(question: Question) -> None:
+    if (horizon := question.fit_horizon) is not UNSET:
+        if question.fit_cohort is UNSET or not question.follow_up:
+            raise StudyError("`fit_horizon` needs `fit_cohort` and a [follow_up] section.")
+        if not question.follow_up.horizon < horizon < math.inf:
+            raise StudyError("`fit_horizon` must be later than `follow_up.horizon`.")
     if question.fit_cohort is UNSET:
         return
     if question.proxies:

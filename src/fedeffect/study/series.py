@@ -41,7 +41,9 @@ class Member:
     name: str
     study: Study
     changes: tuple[str, ...]
-    """How it differs from the main study, in words."""
+    """How it differs from the first study of its outcome, or that one from the main study."""
+    measure: str
+    """Members with the same one share a forest plot."""
     wider: str | None
     """The member whose models it shares."""
 
@@ -80,7 +82,8 @@ def parse_series(document: Document) -> list[Member]:
                 study = structs.replace(study, noise=_noise(len(variants)))
             title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
-            members[fold(name)] = Member(name, study, tuple(_differences(main, study)), shares)
+            differences = tuple(_differences(parent.study if parent else main, study))
+            members[fold(name)] = Member(name, study, differences, _measure(study, parent), shares)
     return list(members.values())
 
 
@@ -116,7 +119,7 @@ def _changed(base: Document, changes: Document) -> Document:
     whole = convert(study, Study, StudyError)
     if edits.restrict is not None:
         parts = (text for text in (whole.cohort, edits.restrict) if text is not None)
-        study["cohort"] = " AND ".join(f"({folded_condition(text)})" for text in parts)
+        study["cohort"] = " AND ".join(map(_as_criterion, parts))
     dropped, known = set(map(fold, edits.drop_covariates)), set(map(fold, whole.covariates))
     if strangers := dropped - known:
         raise StudyError(unknown("covariate to drop", min(strangers), known))
@@ -128,6 +131,20 @@ def _changed(base: Document, changes: Document) -> Document:
     return study
 
 
+def _as_criterion(condition: str) -> str:
+    """Brackets only where they are needed, since attrition is counted for each term outside them."""
+    text = folded_condition(condition)
+    return f"({text})" if "OR" in text else text
+
+
+def _measure(study: Study, parent: Member | None) -> str:
+    """A variant that only redefines its outcome's event stays on that outcome's plot."""
+    if study.outcome_type == "continuous":
+        return f"Mean difference in {study.outcome}"
+    is_alike = parent and parent.study.outcome_type != "continuous"
+    return parent.measure if parent and is_alike else f"Risk difference in {study.outcome}"
+
+
 def _noise(variants: int) -> int | UnsetType:
     """Enough that they fit a privacy budget, even if half of them differ from the rest by one patient."""
     factor = min(1 + variants // _VARIANTS_A_NOISE, MAX_NOISE)
@@ -135,10 +152,13 @@ def _noise(variants: int) -> int | UnsetType:
 
 
 def _nested(variant: Study, parent: Study) -> Study | None:
-    """With its parent's cohort as its `fit_cohort`, if the two would then have the same models."""
-    if variant.cohort == parent.cohort or variant.fit_cohort is not UNSET:
+    """The variant with its parent's shared models, if those hold for it."""
+    is_same = (variant.cohort, variant.follow_up) == (parent.cohort, parent.follow_up)
+    if is_same or variant.fit_cohort is not UNSET:
         return None
     nested = structs.replace(variant, fit_cohort=parent.cohort or "")
+    if variant.follow_up and parent.follow_up and variant.follow_up.horizon != parent.follow_up.horizon:
+        nested = structs.replace(nested, fit_horizon=parent.follow_up.horizon)
     try:
         check_fit_cohort(nested)
     except StudyError:
@@ -154,9 +174,11 @@ def _differences(main: Study, study: Study) -> Iterator[str]:
     before, after = msgspec.to_builtins(main), msgspec.to_builtins(study)
     for key in Study.__struct_fields__:
         old, new = before.get(key), after.get(key)
-        if old == new or key in ("title", "fit_cohort", "noise"):
+        if old == new or key in ("title", "fit_cohort", "fit_horizon", "noise"):
             continue
-        if isinstance(new, tuple | list):
+        if key == "cohort" and old and (new or "").startswith(f"{old} AND "):
+            yield f"restricted to {str(new).removeprefix(f'{old} AND ')}"
+        elif isinstance(new, tuple | list):
             for word, these, those in (("with", new, old), ("without", old, new)):
                 if only := [name for name in these if name not in those]:
                     yield f"{key} {word} {some_of(only, _MOST_NAMED)}"

@@ -3,9 +3,12 @@
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from fedeffect import estimation
+from fedeffect.client.profiles import effects
+from fedeffect.estimation.bundle import Bundle
 from fedeffect.estimation.cohort.bound import bounding_columns, most_rows
 from fedeffect.estimation.cohort.standing import standing_profile
 from fedeffect.estimation.extremes import Fence
@@ -75,6 +78,13 @@ def test_the_estimate_is_that_of_an_extract_with_the_columns():
     for name, subgroup in extracted.subgroups.items():
         assert derived.subgroups[name].rows == subgroup.rows
         assert derived.subgroups[name].estimate == pytest.approx(subgroup.estimate, abs=0.02)
+
+
+def test_a_profile_may_give_a_derived_modifier_or_its_sources():
+    run = run_study(parse_study(STUDY), {f"s{k}": MemoryTable.of(columns(k)[0]) for k in range(3)})
+    bundle = Bundle("", 1, "", run.estimate, run.request, run.summaries)
+    (given,) = effects(bundle, pa.table({"bmi": [25.0]}), None)
+    assert given and [given] == effects(bundle, pa.table({"weight": [64], "height": [1.6]}), None)
 
 
 ICD9 = {"I50.1": "428.1", "I50.9": "428.9", "E11.9": "250.00", "J44.0": "496", "N18.3": "V45.1"}

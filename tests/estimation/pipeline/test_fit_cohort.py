@@ -14,6 +14,7 @@ from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
+from fedeffect.study.series import parse_series
 
 MAIN = {
     "treatment": "t",
@@ -103,3 +104,34 @@ def test_more_noise_costs_a_budget_less(main, tmp_path):
     noisier = with_header(main[-1], replace(header, question=replace(header.question, noise=4)))
     usual, less = (estimation.protect(each, "s0", exact, Limits()).spent for each in (main[-1], noisier))
     assert less < 0.6 * usual
+
+
+def test_an_earlier_horizon_shares_the_planning_rounds_and_gets_its_own_risk():
+    def followed(seed, rows=6000):
+        draw = np.random.default_rng(seed)
+        x = draw.choice([0.0, 1.0], rows)
+        t = draw.random(rows) < 0.3 + 0.4 * x
+        event, left = draw.exponential(200 / (1 + 2 * x) * (1 + t)), draw.exponential(300, rows)
+        start = np.datetime64("2024-01-01") + draw.integers(0, 99, rows)
+        dates = {"start": start, "event_on": start + (event * 86_400).astype("m8[s]")}
+        dates["left_on"] = start + (left * 86_400).astype("m8[s]")
+        dates["event_on"][event > left] = np.datetime64("NaT")
+        return MemoryTable.of({"patient_id": np.arange(rows), "x": x, "t": t} | dates)
+
+    study = {
+        "treatment": "t",
+        "outcome": "event_on IS NOT NULL",
+        "outcome_type": "survival",
+        "covariates": ["x"],
+    }
+    study |= {
+        "follow_up": {"time": "days", "horizon": 90},
+        "derived": {"days": "LEAST(event_on, left_on) - start"},
+    }
+    tables = {f"s{seed}": followed(seed) for seed in range(3)}
+    series = parse_series(study | {"variants": {"early": {"follow_up": {"horizon": 30}}}})
+    main, early = (run_study(member.study, tables) for member in series)
+    assert early.request.meta["nuisance"] == main.request.meta["nuisance"]
+    for run, days in ((main, 90), (early, 30)):
+        truth = np.mean([np.exp(-days * rate / 200) - np.exp(-days * rate / 400) for rate in (1, 3)])
+        assert run.estimate.effect.estimate == pytest.approx(truth, abs=3 * run.estimate.standard_error)
