@@ -49,7 +49,7 @@ def head_start(sites: Path) -> Iterator[HeadStart | None]:
         return
     with scratch_home() as home:
         site, (ended, reading), (lifeline, held_end) = max(sizes, key=sizes.__getitem__), os.pipe(), os.pipe()
-        if os.fork() == 0:
+        if (reader := os.fork()) == 0:
             os.close(held_end)
             _read(sources[site], home / _FOLDER, lifeline)
         os.close(reading)
@@ -58,7 +58,8 @@ def head_start(sites: Path) -> Iterator[HeadStart | None]:
             yield HeadStart(home, site, ended)
         finally:
             os.close(held_end)
-            os.read(ended, 1)  # or it could write into the home while that is being deleted
+            with suppress(ChildProcessError):  # the network reaps any child that has ended
+                os.waitpid(reader, 0)  # or it could write into the home while that is being deleted
             os.close(ended)
 
 
