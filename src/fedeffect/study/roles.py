@@ -86,7 +86,8 @@ def reads(question: Question) -> list[tuple[Role, str]]:
 
 def uses(question: Question) -> list[tuple[Role, str]]:
     """Those of them that are a table's own columns, which a site's policy must allow."""
-    derived = formulas(question)
+    if not (derived := formulas(question)):
+        return named(question)
     return [(role, column) for role, column in reads(question) if column not in derived]
 
 
