@@ -33,6 +33,8 @@ messages between coordinators, a dozen trips to a thread and three syncs.
 
 ## Readers
 
+[reads-and-stalls](reads-and-stalls.md) supersedes this section and the next.
+
 A read used to wait in two nested batches, so for up to four round trips. It now shares at most one of four surveys in
 flight, and joins a settling that is already under way if that covers its keys. A study that has not moved is not looked
 up again. We kept the round trip even for closed studies: a revocation must count at once, and a lease would rest on clocks.

@@ -18,8 +18,8 @@ from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.term import Term
 
-HEDGES_S = (0.04,) * 16 + (0.3,) * 3
-"""How long each attempt is left alone: briefly while an election may be ending, and then longer."""
+HEDGES_S = (0.07,) * 10 + (0.3,) * 3
+"""How long each attempt is left alone: briefly for as long as two elections take, and then longer."""
 TURN_S, START_S = 0.15, 0.5
 PROBE_S, GLANCE_S = 1.0, 0.05
 PROBES_TO_START, PROBES_TO_HANG = 15, 5
