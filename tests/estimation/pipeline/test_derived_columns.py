@@ -152,3 +152,28 @@ def test_a_formula_cannot_make_a_few_patients_stand_out(patients):
     assert Fence.of_a_formula(0.0, np.r_[usual, extreme], 11).reach == usual.max()
     assert Fence.of_a_formula(0.0, np.r_[0 * usual, extreme], 11).reach == 0
     assert Fence.of_a_formula(0.0, usual, 11) == Fence()
+
+
+@pytest.mark.parametrize("formula", ["1e6 * ((n = 17) * secret + (n = 18)) + age", "1e6 * (n = 17) * secret"])
+def test_an_outcome_written_for_one_patient_looks_the_same_whatever_their_secret(formula):
+    study = STUDY | {
+        "outcome": "y",
+        "cohort": None,
+        "derived": DERIVED | {"y": formula},
+        "covariates": ["bmi"],
+    }
+
+    def width(secret):
+        raw, _ = columns(0)
+        raw |= {"n": raw["patient_id"], "secret": np.where(raw["patient_id"] == 17, secret, raw["age"] % 2)}
+        effect = run_study(parse_study(study), {"s": MemoryTable.of(raw)}).estimate.effect
+        return effect.high - effect.low
+
+    assert width(1) == pytest.approx(width(0), rel=0.3)
+
+
+def test_a_site_that_lacks_a_source_lacks_only_what_is_derived_from_it():
+    study = STUDY | {"covariates": ["age", "bmi"]}
+    found = estimate(study, first=lambda raw: {name: raw[name] for name in raw if name != "code"})
+    assert found.sites[0].status == "included"
+    assert (found.subgroups["failure"].omitted, found.subgroups["old"].omitted) == (("s0",), ())
