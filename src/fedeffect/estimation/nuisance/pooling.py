@@ -19,6 +19,9 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 
 _USUAL_DEPARTURE = 0.05  # a mean squared difference in logits that is never held against a site
+_USUAL_IN_STEP = 0.01
+"""The same for the exact step, which overshoots for a site that lies where the curvature has few rows.
+See journal/quick-planning.md."""
 _WEIGHT_PER_TERM, _MOST_LENIENCE = 4.0, 10.0
 _TUNINGS = 8
 _TRUSTED, _IGNORED = 3.0, 9.0  # a site's distance from the pool, over what is expected of it
@@ -52,7 +55,7 @@ def combine(sites: Sequence[Expansion], prior: Prior) -> Expansion:
         factor = factorise(pool.curvature, 1 / prior.variance)
         centre = linalg.solve_factored(factor, _mean(pool.target))
         scores = np.array([_mean(site.target) - matvec(site.curvature, centre) for site in sites])
-        trust = _trust(factor, pool.weight, scores, weights)
+        trust = _trust(factor, pool.weight, scores, weights, _USUAL_DEPARTURE)
     return _sum(sites, trust)
 
 
@@ -74,7 +77,7 @@ def step(pool: Expansion, prior: Prior, at: Floats, sites: Scores, rows: int, no
     The pool may have missed cells that other sites have, so the more it is enlarged the more it is damped.
     """
     factor = factorise(pool.curvature, 1 / prior.variance)
-    trust = _trust(factor, pool.weight, total(sites.score, axis=1) / len(at), sites.weight)
+    trust = _trust(factor, pool.weight, total(sites.score, axis=1) / len(at), sites.weight, _USUAL_IN_STEP)
     weight = float(dot(trust, sites.weight))
     enlargement = max(weight / pool.weight, 1.0)
     curvature = enlargement * pool.curvature + 0.25 * (enlargement - 1) * np.eye(len(factor))
@@ -139,7 +142,7 @@ def _modes(
     return np.array(modes)
 
 
-def _trust(factor: Floats, pooled_weight: float, scores: Floats, weights: Floats) -> Floats:
+def _trust(factor: Floats, pooled_weight: float, scores: Floats, weights: Floats, least: float) -> Floats:
     """From 1 down to 0, by each site's score statistic: about terms + weight x its mean squared departure.
 
     Departures are from where the sites' votes would put the fit, wherever the scores were taken.
@@ -152,7 +155,7 @@ def _trust(factor: Floats, pooled_weight: float, scores: Floats, weights: Floats
         votes = trust * np.minimum(weights, np.sort(weights)[len(weights) // 2])
         apart = pulls - (matvec(pulls, votes) / total(votes))[:, None]
         distance = total(apart * apart, axis=0) * pooled_weight * weights
-        usual = max(np.sort((distance - len(factor)) / weights)[len(weights) // 2], _USUAL_DEPARTURE)
+        usual = max(np.sort((distance - len(factor)) / weights)[len(weights) // 2], least)
         trust = ((_IGNORED - distance / (len(factor) + usual * weights)) / (_IGNORED - _TRUSTED)).clip(0, 1)
     return trust
 

@@ -23,7 +23,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 _UNITS, _BATCH_ROWS = 32, 29 * ROWS  # nine batches to a chunk
-_LEAST_STEPS, _ROWS_PER_STEP, _MOST_STEPS = 200, 512, 900
+_LEAST_STEPS, _ROWS_PER_STEP, _MOST_STEPS = 300, 512, 900
 _CREASE = np.array([0.5, 0], np.float32)
 _RATE, _DECAY = 0.035, 0.03
 _ALIKE = 0.9  # the correlation beyond which two directions count as one

@@ -31,14 +31,14 @@ from fedeffect.exact.random import Stream
 
 # At each level: the share of the rows, the most stages, how many new directions its first stage seeks, and
 # how many the model must already have for that to be worth while.
-_LEVELS = ((0.1, 3, 6, 0), (0.33, 2, 4, 1), (1.0, 3, 3, 3))
+_LEVELS = ((0.1, 3, 6, 0), (0.33, 2, 4, 0), (1.0, 3, 3, 3))
 _LEAST_STAGE_ROWS = 49152
 _FIRST_MIXED_STAGE = 2  # until directions are well aimed, products with them would only patch their errors
 _MOST_SCREENED = 96
 _MOST_GUESSES, _ROWS_PER_GUESS = 40, 100
 # What a stage must gain for another to follow on the same rows; see journal/quick-planning.md.
 _PROGRESS, _ROWS_PER_PROGRESS = 20.0, 6_500  # the more rows it reads, the more it must gain
-_EARLY_PROGRESS = 100.0  # on under half of the rows, since the next level finds whatever is fainter
+_EARLY_PROGRESS = 50.0  # on under half of the rows, since the next level finds whatever is fainter
 
 
 def grow(
