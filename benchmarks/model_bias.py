@@ -32,7 +32,7 @@ TRUTHS = ("propensity", "control", "treated")
 
 
 def hospital(name: str, seed: int, place: int) -> MemoryTable:
-    site = f"hospital_{place + 1:02}"
+    site = f"hospital_{place % len(synth.make_world(name, 1, seed).sites) + 1:02}"
     world = synth.make_world(name, SIZES[place] / synth.make_world(name, 1, seed).site(site).rows, seed)
     drawn = synth.sample(world, site)
     columns = {column: drawn.table[column].to_numpy() for column in world.columns}

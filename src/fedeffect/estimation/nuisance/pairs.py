@@ -36,6 +36,7 @@ class Crossing:
     patients: NDArray[np.int32]  # (arms, terms, terms): for whom both hold
     flag: NDArray[np.bool_]  # it is 0 or 1, or that times the arm
     base: Index  # the place of the term without the arm; its own, if there is no such term
+    single: NDArray[np.bool_] | bool = True  # it is one atom
 
     @property
     def twin(self) -> NDArray[np.bool_]:
@@ -71,7 +72,8 @@ def crossings(
     for at, index in zip(shared, used, strict=True):
         own, places = np.searchsorted(wanted, index), {terms[term]: j for j, term in enumerate(index)}
         base = [places.get(tuple(a for a in term if a != columns.arm), j) for term, j in places.items()]
-        yield Crossing(counts[at].take(own, 1).take(own, 2), flag[own], np.array(base))
+        single = np.array([len(term) == 1 for term in places])
+        yield Crossing(counts[at].take(own, 1).take(own, 2), flag[own], np.array(base), single)
 
 
 def safe_factor(curvature: Floats, crossing: Crossing, least: int) -> Floats:
@@ -135,7 +137,9 @@ def without_small_cells(curvature: Floats, crossing: Crossing, least: int) -> Fl
     neither = crossing.flag & crossing.flag[:, None] & (everyone - each - each[:, None] + both < least)
     j, k = np.nonzero(np.tril((small | within | within.T | neither) & inner & inner[:, None], -1))
     alone, other = matrix[j, always[k]], matrix[k, always[j]]
-    chance = _independent(matrix, crossing.arm, j, k) * _affinity(both, least, j, k)
+    chance = _independent(matrix, crossing.arm, j, k) * _affinity(
+        both, crossing.flag & crossing.single, least, j, k
+    )
     matrix[j, k] = np.select(
         [small[j, k], within[j, k], within[k, j]],
         [chance, alone, other],
@@ -158,14 +162,16 @@ def _without_small_arms(curvature: Floats, crossing: Crossing, least: int) -> Fl
     return matrix
 
 
-def _affinity(both: NDArray[np.int32], least: int, j: Index, k: Index) -> Floats:
+def _affinity(both: NDArray[np.int32], plain: NDArray[np.bool_], least: int, j: Index, k: Index) -> Floats:
     """For those entries: patients over those expected by chance, pooled over small pairs that expect as many.
 
     Rare diagnoses go together, and leaving that out would make a Newton step overshoot. A pool of too few
-    pairs is taken as unrelated, or as exclusive if chance would have filled its cells.
+    pairs is taken as unrelated, or as exclusive if chance would have filled its cells. Only `plain` flags are
+    pooled, since the products of two flags with other atoms could fill a pool with the same few patients.
     """
     each = np.diagonal(both).astype(np.int64)
-    small = np.nonzero(np.tril(both < least, -1) & (each >= least) & (each >= least)[:, None])
+    plain = plain & (each >= least)
+    small = np.nonzero(np.tril(both < least, -1) & plain & plain[:, None])
     every, expected = (each[rows] * each[columns] / max(both[0, 0], 1) for rows, columns in (small, (j, k)))
     pools, own = (np.frexp(np.maximum(count * count, 2.0**-20))[1] + 20 for count in (every, expected))
     pairs, seen, chance = (
