@@ -105,6 +105,27 @@ class Checksums:
         return self.size.to_bytes(_SIZE_BYTES, "little") + seal
 
 
+@dataclass(frozen=True)
+class FixedWidthFile:
+    """A file with the same number of bytes for each row."""
+
+    path: Path
+    sums: Checksums
+    rows: int
+
+    @classmethod
+    def at(cls, path: Path, rows: int) -> "FixedWidthFile":
+        return cls(path, Checksums.stored_in(path), rows)
+
+    @property
+    def width(self) -> int:
+        return self.sums.size // self.rows
+
+    def read(self, start: int, stop: int, into: Bytes | None = None) -> Bytes:
+        width = self.width
+        return self.sums.read(self.path, start * width, (stop - start) * width, into)
+
+
 def write(path: Path, pieces: Iterable[NDArray[Any] | bytes]) -> None:
     """A file that carries its own checksums. It takes its name only when whole, and is not synced."""
     unfinished = path.with_name(f"{UNFINISHED}{secrets.token_hex(8)}")

@@ -9,13 +9,16 @@ from typing import Any
 
 from fedeffect import estimation
 from fedeffect.caching import cached_property
+from fedeffect.estimation.cohort.bound import bounding_columns
 from fedeffect.estimation.cohort.registered import Registered, Standing
+from fedeffect.estimation.cohort.standing import descriptions, standing_profile
 from fedeffect.estimation.estimate import Estimate, Interval, combine, predict
 from fedeffect.estimation.protocol import Bystander, Limits, NotEstimable, Step, Workspace
 from fedeffect.exact.message import Message
 from fedeffect.site.gate import broken_limit
 from fedeffect.site.policy import Release
 from fedeffect.study.model import Question, Study
+from fedeffect.study.roles import uses
 from fedeffect.study.table import Table
 
 Mapper = Callable[..., Iterable[Any]]
@@ -54,7 +57,7 @@ def run_study(
     question, limits = question.question() if isinstance(question, Study) else question, limits or Limits()
     tables = {site: table for site, table in tables.items() if question.includes(site)}
     unshared = Workspace(Path())
-    standing = {site: Standing.of(table, question, limits, unshared) for site, table in tables.items()}
+    standing = {site: standing_of(table, question, limits, unshared) for site, table in tables.items()}
     step = estimation.first_step(question, Registered(standing))
     bystanders = {
         site: Bystander(site=site, status="absent", reason="It did not answer.", rows=rows)
@@ -86,6 +89,13 @@ def run_study(
             if step.final:
                 return Run(Message.decode(step.request.encode()), summaries, tuple(bystanders.values()))
             step = estimation.next_step(step, summaries)
+
+
+def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> Standing:
+    """As much as this question needs of what the table's site would register."""
+    tallied = standing_profile(table, bounding_columns(question) & {*table.kinds}, limits, workspace)
+    described = descriptions(table, {column for _, column in uses(question)}, limits)
+    return Standing(table.rows - table.rows % limits.min_cell, table.kinds, described.get, tallied.get)
 
 
 def _carry_on() -> None:

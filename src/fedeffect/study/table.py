@@ -3,13 +3,11 @@
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.checked import Checksums
 from fedeffect.exact.random import Keys
 from fedeffect.study.dates import TEMPORAL
 
@@ -67,13 +65,21 @@ def to_precision(numbers: ArrayLike) -> NDArray[np.floating]:
     return np.where(np.isinf(given), np.nan, np.where(large, given.astype(np.float64), single))
 
 
+class Places(Protocol):
+    """Each row's place in a list of values, in `width` bytes."""
+
+    @property
+    def width(self) -> int: ...
+
+    def read(self, start: int, stop: int, into: NDArray[np.uint8] | None = None) -> NDArray[np.uint8]: ...
+
+
 class Listed(NamedTuple):
     """A column as a list of values, and a file with each row's place in the list, in one or two bytes."""
 
     values: Values
     counts: NDArray[np.int64]  # the rows at each place
-    path: Path
-    sums: Checksums
+    places: Places
 
 
 class Table(Protocol):

@@ -6,12 +6,12 @@ from msgspec.structs import replace
 
 from fedeffect import estimation
 from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort.registered import Registered, Standing
+from fedeffect.estimation.cohort.registered import Registered
 from fedeffect.estimation.protocol import Limits, Workspace
 from fedeffect.estimation.request import header_of, with_header
 from fedeffect.estimation.wider_plan import WIDER_SCORE
 from fedeffect.exact.message import Message
-from fedeffect.local.inprocess import run_study
+from fedeffect.local.inprocess import run_study, standing_of
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from fedeffect.study.series import parse_series
@@ -72,7 +72,7 @@ def test_its_planning_rounds_are_those_of_the_wider_study(main, older):
 def test_the_wider_studys_score_request_saves_those_rounds_and_changes_nothing(main, older, tmp_path):
     question = header_of(older[1][0]).question
     standing = {
-        site: Standing.of(rows, question, Limits(), Workspace(tmp_path)) for site, rows in TABLES.items()
+        site: standing_of(rows, question, Limits(), Workspace(tmp_path)) for site, rows in TABLES.items()
     }
     step, summaries = estimation.first_step(question, Registered(standing)), {WIDER_SCORE: main[-1]}
     for site, rows in TABLES.items():

@@ -7,11 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation import blocks
-from fedeffect.estimation.cohort.distinct import Distinct, Places
+from fedeffect.estimation.cohort.distinct import Distinct
 from fedeffect.estimation.cohort.encoding import Codes
 from fedeffect.estimation.protocol import Workspace
 from fedeffect.exact.rows import Bytes, decode
-from fedeffect.study.table import Table, Values
+from fedeffect.study.table import Places, Table, Values
 
 Coder = tuple[str, Callable[[Values], Codes]]
 """A column of the table, and what turns its values into codes."""

@@ -5,7 +5,6 @@ values, and looks up a byte or two for each row of its cohort. A snapshot stores
 """
 
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,26 +13,9 @@ from fedeffect import checked
 from fedeffect.estimation.cohort import common as common_files
 from fedeffect.estimation.cohort.common import Common
 from fedeffect.exact.rows import Bytes, Numbering
-from fedeffect.study.table import Labels, Table, Values
+from fedeffect.study.table import Labels, Places, Table, Values
 
 MOST_VALUES = 1 << 15
-
-
-@dataclass(frozen=True)
-class Places:
-    """A file with one or two bytes for each row."""
-
-    path: Path
-    sums: checked.Checksums
-    width: int
-
-    @classmethod
-    def at(cls, path: Path, rows: int) -> "Places":
-        sums = checked.Checksums.stored_in(path)
-        return cls(path, sums, sums.size // rows)
-
-    def read(self, start: int, stop: int, into: Bytes | None = None) -> Bytes:
-        return self.sums.read(self.path, start * self.width, (stop - start) * self.width, into)
 
 
 @dataclass(frozen=True)
@@ -46,9 +28,7 @@ class Distinct:
     def of(cls, column: str, table: Table) -> "Distinct | None":
         """None for a small table, or a column with too many values."""
         if table.rows >= common_files.LEAST_ROWS and (listed := table.listed(column)):
-            return cls(
-                listed.values, Places(listed.path, listed.sums, listed.sums.size // table.rows), listed.counts
-            )
+            return cls(listed.values, listed.places, listed.counts)
         if not (common := Common.behind(table)):
             return None
         if not (listing := common.path("values", column)).exists():
@@ -56,7 +36,10 @@ class Distinct:
         values, counts = checked.read(listing).view(np.int64).reshape(2, -1)
         if not len(values):
             return None
-        numbers, places = values.view(np.float64), Places.at(common.path("places", column), table.rows)
+        numbers, places = (
+            values.view(np.float64),
+            checked.FixedWidthFile.at(common.path("places", column), table.rows),
+        )
         if table.kinds[column] == "text" and isinstance(first := table.read(column, 0, 1), Labels):
             return cls(Labels(numbers.astype(np.int32), first.levels), places, counts)
         return cls(numbers, places, counts)

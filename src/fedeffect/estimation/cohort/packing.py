@@ -8,10 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
+from fedeffect.checked import FixedWidthFile
 from fedeffect.estimation import blocks
 from fedeffect.estimation.cohort.columns import Coder, Columns
 from fedeffect.estimation.cohort.common import Common
-from fedeffect.estimation.cohort.distinct import Places
 from fedeffect.estimation.cohort.encoder import Encoder
 from fedeffect.estimation.cohort.encoding import Category
 from fedeffect.estimation.cohort.masks import Masks, stored_flag
@@ -144,12 +144,12 @@ def _lots(seed: int, table: Table, start: int, stop: int) -> Bytes:
     return ((hashes >> np.uint64(32)) * np.uint64(LOTS) >> np.uint64(32)).astype(np.uint8)
 
 
-def _lot_places(seed: int, table: Table) -> Places | None:
+def _lot_places(seed: int, table: Table) -> FixedWidthFile | None:
     if not (common := Common.behind(table)):
         return None
     if not (path := common.path("lots", seed)).exists():
         common.write(path, partial(_lots, seed, table))
-    return Places.at(path, table.rows)
+    return FixedWidthFile.at(path, table.rows)
 
 
 def flag_masks(column: Category, table: Table) -> Masks:

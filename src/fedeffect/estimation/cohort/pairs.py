@@ -195,8 +195,8 @@ class _Reader:
         if not self._listed:
             values = self._table.read(self._column, start, stop)
             return np.array([pack(each.among(values)) for each in self._indicators])
-        width = self._listed.sums.size // self._table.rows
-        places = self._listed.sums.read(self._listed.path, start * width, (stop - start) * width)
+        width = self._listed.places.width
+        places = self._listed.places.read(start, stop)
         below = pack(places.view(f"<u{width}") <= (self._edges - 1).clip(0).astype(f"<u{width}")[:, None])
         below[self._edges == 0] = 0
         low, high = self._ranges.reshape(-1, 2).T

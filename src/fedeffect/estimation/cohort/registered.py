@@ -11,16 +11,14 @@ from cachetools import LRUCache
 from msgspec import UNSET
 
 from fedeffect.estimation.cohort import consensus
-from fedeffect.estimation.cohort.bound import bounding_columns, least_share
+from fedeffect.estimation.cohort.bound import least_share
 from fedeffect.estimation.cohort.description import Description, Kind
 from fedeffect.estimation.cohort.fillers import Recorded
 from fedeffect.estimation.cohort.selection import LARGEST_OUTCOME
-from fedeffect.estimation.cohort.standing import ColumnProfile, descriptions, standing_profile
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.cohort.standing import ColumnProfile
 from fedeffect.study.conditions import All, Condition, conjuncts
 from fedeffect.study.model import Question, SiteChoice
-from fedeffect.study.roles import condition_of, formulas, uses
-from fedeffect.study.table import Table
+from fedeffect.study.roles import condition_of, formulas
 
 LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
 """Of the rows, for the standing encoding to serve a cohort; and for its thresholds on covariates, which leave
@@ -42,13 +40,6 @@ class Standing:
 
     def profiles(self, columns: Collection[str]) -> dict[str, ColumnProfile]:
         return {name: found for name in columns if (found := self.profile(name))}
-
-    @classmethod
-    def of(cls, table: Table, question: Question, limits: Limits, workspace: Workspace) -> "Standing":
-        """As much as this question needs of what the table's site would register."""
-        tallied = standing_profile(table, bounding_columns(question) & {*table.kinds}, limits, workspace)
-        described = descriptions(table, {column for _, column in uses(question)}, limits)
-        return cls(table.rows - table.rows % limits.min_cell, table.kinds, described.get, tallied.get)
 
 
 @dataclass

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.cohort.encoding import Category, Codes, Encoding, Number
-from fedeffect.estimation.cohort.selection import truth
 from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.score.basis_plan import MOST_LEVELS, TURN_BITS, BasisPlan, Term
 from fedeffect.estimation.score.fourier import Features
@@ -19,7 +18,7 @@ from fedeffect.exact.tracing import look_up
 from fedeffect.study.conditions import Mask
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
-from fedeffect.study.table import Labels, Table, Values
+from fedeffect.study.table import Labels, Table, Values, read_columns
 
 UNIT = 256
 """psi is held as whole multiples of 1 / UNIT, so that its sums are exact."""
@@ -125,9 +124,10 @@ class Basis:
         codes = self.codes(profiles)
         subgroups, unknown = np.zeros((len(self._subgroups), profiles.rows), bool), []
         for at, name in enumerate(self._subgroups):
-            text = self._question.subgroups[name]
-            if all(column in profiles.kinds for column in parse_condition(text).columns()):
-                subgroups[at] = truth(text, profiles, 0, profiles.rows).holds
+            condition = parse_condition(self._question.subgroups[name])
+            if all(column in profiles.kinds for column in condition.columns()):
+                columns = read_columns(profiles, condition.columns(), 0, profiles.rows)
+                subgroups[at] = condition.evaluate(columns).holds
             else:
                 unknown.append(1 + at)
         psi = self.units(codes, subgroups, {}).T / UNIT

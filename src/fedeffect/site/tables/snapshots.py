@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.checked import Checksums, Damaged
+from fedeffect.checked import Checksums, Damaged, FixedWidthFile
 from fedeffect.disk import sync_path
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
@@ -89,7 +89,7 @@ class Snapshot:
         return Listed(
             kept.decode(np.where(counts, np.arange(len(counts)), -1).astype(kept.dtype)),
             counts,
-            *self._files[kept.file],
+            FixedWidthFile(*self._files[kept.file], self.rows),
         )
 
     def stored(self, column: Column, start: int, stop: int) -> NDArray[Any]:
