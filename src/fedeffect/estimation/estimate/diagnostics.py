@@ -13,6 +13,7 @@ import numpy as np
 
 from fedeffect.estimation.estimate import lacking
 from fedeffect.estimation.estimate.intervals import reach
+from fedeffect.estimation.estimate.model_bias import may_hide_bias
 from fedeffect.estimation.estimate.tables import standardised_differences
 from fedeffect.estimation.estimate.types import Diagnostic
 from fedeffect.estimation.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS
@@ -200,11 +201,18 @@ def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
         request.method
     ):  # unless twice the allowance would undo the finding
         slight = not 0 < size - reach(effect) < effect.allowance
+    finding = (
+        f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias."
+    )
+    if may_hide_bias(request, sites):
+        finding += (
+            " The study is too small to find every interaction among confounders, so it may be more."
+        )
     return _verdict(
         "model_bias",
         ratio,
         slight,
-        f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias.",
+        finding,
         "Model error, not chance, limits this estimate, and the allowance for it is itself an estimate.",
     )
 

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedeffect.estimation.methods import SIGNED_BIAS
 from fedeffect.estimation.nuisance import probe
 from fedeffect.estimation.nuisance.bias import LEAST_REACH, SAMPLE_ROWS, SIZES, USUAL_REACH
 from fedeffect.estimation.nuisance.design import Header
@@ -27,6 +28,8 @@ _FEW_TERMS = 6
 """With so many learned terms, the fixed ones are half way to being a hint."""
 _MISFIT_DOUBT, _CHANCE = 0.65, 1.5
 """Standard errors allowed for each one of the misfit, once chance has had so many of them in quadrature."""
+_LEAST_SURE_REACH, HIDDEN = 10_000, 3.0
+"""A smaller search may leave so many standard errors of bias with no sign of it at all."""
 _REMOVED, _ALLOWED = 3.0, 2.6
 """The bias is from about half of what the probes measure to six times as much."""
 
@@ -49,6 +52,15 @@ def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
     mean, unfound = float(means[largest]), error * _unfound(rows, *signs[SIZES:])
     further = math.copysign(math.sqrt(mean * mean + unfound * unfound) - abs(mean), mean)
     return np.column_stack([sure * learned + _FIXED_SHARE * alone * fixed, doubts[largest] + further])
+
+
+def may_hide_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> bool:
+    """Whether the treatment is confounded, and the study was too small for the search that it wanted."""
+    if not SIGNED_BIAS.applies(request.method):
+        return False
+    header, confounded = Header.of(request.message), [site.rows for site in sites if any(site.bias[:SIZES])]
+    is_small = header.reach < _LEAST_SURE_REACH and header.plan.learned > 0
+    return is_small and 2 * sum(confounded) > sum(site.rows for site in sites)
 
 
 def _unfound(rows: Floats, misfits: Floats, noises: Floats) -> float:

@@ -5,6 +5,8 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 from msgspec import UNSET
 
+from fedeffect.estimation.estimate.intervals import reach
+from fedeffect.estimation.estimate.model_bias import HIDDEN, may_hide_bias
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.omissions import holds_much
 from fedeffect.estimation.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
@@ -31,6 +33,7 @@ def warnings(
         *_missing(network, sites),
         *_disagreement(network, sites),
         *(check.sentence for check in checks if check.verdict == "fail"),
+        *_hidden_bias(network),
         *_calibration(spanned),
         *_failed_at_sites(network, sites, checks),
         *_withheld(network, subgroups),
@@ -90,6 +93,16 @@ def _vary_widely(network: Network) -> bool:
     """The spread must also be too large for chance, as judged by the middle site's standard error."""
     error = median(np.array([site.everyone.standard_error for site in network.sums]))
     return network.borrowing.spread > max(abs(network.everyone.estimate), 2 * error)
+
+
+def _hidden_bias(network: Network) -> Iterator[str]:
+    """Only where the finding hangs on it. The check of the models' bias says so in any case."""
+    effect, hidden = network.everyone, HIDDEN * network.everyone.standard_error
+    if 0 < abs(effect.estimate) - reach(effect) < hidden and may_hide_bias(network.request, network.sums):
+        yield (
+            "The study is too small to find every interaction among the confounders. One that it missed "
+            f"could move the effect by {hidden:.2g}, which would bring zero into the interval."
+        )
 
 
 def _calibration(spanned: Interval | None) -> Iterator[str]:
