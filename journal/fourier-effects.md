@@ -45,7 +45,7 @@ stiffens quick features gave 0.058. Last, with twenty correlated modifiers, pair
 coverage was 47%. So every pair must have features, or the study keeps the small basis.
 
 All of this runs in `predict`, on the analyst's machine. The combiner's time and the estimate's bits are untouched, so it can use BLAS.
-The price is that a result's plots by modifier still come from the small basis.
+A result's plots by modifier need [something cheaper](#curves-along-one-modifier).
 
 ## Noise
 
@@ -69,7 +69,7 @@ At 600,000 rows, with the prototype's frequencies, the error was 0.92 of the sma
 A site's detail was first fitted with its transfer weights as they stand. A site of 900 rows then counted its own noisy sums so heavily
 that its error rose from 0.057 to 0.079. No patient counts more than three times their share.
 
-## Results
+## First results
 
 Error and median half-width in ten-thousandths, and coverage. The small basis is on the same summaries; release 0.2.0 on the same
 rows had a mean error of 54 and half-width of 154 at 6M.
@@ -87,8 +87,36 @@ rows had a mean error of 54 and half-width of 154 at 6M.
 | A three-way pocket | 38, 79, 97% | 69, 174, 98% | 25, 36, 90% | 66, 149, 96% |
 | Ratio of geometric means | 0.59, 0.45 | | 0.45, 0.34 | |
 
-Jumps are covered less well than before, since the interval is the same near the jump as far from it. At a small site, the mean
+Jumps were covered less well than before, since the interval was the same near the jump as far from it. At a small site, the mean
 coverage was 98%. In one more draw at 60M rows the small basis's grids raised a false alarm, in 0.2.0 too, and its half-widths were
 near 300 for every shape. The features' were 41, as here.
+
+## Intervals at a jump
+
+Each fit was kept, and further variances were tried offline on 51 studies. Coverage is at 60M rows, but for the sigmoid at 6M.
+
+| Added to the variance | Steps | Corner | Sigmoid of five | Half-width over the small basis's, at 60M |
+|---|--:|--:|--:|--:|
+| Nothing | 85% | 85% | 92% | 0.35 |
+| 0.1 of the squared slope across a cell | 96% | 92% | 94% | 0.47 |
+| 0.3 of the square of the quick features' part, at its largest nearby | 92% | 94% | 93% | 0.45 |
+| 0.3 of the squared second difference across a cell | 94% | 96% | 92% | 0.43 |
+| 0.25 of that, with the constant part halved | 93% | 95% | 88% | 0.36 |
+| And twice what only features of three modifiers explain | 93% | 95% | 95% | 0.41 |
+
+The slope charges every steep, smooth effect. The second difference charges only what bends within a cell, and is read from the features' tables, so
+it costs no further features. The sigmoid's error is in four and five modifiers at once, which no feature reads, so three stand in for them. The product takes 0.4.
+
+On fresh seeds the error at 60M rows is 0.48, and the half-width 0.39, of the small basis's. The worst of the nine shapes covers 93.5% there, and 93.8% at 6M.
+
+## Curves along one modifier
+
+A result's plots are part of the estimate, so they need exact arithmetic, and the made-up patients would cost the combiner some 100 GFLOP of that.
+But the mean effect at one modifier's value needs only the features that read it alone, and their Gram matrix is a sum over its histogram. So each
+curve is a regression on about 30 features, averaged over 27 spectra. Four curves take about 25 ms on a busy machine.
+
+With the jump's variance read at the point alone, nine shapes at 60M rows had an error of 4.3 against the small basis's 6.7, and a half-width of 6.6
+against 122. But steps covered 89%, since a second difference is nil at the jump itself. With the next cells' added, and the 2% of roughness, four shapes
+at 6M rows covered 97%, and steps too, at a half-width of 14 to 32.
 
 Not measured: sites whose effects differ in their fine detail. A site's interval assumes that they do, by half of it.

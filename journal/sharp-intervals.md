@@ -74,7 +74,7 @@ sites vary. So the valid interval is taken at 97%, and `borrowed` is cut to that
 `model_bias` failed in most draws of every harsh world, though the interval allows for it. It now fails only where twice the
 allowance would bring zero into the interval. A check that fails at sites with under a fifth of the patients is no warning.
 
-## The result
+## The first result
 
 On 200 fresh draws of each of 26 worlds, with the sites' noise on. [Accuracy](../docs/accuracy.md) has the tables.
 
@@ -89,9 +89,46 @@ On 200 fresh draws of each of 26 worlds, with the sites' noise on. [Accuracy](..
 The offline 1.29 did not survive: the noise on the shared models, and the cosines that it made necessary, took most of the gain
 beyond the sign's. No new blind worlds were ready, so nothing here is held out.
 
+## The second rule
+
+That rule moved easy worlds by 0.5 to 2.6 SE, was 2.1 times the oracle's width at 60M rows, and covered `tangle` at a million rows in 73%.
+About 3,700 draws, of 1,000 to 60M rows, kept each term's two coefficients. Some 90 sums of them were tried as predictors of the error
+against the oracle, leaving out one world at a time. Figures are root mean square errors, in SE.
+
+| Predictor | 15,000 rows | 60,000 | 60M |
+|---|--:|--:|--:|
+| The first rule's correction | 1.24 | 0.98 | 1.43 |
+| Its learned terms, with the best multiple | 1.24 | 0.90 | 1.50 |
+| Terms faint by the *product* of their χ² in the two models, without guesses | 1.17 | 0.85 | |
+| All that the later half of the map removed | | | 1.11 |
+
+The last is a learning curve read at its end, and costs nothing. **It did what I expected to need a probe for.** A probe in every study saw 3% of
+`blind-2`'s bias at 60M rows and more than all of `products`', so it was not restored. In a short map the later half may be one strong
+term, so it starts after 30 terms, and very strong ones are damped.
+
+Whole rules were then fitted for width, with a penalty on each world's shortfall in coverage. Each line is one change, offline.
+
+| Change | Gain | Cost |
+|---|---|---|
+| The later half of the map | At 60M rows the error falls from 2.7 SE to about 1.9, and the median width from 2.07 to about 1.8 | |
+| Dividing by the share of outcomes that are known | `tangle` at a million rows covers in 94% or more, from 73% | It is 4 times the oracle's width at 200,000 rows, from 2.8 |
+| The cosines count only while few terms are learned | Median width at 60,000 rows 1.57 to 1.39 | `warning-score` then needs them in full: about 1.46 |
+| A slight figure is taken out only in part | The median world's bias 0.49 to 0.34 SE | Three points in the worst world at 15,000 rows, so it fades in small studies |
+| The product of χ² for the cosines too | One formula | None |
+
+Behind a network, the probe alone missed two fresh draws of 60M rows, by 7.7 and 5.4 SE. Over 33 such draws the terms' figure was as good a guide as
+the probe's. With both, and their doubts added in quadrature, coverage went from 90% to 99%. The median world behind a network went from 2.3 to 2.6 times
+the oracle's width, and `blind-1` from 3.3 to 5.1. That was fitted to those draws.
+
+Wrong guesses: the ratio of strong to faint terms, the count of terms, and the agreement of their signs do not tell `pockets`, whose bias is a
+third of its figure, from `blind-3`, whose bias is one and a half times it. Nor does anything tell `warning-score`, with 1.4 SE, from `bedside`,
+with 0.1, so the correction splits the difference and is wrong for both. An interval that is not symmetric would let the estimate stay put, but every effect,
+contrast and curve would have to carry two allowances. It was not built.
+
+[Accuracy](../docs/accuracy.md) has the results, and [small studies](small-studies.md) their own test. There are more constants than before:
+18, from 9, beside the test's own. Every world but the `unseen` ones was tuned on.
+
 ## What is left
 
-- The estimate is over-corrected in easy nonlinear worlds, by 0.5 to 1 SE, and by 2.0 in `steps` and 2.6 in `pockets`.
-- At 60M rows, a probe in every study would win back the width, at the cost of work on each row.
-- Small harsh studies miss, as they did. At 15,000 rows `blind-2` had 65% and three others 82 to 89%. At 4,800 rows the mean was 87%.
-- Counting the cosines in full at such sizes gave 95%, but took RHC to 1.9 times its reference's width and 2.3 SE from it.
+- `pockets` is still over-corrected by 2.3 SE, `steps` and `blind-6` by about 1.4, and the median world by 0.3. Their intervals cover.
+- At 60M rows, the floor for signs that cancel sets the width of most easy worlds. It is there for `blind-4`, whose bias has the other sign.

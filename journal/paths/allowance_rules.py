@@ -1,4 +1,4 @@
-"""Rules for the bias allowance, tried on the same draws. Only the last is the product's.
+"""Rules for the bias allowance, tried on the same draws. The product's grew out of the last.
 
     python -m journal.paths.allowance_rules SCALE DRAWS WORLD...
 

@@ -49,6 +49,8 @@ UNSEEN_PROFILES = Change(3)
 FEWER_WARNINGS = Change(3)
 """A check that fails only at sites with few of the patients stays in those sites' diagnostics, and the
 models' bias fails its check only where the finding hangs on it."""
+FOURIER_CURVES = Change(3)
+"""The effect along a numeric modifier comes from the Fourier features, where the study has them."""
 NOISE = Change(3)
 """Every number of a Score summary has keyed noise, whose variance is in every interval."""
 DESCRIPTIONS = Change(3)

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy.stats import norm
 
 from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome
 from fedeffect.estimation.nuisance.inputs import BLANK
@@ -179,3 +180,19 @@ def test_intervals_widen_at_a_jump_and_so_cover_beside_it():
     covered, beside = (low <= corner(a, b)) & (corner(a, b) <= high), (np.abs(a - 0.4) < 0.2) & (b < 0)
     assert covered.mean() > 0.93 and covered[beside].mean() > 0.8
     assert np.median((high - low)[beside]) > 1.3 * np.median((high - low)[a < -0.5])
+
+
+def test_a_results_curve_along_a_modifier_agrees_with_predict_and_follows_a_quick_wave():
+    done, others = study(lambda a, b: np.sin(4 * a) + b), norm.ppf(np.arange(0.5, 100) / 100)
+    values, effects = zip(
+        *((point.value, point.effect) for point in done.estimate.modifiers["a"]), strict=True
+    )
+    low, estimate, high = np.array([(each.low, each.estimate, each.high) for each in effects]).T
+    profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": np.tile(others, len(values))})
+    found, a = (
+        np.array([each.estimate for each in done.predict(profiles)]),
+        profiles.read("a", 0, profiles.rows),
+    )
+    assert estimate == pytest.approx([found[np.isclose(a, value)].mean() for value in values], abs=0.06)
+    assert estimate == pytest.approx(np.sin(4 * np.array(values)), abs=0.12)
+    assert np.mean((low < np.sin(4 * np.array(values))) & (np.sin(4 * np.array(values)) < high)) > 0.8

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from msgspec import UNSET, structs
+from threadpoolctl import threadpool_limits
 
 from fedeffect.estimation.estimate import lacking
 from fedeffect.estimation.estimate.absence import whole_network
@@ -13,6 +14,7 @@ from fedeffect.estimation.estimate.diagnostics import network_diagnostics
 from fedeffect.estimation.estimate.estimands import arms, estimands, everyone, survival
 from fedeffect.estimation.estimate.fine_profiles import refined
 from fedeffect.estimation.estimate.intervals import interval, spanning
+from fedeffect.estimation.estimate.modifier_curves import along_modifiers
 from fedeffect.estimation.estimate.network import Network
 from fedeffect.estimation.estimate.omissions import omissions
 from fedeffect.estimation.estimate.profiles import Profiles, heterogeneity
@@ -96,7 +98,7 @@ def combine(
         overlap=overlap(network.sums),
         subgroups=by_subgroup,
         contrasts=contrasts(network, profiles),
-        modifiers={} if profiles is None else profiles.along_modifiers(),
+        modifiers={} if profiles is None else along_modifiers(profiles),
         negative_controls=negative_controls(network),
         estimands=others,
         heterogeneity=heterogeneity(network, profiles),
@@ -144,7 +146,8 @@ def effects_or_causes(
     if function is None:
         return ["No site was large enough to say how the effect varies with the modifiers."] * len(psi)
     place = None if site is None else network.names.index(site)
-    finer = refined(function, psi, network.request.basis.codes(profiles), place)
+    with threadpool_limits(1):  # on a busy machine, BLAS's threads can wait for one another for minutes
+        finer = refined(function, psi, network.request.basis.codes(profiles), place)
     effects = [fine or coarse for fine, coarse in zip(finer, function.at(psi, place), strict=True)]
     if not UNSEEN_PROFILES.applies(network.request.method):
         return [*effects]

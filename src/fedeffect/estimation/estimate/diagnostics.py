@@ -205,9 +205,7 @@ def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
         f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias."
     )
     if may_hide_bias(request, sites):
-        finding += (
-            " The study is too small to find every interaction among confounders, so it may be more."
-        )
+        finding += " The study is too small to find every interaction among confounders, so it may be more."
     return _verdict(
         "model_bias",
         ratio,

@@ -10,7 +10,14 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.cohort.encoding import Codes
-from fedeffect.estimation.estimate.intervals import around, spanning, with_bias
+from fedeffect.estimation.estimate.intervals import around, with_bias
+from fedeffect.estimation.estimate.pooled_waves import (
+    AT_A_JUMP,
+    ROUGHNESS,
+    PooledWaves,
+    modifier_columns,
+    relative_variance,
+)
 from fedeffect.estimation.estimate.profiles import Profiles
 from fedeffect.estimation.estimate.types import Interval
 from fedeffect.estimation.nuisance.inputs import BLANK
@@ -23,14 +30,8 @@ from fedeffect.exact.maths import Z_95, Floats
 from fedeffect.study.conditions import Mask
 from fedeffect.study.grammar import parse_condition
 
-_LEAST_WORTH = 0.25
-"""With noise, the sums must be worth this share of their patients, or the small basis does better."""
 _GRAM_ROWS = 200_000
 """The made-up patients' Gram matrix is about as good as one from so many real ones."""
-_ROUGHNESS = 0.02
-"""Of the effect's standard deviation: what the cells and the made-up patients get wrong at any size."""
-_AT_A_JUMP = 0.4
-"""Of the fit's squared second differences: the variance of its error where it bends within a cell or two."""
 _OWN_DETAIL = 0.5
 """A site's own detail, beyond the small basis, is taken to differ from the borrowed one by this share."""
 _MOST_FAVOUR = 3.0
@@ -46,7 +47,7 @@ class _Fit:
     population: Population
     posterior: Posterior
     psi: Floats  # the made-up patients' small basis
-    mix: Floats  # the real patients' mean of it
+    waves: PooledWaves
 
 
 def refined(
@@ -64,7 +65,7 @@ def refined(
     if (fit := _fit(profiles, weights)) is None:
         return found
     reading = _over_network(profiles, fit) if site is None else _at_site(profiles, fit, site)
-    omitted = fit.posterior.omitted + _AT_A_JUMP * _bending(features, fit.posterior.slope, codes)
+    omitted = fit.posterior.omitted + AT_A_JUMP * _bending(features, fit.posterior.slope, codes)
     for chunk in np.split(rows, range(_CHUNK, len(rows), _CHUNK)):
         values = features.at({source: code[chunk] for source, code in codes.items()}) - fit.population.mean
         intervals = reading(values, fill_unknown(psi[chunk], profiles.sums.gram), omitted[chunk])
@@ -74,10 +75,7 @@ def refined(
 
 
 def _bending(features: Features, slope: Floats, codes: Mapping[int, Codes]) -> Floats:
-    """The fit's second difference across each row's cell, squared and summed over the numbers.
-
-    Waves blur a jump over a few cells, so nearly all of their error lies where this is large.
-    """
+    """The fit's second difference across each row's cell, squared and summed over the numbers."""
     cells = [axis.cells(codes[axis.source]) for axis in features.axes]
     bends = np.zeros((len(cells), len(cells[0])))
     for group, part in features.parts():
@@ -103,38 +101,18 @@ def _within_reach(profiles: Profiles, psi: Floats, codes: Mapping[int, Codes]) -
 
 
 def _fit(profiles: Profiles, weights: Floats) -> _Fit | None:
-    """`weights` are those of each site's rows. They are lessened by as much as its noise calls for."""
-    network, features = profiles.network, profiles.network.request.basis.fourier
-    wanted = float(weights @ [site.rows for site in network.sums])
-    sent = [
-        (weight, site, site.basis.mix, site.fourier)
-        for weight, site in zip(weights, network.sums, strict=True)
-        if weight and site.fourier and site.basis
-    ]
-    if not sent:
+    """`weights` are those of each site's rows."""
+    if (waves := PooledWaves.of(profiles, weights)) is None:
         return None
-    weights, sites, mixes, sums = zip(*sent, strict=True)
-    rows, effects = np.array([(site.rows, site.everyone.estimate) for site in sites]).T
-    sampling = rows * rows * [site.everyone.variance for site in sites]
-    mix_noise, score_noise = np.array([(each.mix_noise, each.score_noise) for each in sums]).T
-    weights = np.array(weights) * sampling / (sampling + 2 * score_noise)
-    if (worth := weights @ rows) < _LEAST_WORTH * wanted:
-        return None
-    weights /= worth
-    squared, apart = weights * weights, effects - weights @ (rows * effects)
-    cells = weights @ [each.cells for each in sums]
-    cells *= cells > 2 * np.sqrt(squared @ [each.cell_noise for each in sums])
-    margins = np.split(cells, np.cumsum([axis.size for axis in features.axes])[:-1])
-    population = matching(features, margins, weights @ [each.mix for each in sums], squared @ mix_noise)
-    pull = weights @ [each.scores + gap * each.mix for each, gap in zip(sums, apart, strict=True)]
+    features = profiles.network.request.basis.fourier
+    population = matching(features, waves.margins, waves.mix, waves.mix_noise)
     psi, gram = _small_basis(profiles, population), population.gram()
-    noise = squared @ sampling * population.gram(_relative_variance(profiles, psi, population))
-    signal = profiles.patient_spread() ** 2  # what the Gram matrix gets wrong is in proportion to it
-    white = squared @ (score_noise + (apart * apart + signal) * mix_noise) + 1e-5 * noise.max()
-    noise += gram * signal / _GRAM_ROWS + white * np.eye(len(gram))
-    posterior = regress(features, gram, pull, noise, float(weights @ sampling))
-    rough = _ROUGHNESS**2 * float(posterior.slope @ gram @ posterior.slope)
-    return _Fit(population, replace(posterior, omitted=posterior.omitted + rough), psi, weights @ mixes)
+    variance = relative_variance(profiles, psi)
+    noise = waves.sampling * population.gram(variance / (population.weights @ variance))
+    noise += gram * waves.signal / _GRAM_ROWS + (waves.noise + 1e-5 * noise.max()) * np.eye(len(gram))
+    posterior = regress(features, gram, waves.pull, noise, waves.score_variance)
+    rough = ROUGHNESS**2 * float(posterior.slope @ gram @ posterior.slope)
+    return _Fit(population, replace(posterior, omitted=posterior.omitted + rough), psi, waves)
 
 
 def _small_basis(profiles: Profiles, population: Population) -> Floats:
@@ -143,37 +121,14 @@ def _small_basis(profiles: Profiles, population: Population) -> Floats:
     return np.delete(psi, np.s_[1 : 1 + subgroups], axis=1)
 
 
-def _modifier_columns(profiles: Profiles) -> list[int]:
-    request = profiles.network.request
-    return [0, *range(1 + len(request.question.subgroups), request.basis.size)]
-
-
-def _relative_variance(profiles: Profiles, psi: Floats, population: Population) -> Floats:
-    """Of each made-up patient's score, by regression on the small basis."""
-    sums, columns = profiles.sums, _modifier_columns(profiles)
-    gram = sums.gram[np.ix_(columns, columns)] / sums.gram[0, 0]
-    slope = np.linalg.solve(gram + 1e-3 * np.eye(len(gram)), sums.noise[0, columns] / sums.noise[0, 0])
-    variance = np.maximum(psi @ slope, 0.2)
-    return np.asarray(variance / (population.weights @ variance))
-
-
 def _errors(values: Floats, posterior: Posterior) -> Floats:
     return np.asarray((values @ posterior.covariance * values).sum(axis=1))
 
 
 def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
-    """With discordant sites, the interval also spans the curve that the small basis gives with them in."""
-    consensus, everyone = profiles.curves[0], profiles.curves[-1]
-    (level,), (error,), _ = replace(consensus, omitted=0.0).at(fit.mix[None].copy())
-
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
-        effect, errors = (
-            level + values @ fit.posterior.slope,
-            np.sqrt(error**2 + _errors(values, fit.posterior) + omitted),
-        )
-        (without, _, allowance), (with_them, _, _) = consensus.at(psi), everyone.at(psi)
-        half = with_bias(Z_95, errors, allowance)
-        return list(map(spanning, map(around, effect, half), map(around, effect + with_them - without, half)))
+        variances = _errors(values, fit.posterior) + omitted
+        return fit.waves.intervals(profiles, psi, values @ fit.posterior.slope, variances)
 
     return reading
 
@@ -181,7 +136,7 @@ def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
 def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _Reading:
     """The site's own curve over the small basis, plus the detail that the basis cannot express."""
     curve = replace(site_curve(profiles.network.borrowing, site, profiles.curves[0]), omitted=0.0)
-    weighted, columns = fit.psi.T * fit.population.weights, _modifier_columns(profiles)
+    weighted, columns = fit.psi.T * fit.population.weights, modifier_columns(profiles)
     explained = np.linalg.solve(
         weighted @ fit.psi + 1e-6 * np.eye(len(columns)), weighted @ fit.population.values
     )

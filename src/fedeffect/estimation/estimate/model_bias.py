@@ -20,7 +20,7 @@ from fedeffect.exact.maths import Floats, total
 
 _SLIGHT = 0.5
 """The learned terms' figure is allowed for whole. Half of it is taken out if it is so many standard errors,
-and more of a larger one: a search that leaves no bias still finds a few faint terms."""
+and more of a larger one: a search of the usual size finds a few faint terms even where it leaves no bias."""
 _FIXED_SHARE, _FIXED_DOUBT, _HINT_DOUBT = 0.8, 1.7, 0.6
 """How much of the fixed terms' figure is taken out and allowed for, while they are all that a search of the
 usual size has to show. Otherwise they are only a hint, and are allowed for by the third."""
@@ -31,7 +31,8 @@ _MISFIT_DOUBT, _CHANCE = 0.65, 1.5
 _LEAST_SURE_REACH, HIDDEN = 10_000, 3.0
 """A smaller search may leave so many standard errors of bias with no sign of it at all."""
 _REMOVED, _ALLOWED = 3.0, 2.6
-"""The bias is from about half of what the probes measure to six times as much."""
+"""The bias is from about half of what the probes measure to twenty times as much, so half of the
+learned terms' figure is taken out beside theirs."""
 
 
 def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
@@ -39,15 +40,16 @@ def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
     rows, signs = np.array([site.rows for site in sites]), np.array([site.bias for site in sites]).T
     learned, fixed, least, measured = signs[:SIZES]
     if measured.any():
-        return np.full((len(sites), 2), _from_probes(sites, rows, measured, least))
+        return np.full((len(sites), 2), _from_probes(sites, rows, measured, [learned, least]))
     reach = max(Header.of(request.message).reach, LEAST_REACH)
     found = int(np.count_nonzero(request.message.arrays["nuisance.worth"]))
-    alone = min(reach / USUAL_REACH, 1.0) / (1 + found / _FEW_TERMS)
-    learned = learned * math.sqrt(max(USUAL_REACH / reach, 1.0))
+    size = min(reach / USUAL_REACH, 1.0)
+    alone, learned = size / (1 + found / _FEW_TERMS), learned / math.sqrt(size)
     doubts = [learned, (_HINT_DOUBT + (_FIXED_DOUBT - _HINT_DOUBT) * alone) * fixed, least]
     means = matvec(doubts, rows / total(rows))
     largest, error = np.argmax(np.abs(means)), pooled([site.everyone for site in sites]).standard_error
-    sure = means[0] * means[0] / (means[0] * means[0] + _SLIGHT * _SLIGHT * error * error + 1e-300)
+    slight = _SLIGHT * size * error
+    sure = means[0] * means[0] / (means[0] * means[0] + slight * slight + 1e-300)
     # Every site has the same part of the misfit's allowance, which adds to the network's in quadrature.
     mean, unfound = float(means[largest]), error * _unfound(rows, *signs[SIZES:])
     further = math.copysign(math.sqrt(mean * mean + unfound * unfound) - abs(mean), mean)
@@ -73,16 +75,16 @@ def _unfound(rows: Floats, misfits: Floats, noises: Floats) -> float:
     return _MISFIT_DOUBT * math.sqrt(max(misfit * misfit - _CHANCE * _CHANCE, 0.0)) * blur
 
 
-def _from_probes(sites: Sequence[SiteSums], rows: Floats, measured: Floats, least: Floats) -> list[float]:
+def _from_probes(
+    sites: Sequence[SiteSums], rows: Floats, measured: Floats, terms: list[Floats]
+) -> list[float]:
     """The sites share their models, so each probe measures much the same thing."""
     probed = measured != 0
     read, variance = np.minimum(rows, probe.MOST_ROWS), rows * [site.everyone.variance for site in sites]
     seen, error = _pooled(measured[probed], (probe.FEATURES * variance / read / read)[probed])
-    doubt = (
-        max(_ALLOWED * abs(seen), float(dot(rows * probed, least) / total(rows * probed))),
-        _REMOVED * error,
-    )
-    return [_REMOVED * seen, math.sqrt(dot(doubt, doubt))]
+    learned, least = matvec(terms, rows * probed / total(rows * probed)).tolist()
+    doubt = [_ALLOWED * seen, _REMOVED * error, learned, least]
+    return [_REMOVED * seen + learned / 2, math.sqrt(dot(doubt, doubt))]
 
 
 def _pooled(measures: Floats, variances: Floats) -> tuple[float, float]:

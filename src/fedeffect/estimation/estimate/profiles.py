@@ -8,7 +8,7 @@ import numpy as np
 
 from fedeffect.estimation.estimate.intervals import around, spanning, with_bias
 from fedeffect.estimation.estimate.network import Network
-from fedeffect.estimation.estimate.types import Heterogeneity, Interval, ModifierPoint
+from fedeffect.estimation.estimate.types import Heterogeneity, Interval
 from fedeffect.estimation.methods import OFF_BASIS
 from fedeffect.estimation.score import off_basis
 from fedeffect.estimation.score.view import SiteSums
@@ -68,14 +68,6 @@ class Profiles:
         if self.regression is not None:
             found = list(map(_pointing, found, matvec(rows, self.regression).tolist()))
         return list(map(self.network.possible, found))
-
-    def along_modifiers(self) -> dict[str, tuple[ModifierPoint, ...]]:
-        """The mean effect among patients with each value, whatever their other modifiers."""
-        request = self.network.request
-        grids = {modifier: request.basis.grid(modifier) for modifier in request.question.modifiers}
-        return {
-            name: tuple(map(ModifierPoint, values, self.at(psi))) for name, (values, psi) in grids.items()
-        }
 
     def patient_spread(self) -> float:
         """The SD, over patients, of the effect that their modifiers predict."""
