@@ -1,7 +1,7 @@
 # Twenty variants for the price of five
 
 The aim was that twenty variants cost at most five times one study, and are not held by the privacy budget. **The first is missed:** twenty cohorts cost
-about six times one study, and other outcomes or covariates cost a study each. `python -m benchmarks.series` and `python -m benchmarks.fit_cohort` give the figures.
+six to eight times one study, and other outcomes or covariates cost a study each. `python -m benchmarks.series` and `python -m benchmarks.fit_cohort` give the figures.
 They are called a series because results already use "family" for similar sites.
 
 ## Where one study's time goes
@@ -33,19 +33,21 @@ Widths were within 2%.
 
 ## How a variant gets the models
 
-Real nodes shared four cores of a machine that was heavily loaded, so compare only the ratios. Each is one run of twenty cohorts, beside one study with another seed.
+Real nodes shared four cores of a machine that was heavily loaded, so compare only the ratios. Each figure is one run of twenty studies, beside one study with another seed. The runs are of
+successive commits, over which one study fell from 97 to 64 core-seconds and a series stayed near 500, so the second design's gain is mostly hidden in the ratios: by itself it was 692 to 483.
 
 | Design | Wall time, in studies | Core-seconds, in studies |
 |---|--:|--:|
 | Each variant runs the wider study's rounds again, and sites answer from their outboxes | 6.6 | 7.2 |
-| It waits for the main study to reach Score, and takes that request | 6.4, 5.2 | 6.6, 6.1 |
+| It waits for the main study to reach Score, and takes that request | 6.4, 5.2, 7.9 | 6.6, 6.1, 8.3 |
+| The same, for two outcomes with eight cohorts and one dropped covariate each | 8.6 | 10.6 |
 
 The first needs no link between studies, and I thought it free. But a round that closes without one straggler has other sizes, so another map, and the search
 is run again. It remains the definition, and what happens with no main study at hand; a test shows that both give the same request. If a hospital's table is refreshed between the two
 studies, the variant has models of the older extract, which are still valid as folds follow the patient.
 
 What is left is not arithmetic on rows. A variant costs a site of 13,000 rows 0.14 core-seconds and one of 145,000 rows 0.23, spread over a dozen steps of which none is above a seventh.
-In the last run above, a fifth of all went to the 15 child processes that sites started, each of which loads the code and fits the wider models again. Idle nodes use 0.55 core-seconds
+On real nodes that check the models' misfit too, a variant cost a small site about 0.4, of which that check was a fifth. In one run above, a fifth of all went to the 15 child processes that sites started, each of which loads the code and fits the wider models again. Idle nodes use 0.55 core-seconds
 a second. These costs do not grow with the rows, so the ratio should be lower at Meridian's full size, which I did not measure.
 
 ## Not built
