@@ -32,7 +32,8 @@ def test_ratios_and_the_number_needed_restate_the_arms():
     crude = math.sqrt(
         sum(1 / arm.events - 1 / arm.rows for arm in (estimate.arms.treated, estimate.arms.control))
     )
-    assert math.log(others.risk_ratio.high / others.risk_ratio.low) == pytest.approx(3.92 * crude, rel=0.15)
+    errors = width(estimate.effect) / estimate.standard_error  # 3.92, and more with any allowance for bias
+    assert math.log(others.risk_ratio.high / others.risk_ratio.low) == pytest.approx(errors * crude, rel=0.15)
 
 
 def test_a_continuous_outcome_has_no_ratios():
