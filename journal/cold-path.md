@@ -1,6 +1,7 @@
 # The cold path: reading a table, and starting a network
 
 This supersedes the account of the sort in [reading tables](reading-tables.md), and adds to [starting a network](local-network.md).
+Its "What is left" is superseded by [listed columns](listed-columns.md).
 
 ## The problem
 
