@@ -94,7 +94,7 @@ class Cohort(Protocol):
 
 @dataclass(frozen=True)
 class Derived:
-    """A cohort that differs from another only in what `read` gives."""
+    """A cohort with the same rows as another."""
 
     cohort: Cohort
 
@@ -105,6 +105,18 @@ class Derived:
     @property
     def workspace(self) -> Workspace:
         return self.cohort.workspace
+
+
+@dataclass(frozen=True)
+class OneThread(Derived):
+    """For short passes, which a second thread only makes dearer. See journal/quick-planning.md."""
+
+    @property
+    def workspace(self) -> Workspace:
+        return replace(self.cohort.workspace, threads=1)
+
+    def read(self, start: int, stop: int) -> Rows:
+        return self.cohort.read(start, stop)
 
 
 @dataclass(frozen=True)

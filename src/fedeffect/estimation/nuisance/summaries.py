@@ -14,7 +14,7 @@ from fedeffect.estimation.nuisance import triangle
 from fedeffect.estimation.nuisance.cells import WITHHELD, View, view, without_rare_levels
 from fedeffect.estimation.nuisance.deep.turn import take_turn
 from fedeffect.estimation.nuisance.design import Design, Header
-from fedeffect.estimation.nuisance.inputs import Cohort
+from fedeffect.estimation.nuisance.inputs import Cohort, OneThread
 from fedeffect.estimation.nuisance.likelihood import Index, Likelihood
 from fedeffect.estimation.nuisance.newton import Fit, curvature_rows, fit
 from fedeffect.estimation.nuisance.pairs import crossings, safe_factor
@@ -130,7 +130,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
 def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Arrays) -> Draft:
     plan, columns = design.plan, design.columns
     guides = design.plan.problem.guides
-    sample = Sample(cohort, guides, rows := min(cohort.rows, search_rows(plan.problem)))
+    sample = Sample(OneThread(cohort), guides, rows := min(cohort.rows, search_rows(plan.problem)))
     room = Room(*map(min, search_room(columns, rows, limits), plan.room))
     parts = tuple(Part(name, math.prod(shape), rows) for name, shape in room.shapes(columns).items())
     if sample.known.min() < 100 or not room.terms:

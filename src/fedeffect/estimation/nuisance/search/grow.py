@@ -5,15 +5,11 @@ guesses, too faint for this site to be sure of. The pooled fit has the rows to t
 it only a little variance.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
-from functools import partial
-from operator import call
-from typing import Any
 
 import numpy as np
 
-from fedeffect.estimation import blocks
 from fedeffect.estimation.nuisance.basis import arrange
 from fedeffect.estimation.nuisance.inputs import Model
 from fedeffect.estimation.nuisance.sample import Sample
@@ -75,26 +71,14 @@ def stages(state: State, sample: Sample, scope: Scope, room: Room, stream: Strea
             continue
         for _ in range(most):
             state = refine(replace(found.state, sample=rows), scope.space)
-            state, offered = _offers(state, scope, offered, wanted, stream, mixed=stage >= _FIRST_MIXED_STAGE)
+            new = discover(state, scope.space, wanted, stream) if wanted > 0 else []
+            state, offered = scope.offers(state, offered, mixed=stage >= _FIRST_MIXED_STAGE)
+            offered += functions_of({source: scope.space.centre(source) for source in new})
             found = renew(state, offered, room.terms, guesses * (rows is sample))
             stage, wanted = stage + 1, 0
             if found.gain < enough:
                 break
     return found
-
-
-def _offers(
-    state: State, scope: Scope, earlier: Sequence[Term], directions: int, stream: Stream, *, mixed: bool
-) -> tuple[State, list[Term]]:
-    """With curves along so many new directions, which a second thread can seek meanwhile."""
-    if directions <= 0:
-        return scope.offers(state, earlier, mixed=mixed)
-    jobs: list[Callable[[], Any]] = [
-        partial(discover, state, scope.space, directions, stream),
-        partial(scope.offers, state, earlier, mixed=mixed),
-    ]
-    new, (state, offered) = blocks.each(call, jobs, state.sample.cohort.workspace)
-    return state, offered + functions_of({source: scope.space.centre(source) for source in new})
 
 
 def _share(sample: Sample, share: float) -> Sample:
