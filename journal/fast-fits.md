@@ -1,5 +1,7 @@
 # Quicker fits, search and features
 
+Map and curvature were [later made cheaper](quick-planning.md), which also found why a rough first fit had failed.
+
 [A later entry](merged-models.md) has newer figures for Score, and a fault in the sharing of factors between folds.
 
 ## The problem

@@ -5,7 +5,7 @@ This supersedes what [quicker fits](fast-fits.md) says of Map and of curvature o
 ## The problem
 
 The rounds before Score took 8.8 of a cold Meridian study's 12.4 s on 40 two-core machines: Map 4.8, curvature 2.8 and the gradient 1.2. The aim
-was 3 s. **Curvature is now a quarter of its cost. Map gained 1.2 to 1.6 times, so the aim is missed.**
+was 3 s. **Curvature now costs a site a quarter to a third as much. Map gained 1.2 to 1.6 times, so the aim is missed.**
 
 ## How changes were judged
 
@@ -13,7 +13,7 @@ Fifteen sites of 25,000 to 800,000 rows plan, and two more of 800,000 rows then 
 the sites that hold most of a network's rows take no part in planning. Every variant ran on the same two draws of 16 worlds, of which 29 to 32
 finished. Errors are the mean change in the log of the root mean square error, in percent. Their standard error is about 1, and mostly
 comes from the search taking another path. Bias is the mean size, in the standard errors of 60M rows, and was 0.94 to 1.10 before, by which draws finished.
-`python -m journal.paths.quick_planning` runs the variants on today's code.
+`python -m journal.paths.quick_planning` runs the variants on today's code. These runs judge the models, and not the intervals' coverage.
 
 Times are from shared Zen 5 machines, on which one run of the same work took from 1.8 to 2.6 s. A ratio under 1.2 means little.
 
@@ -52,7 +52,7 @@ nothing. There were two other causes.
 | First fit | Sites may fall back on | Curvature from | Propensity | Outcome |
 |---|---|---|--:|--:|
 | 800,000 rows (before) | The step's start | The largest sites | 0 | 0 |
-| The same | Nothing | The largest | -0.8 | -0.3; -2.4 without `blind-1` |
+| The same | Nothing | The largest | -0.8 | -0.3; -2.4 without `blind-1` and `blind-3` |
 | 200,000 | The start | Any, by a hash | 1.0 | 5.4 |
 | 200,000 | Nothing | Any, by a hash | 1.3 | 6.0 |
 | 200,000 | Nothing | The largest | -0.6 | 0.9 |
@@ -97,7 +97,7 @@ Products of two flags with other atoms had filled a pool with the same ten patie
 | Eight sites of 200,000 rows, for six of 400,000 | 1.3 a site, none in all | 6.5 | 5.0 | No: bias 1.36, and 14% more terms |
 | Three cosines a number and no slopes by arm, in the search's additive model | None | 0.2 | 0.2 | No |
 
-**Rows matter more than stages or candidates,** which is why spreading the search over more sites fails: a faint term is seen only by a site with rows enough.
+Errors are against the old code. The third row's include the rough fit's. **Rows matter more than stages or candidates,** which is why spreading the search over more sites fails: a faint term is seen only by a site with rows enough.
 
 **Cross-tables.** The screen summed every parent times six probes of every covariate, as a product of matrices. Steps and flags are binary, so two
 numbers or six flags fit one table of 64 cells. The kernel sorts rows by cell, and adds each row's weighed parents once a table. We counted on five times, and
@@ -105,7 +105,8 @@ the screen went from 0.97 to 0.66 s with AVX-512, whose byte products are hard t
 AVX2 has no such product, and gains more.
 
 **A wide study** carried all its covariates through every stage, and its rows did not fit in memory. After the additive fit, those that the screen
-would not use are now summed into one covariate for each model.
+would not use are now summed into one covariate for each model. In four draws of `wide` at two sites, that alone took Map from 5.0 to 1.9
+core-seconds. The two errors each fell by 2 to 3%, and the bias from 2.3 to 1.7.
 
 **A second thread gave Map nothing:** 1.8 to 2.3 s of wall time against 1.8 to 2.6, for 30 to 55% more core-seconds. Two threads of one long kernel scale
 perfectly on the same machines. Chunks four times as long, and a shorter switch interval, changed nothing. We suspect the cost of passing the interpreter between cores
