@@ -3,7 +3,7 @@
 ## The problem
 
 The slowest studies of a week wait for the Score task at an 8M-row site, which took 2.9 s on two cores. The aim was about 1 s. **It is missed:** the task
-costs RESULT. The largest single cost was predicting, at a quarter. Every row was predicted by both folds' models, of 450 terms each, and
+is 1.2 to 1.4 times quicker, where it needed to be 2.9. The largest single cost was predicting, at a third. Every row was predicted by both folds' models, of 450 terms each, and
 the wrong fold's answer thrown away.
 
 Timings are from Zen 5 virtual machines that other work shared. The same run took 1.45 or 2.4 core-seconds, probably by whether its core's other
@@ -11,7 +11,28 @@ thread was busy, and a machine hired for quiet timings was no steadier. So only 
 
 ## Result
 
-TABLE
+Core-seconds as median (range), with the three versions taking turns 3 to 25 times, at a load of 30 to 130 on 32 cores. The subgroup's runs were side by side. "Before" is `bfc2b9f`, and "after" `2d859d5`,
+which also computes Table 1 and more checks on coding. A study is Profile, the gradient and Score, as in `benchmarks/site_rounds.py`.
+
+| | 0.2.0 | Before | After | Times fewer than 0.2.0 | Target |
+|---|---|---|---|--:|--:|
+| A study of 8M rows | 11.3 (11.3-11.7) | 3.4 (2.9-3.6) | 2.6 (2.0-2.8) | 4.3 | 3 |
+| The same with AVX2 | 12.7 (12.4-14.9) | 4.6 (4.1-4.9) | 3.4 (2.5-3.8) | 3.7 | 3 |
+| A changed subgroup | 10.1 (8.3-11.2) | 1.28 (1.11-1.35) | 0.97 (0.85-1.13) | 10 | 6 |
+| A tenth of 8M rows | 5.6 (5.1-7.1) | 2.0 (1.5-2.1) | 1.8 (1.6-2.1) | **3.0** | 4 |
+| 200,000 rows | 2.1 (1.8-2.3) | 0.59 (0.53-0.65) | 0.66 (0.47-0.74) | 3.2 | 2 |
+| 20,000 rows | 0.33 (0.22-0.43) | 0.30 (0.20-0.49) | 0.31 (0.20-0.45) | **1.1** | 2 |
+| Survival, 2M rows, at `513ab22` and a load near 30 | 7.8 (6.6-9.4) | | 1.2 (1.2-1.5) | 6.3 | 2 |
+| Proxies, 2M rows | 6.3 (5.1-6.4) | | 1.9 (1.6-2.2) | 3.4 | 2 |
+
+| Profile and Score at 8M rows, as a large site is asked | Before | After |
+|---|---|---|
+| One thread, the medians of three sets | 3.0, 3.3, 3.1 | 2.5, 2.4, 2.3 |
+| The same with AVX2 | 4.3 (3.5-5.2) | 3.2 (2.5-4.2) |
+| Two threads, wall seconds, the medians of two sets | 2.4, 2.5 | 2.1, 1.9 |
+| The same with AVX2 | 2.6 (2.4-2.9) | 2.0 (1.7-2.1) |
+
+Two threads gave **1.2 to 1.3 times** one, for a target of 1.8. The best Score task seen took 1.2 s on two threads.
 
 ## Merging the folds
 
@@ -51,8 +72,8 @@ Three limits came later:
 - **Survival drops nothing,** since its outcome's model also bears on the weights. Proxies keep the folds, to whose errors the bridges are fitted.
 
 With the first limit, on 27 draws of nine worlds with new seeds, the bias was 0.89 for the folds and 0.89 merged, and the variance 0.998 of theirs (0.985 to 1.004). The worlds include rare outcomes,
-heavy tails and a closed arm. CHECK
-Coverage was not simulated at this size: it follows from bias and variance, and the allowance for bias is still measured on the folds.
+heavy tails and a closed arm. With all the limits, in 16 more draws, they were 0.96 and 0.89, and 0.998 (0.973 to 1.013).
+Coverage was not simulated at this size: we judge it by bias and variance. The allowance for bias is still measured on the folds.
 
 Allowing 1.5 times the error dropped a further quarter of the terms, for about 0.15% more variance. That is 3% of the task, and was not taken.
 
@@ -71,7 +92,7 @@ Allowing 1.5 times the error dropped a further quarter of the terms, for about 0
 
 The slope was a fault. The second fold reuses the first's factor, whose last row belongs to the slope on the *first* fold's centre. That slope is nearly a combination of the other coordinates, so a small
 change of centre made a poor preconditioner. The second fold's steps had a chi-square for each coefficient of 18, 5.7, 3.1 and 0.1, and now 11, 0.5 and 0.02. More rows of curvature, my first guess, changed nothing.
-In 12 paired fits the models' errors were the same, or up to 10% less.
+In 16 paired fits the models' errors were from 10% less to 0.5% more.
 
 ## What did not work
 
@@ -81,6 +102,7 @@ In 12 paired fits the models' errors were the same, or up to 10% less.
 | Feature tiles of 4 or 16 vectors, not 8 | 5 to 40% slower |
 | Blocks of 8,192 to 131,072 rows, to keep codes in cache | The pass took 2.1, 1.5, 1.5, 1.2 and 1.3 s. Python's 0.8 ms a block outweighs the cache |
 | Blocks and reads twice as long | 1.51 s and 1.51, in twelve runs of each on two threads |
+| Eight blocks in hand for two threads, not three | 1.59 s against 1.65, in eight runs of each, with ranges that overlap |
 | Handing over the GIL every 0.2 ms, not 5 | Nothing that could be seen |
 | Taking a borrowed model's first step unchecked, up to ten times the size | No fit of 30 changed |
 | One-column terms folded into a table for each column | Not built. By my count a look-up costs as much as five terms with AVX-512, and a column has about five. After pruning it has two |
@@ -96,17 +118,19 @@ of [0.2.0's operations](score-pass.md), with predicting scaled to the terms that
 
 | Step | Floor | Before | After | Over the floor |
 |---|--:|--:|--:|--:|
-| Encode, read and decode | 0.14 | 0.62 | 0.32 | 2.3 |
-| The fits, the glance and merging | 0.18 | 0.50 | 0.42 | 2.3 |
-| Predict, and keep the predictions | 0.10 | 1.10 | 0.39 | 3.9 |
-| From predictions to sums, with the Fourier grids | 0.21 | 0.85 | 0.54 | 2.6 |
-| Samples' figures, Table 1, noise | 0.01 | 0.10 | 0.14 | |
-| **The task** | **0.64** | **3.2** | **1.8** | **2.8** |
+| Encode, read and decode | 0.14 | 0.60 | 0.45 | 3.2 |
+| The fits, the glance and merging | 0.18 | 0.50 | 0.61 | 3.4 |
+| Predict, and keep the predictions | 0.10 | 1.11 | 0.46 | 4.6 |
+| From predictions to sums, with the Fourier grids | 0.21 | 0.85 | 0.68 | 3.2 |
+| Samples' figures, Table 1, noise | 0.01 | 0.13 | 0.19 | |
+| **The task** | **0.64** | **3.2** | **2.4** | **3.7** |
+
+The quickest run on one thread took 1.45, or 2.3 times the floor.
 
 ## What is left
 
 - **The profile is flat.** The interpreter is the largest part, at a quarter, and no kind of step is over a sixth of that. Half of the task's samples are outside the kernels.
-- **Two cores.** The pass keeps 1.8 busy, but the fits only 1.5, and about 0.15 s of small steps has one thread. Running the second fold's first pass beside the first fold's factors might give 4%.
+- **Two cores.** The pass keeps 1.8 busy, but the fits only 1.5, and about 0.15 s of small steps has one thread. The same work also takes a fifth more core time. Running the second fold's first pass beside the first fold's factors might give 4%.
 - **A narrow cohort** still reads every place, since each checked block holds some of its rows, and its fits have as many rows as a whole table's.
 - **At 20,000 rows** nothing is over a fifth: curvature and factors 47 ms of 236, the gradient round 37, the samples' figures 40, encoding and its checks 27, tracing 11, noise 10. Factoring only
   the terms that the data move might save 25 ms, and was not built. Table 1 and the new checks on coding added about what was saved.
