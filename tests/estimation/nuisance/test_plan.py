@@ -1,6 +1,9 @@
 """Which sites are asked for the heavier rounds."""
 
+from collections import Counter
+
 import pytest
+from msgspec.structs import replace
 
 from fedeffect.estimation.nuisance import plan
 from fedeffect.synth.scenarios import MERIDIAN, ORDINARY, THOUSAND
@@ -22,9 +25,17 @@ def asked(network, scale=1.0):
 
 def test_the_sites_that_limit_the_last_round_do_none_of_the_planning():
     searching, curving, stepping, every = asked(MERIDIAN)
-    assert max(searching + curving + stepping) < max(every) / 4
+    assert max(curving + stepping) < max(every) / 4
+    assert max(searching) < 0.6 * max(every)
     assert min(searching) >= plan.SEARCH_ROWS
     assert min(stepping) > min(every)
+
+
+def test_the_search_is_spread_over_many_sites():
+    sizes = {f"site {at}": int(0.6 * rows) for at, rows in enumerate(MERIDIAN.rows(1.0))}
+    studies = [replace(problem(), seed=seed) for seed in range(200)]
+    turns = Counter(site for study in studies for site in plan.searching_sites(study, sizes))
+    assert max(turns.values()) < 0.55 * len(studies)
 
 
 @pytest.mark.parametrize("network", [ORDINARY, MERIDIAN])

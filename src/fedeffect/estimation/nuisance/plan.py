@@ -33,6 +33,9 @@ _MOST_LADDERS, _MOST_LEARNED = 300, 1000
 _MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000  # sites, and rows; more would only add requests
 _FITTED_SHARE = 0.97  # of the rows. The smallest sites would add little to the fit, and one may be slow
 _LEAST_POOLED = 5  # sites, so that a bad one is outvoted
+_SPARED, _SPARED_THE_SEARCH = 0.25, 0.6
+"""Shares of the largest cohort, above which a site is asked last. The search goes to larger sites than the
+fits do, which evens out a burst's load (journal/harsh-week.md)."""
 _MOST_WAVE_SITES = 16
 _CURVATURE_BYTES = 3_200_000  # from all sites together
 
@@ -100,7 +103,7 @@ def search_room(columns: Columns, rows: int, limits: Limits) -> Room:
 
 def searching_sites(problem: Problem, sizes: Mapping[str, int]) -> tuple[str, ...]:
     """Several large sites, so that no one shapes the map. Where they are small, more are asked."""
-    ranked = ranked_sites(problem, sizes, SEARCH_ROWS, "search")
+    ranked = ranked_sites(problem, sizes, SEARCH_ROWS, "search", _SPARED_THE_SEARCH)
     best = min(max(sizes.values(), default=0), SEARCH_ROWS)
     able = [site for site in ranked if sizes[site] >= _LEAST_SEARCH_ROWS]
     able = [site for at, site in enumerate(able) if sizes[site] >= best / (30 if at < 3 else 8)]
@@ -168,16 +171,18 @@ def _vector_room(folds: int, rows: int) -> int:
     return int(0.8 * rows * (1 - 1 / folds) / _USUAL.rows_per_entry)
 
 
-def ranked_sites(problem: Problem, sizes: Mapping[str, int], enough: int, task: str) -> list[str]:
+def ranked_sites(
+    problem: Problem, sizes: Mapping[str, int], enough: int, task: str, spared: float = _SPARED
+) -> list[str]:
     """Largest first, up to `enough` rows. Beyond that, a hash spreads different studies' work over the sites
     and spares those with the most rows to score."""
-    least = _least_spared(sizes, enough)
+    least = _least_spared(sizes, enough, spared)
     return sorted(
         sizes,
         key=lambda site: (-min(sizes[site], enough), sizes[site] >= least, hash64(task, problem.seed, site)),
     )
 
 
-def _least_spared(sizes: Mapping[str, int], enough: int) -> int:
+def _least_spared(sizes: Mapping[str, int], enough: int, share: float = _SPARED) -> int:
     """A study's last round waits for its largest sites, and a queue of studies forms at them."""
-    return max(2 * enough, max(sizes.values(), default=0) // 4)
+    return max(2 * enough, int(share * max(sizes.values(), default=0)))
