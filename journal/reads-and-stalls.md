@@ -21,7 +21,7 @@ p50 moved by 2 ms and p99 by up to 12, so small gains cannot be seen.
 So the floor is two round trips and the caller, about 7 ms. One round trip would need a lease, and so a clock, which we still refuse.
 
 **We had blamed the file threads and big summaries.** In 90 s of the full week, a coordinator held the interpreter 18% of the time, file threads
-had under 1% of that, and the profile was flat. Bounding a new cohort and framing its question take 30 to 50 ms each, but come once a study: too seldom for a p99.
+hardly showed, and the profile was flat. Bounding a new cohort and framing its question take 30 to 50 ms each, but come once a study: too seldom for a p99.
 
 **With one down, it was the collector.** Every read asked the dead peer, dialled it, and failed. Each failure left a cycle of exceptions and frames, and
 every 3.5 s the collector stopped the process for 20 to 100 ms. With only one peer left, its pauses count too.
@@ -30,8 +30,8 @@ every 3.5 s the collector stopped the process for 20 to 100 ms. With only one pe
 |---|---|
 | A refused connection stands for 50 ms | Collections in 40 s: 10, to 2 or 3 |
 | A peer that is long gone is asked only if the rest are slow | Collections: 4 in 35 s, so no further gain that we could see. It also covers a peer that is silent and does not refuse, which we did not time |
-| Collect after 2,000 allocations, not 20,000 | The longest collection: 27-33 ms, to 7-9 (once 23). They take half as long again in all |
-| Compress results, once each | A published study cost 3.6-4.6 ms more than a pending one, and costs 1.0-1.8. It is 23 kB, which matters more to a distant reader |
+| Collect after 2,000 allocations, not 20,000 | The longest collection: 27-33 ms, to 7-9 (once 23). In all they take 106-161 ms in 35 s, against 67-100 |
+| Compress results, once each | A published study cost 4.2-4.6 ms more than a pending one, and costs 1.0-1.8. It is 23 kB, which matters more to a distant reader |
 | Three fewer passes of the event loop: no task for an instant answer, no callback between a reply and its waiter | Not timed alone |
 | **Lost:** let sites through the turnstile one in eight passes while their queue is short ([patch](paths/slow-turnstile.patch)) | p99 25.9 with it and 21.3 without; with one down, 34.2 and 25.0 against 30.5 |
 
@@ -49,13 +49,13 @@ would delay studies at a pause, and we did not try it.
 
 Each coordinator in turn was frozen for 3 s, with its etcd, while probes submitted and cancelled four studies a second. We traced every part of the slow calls.
 
-**We expected etcd's election,** since 0.73 and 1.02 s are just the times of our seventh and eighth attempts at a decision. But the longest decision took 0.44 s.
+**We expected etcd's election,** since 0.73 and 1.02 s are just the times of our eighth and ninth attempts at a decision. But the longest decision took 0.44 s.
 The slow writes had no one slow part:
 
 1. The caller waited 0.15 s, pinged, and waited 0.17 s more. Only then did it start on another coordinator.
 2. At that same moment a third of the sites moved too, and the studies that the election had held up all opened. For half a second each round to a
    majority took 80 to 200 ms, in place of 3.
-3. A cancellation is five such rounds, and twice that if it loses the race with its study's first stage.
+3. A cancellation is five or six such rounds, and twice that if it loses the race with its study's first stage.
 
 So a person's call no longer waits for a ping. After 0.12 s and twice its usual time, it also goes to another coordinator, unless its answer has begun to arrive.
 Where all calls are slow the usual time grows, so a busy network is not asked twice. Sites keep their pings, and no timer of an epoch changed.
@@ -65,7 +65,7 @@ Where all calls are slow the usual time grows, so a busy network is not asked tw
 | Before | 0.37, 0.88 | 0.49, 0.89 | 6 |
 | After, twice | 0.20, 0.39; 0.18, 0.24 | 0.41, 1.30; 0.41, 0.74 | 2; 2 |
 
-Those two runs had the lost turnstile, and tried etcd every 40 ms. We ship every 70 ms for 0.7 s, which closes the gap after the sixth attempt and adds no load.
+Those two runs had the lost turnstile, and tried etcd every 40 ms. We ship every 70 ms for 0.7 s, which closes the gap after the seventh attempt and adds no load.
 The 1.3 s came in mid-pause, when both survivors were saturated for a second, and second opinions then add to the work. The probe is some seventy times the week's rate of studies.
 
 On one machine, `benchmarks.promises --hosts` with 16 pauses, cuts and unplugged cables gave a longest call of 0.41 s, and passed every check.
