@@ -39,7 +39,8 @@ would be worse than staying at one.
 We had expected the first to be the hard one. The fourth came from a rule that looked obviously complete: "use the list whose own latest stores name it".
 
 The `resize` scenario draws a new list every few seconds, tells the replicas at different times, and runs the storm's faults meanwhile.
-The Promela model does not cover changes of voters.
+After the last cure, 3,000 schedules passed, with 17,976 crashes and 5,819 old or empty disks. They are weak on races between lists: changing all voters at once
+broke none of 130, so the overlap of majorities rests on the argument, and rival changes on one scripted test. The Promela model does not cover changes of voters.
 
 ## Members
 
