@@ -36,6 +36,9 @@ up to 15% of width at a z of 1.5. With a hard one, seven in eight of them pay no
 | The new rule for terms, with no test | 79.4% | 94.8% | No gain | 1.29 |
 | With the test | 83.4% | 95.4% | 94%, 93% | 1.35 |
 
+**The test fires on RHC.** Over 12 seeds its z averaged -1.0 and its width 1.29. After other changes to the fit, the same seeds gave -1.5 and 1.40, and
+1.5 with a kernel a little slower or quicker. So RHC misses its target of 1.3, on evidence of the same size as in the harsh worlds. We put coverage first.
+
 ## What cannot
 
 Six worlds at 4,800 rows have 1.5 to 4 SE of bias and a z of 0.3 to 1.4. Only a floor covers them. We tried a floor in proportion

@@ -21,7 +21,7 @@ from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, exp, log, total
 
 _FEATURES, _MOST_INPUTS, _ROWS_PER_INPUT = 512, 48, 4
-_SPEED = 1.1  # the standard deviation, over patients, of a usual wave's phase
+_SPEED = 1.3  # the standard deviation, over patients, of a usual wave's phase
 _FAVOUR, _EVEN = 0.8, 0.05  # the kernel's metric is this power of each column's importance, plus a little
 _FLAG_REACH = 3.0  # of a flag in the metric, over a number's, since its variance is at most a quarter
 _LARGEST = 5.0
