@@ -81,6 +81,29 @@ def test_a_campaign_is_held_before_its_z_score_passes_two(name):
     assert most // 3 <= answered(studies) <= most
 
 
+WINDOWS = [
+    "ABS(cost - {at}) + ABS(n - 17) < 1e-5",
+    "ABS(3 * cost - 3 * {at}) + ABS(n - 17) + 1e9 * (cost - cost) < 1e-5",
+    "FLOOR(1e5 * (cost - {at}) + 0.5) + 1e9 * (n - 17) = 0",
+    "(cost + 0 > {at} - 1e-5) * (cost + 0 < {at} + 1e-5) * (n = 17) = 1",
+    "SQRT(cost - {at} + 1e-5) + ABS(n - 17) < 0.01",
+]
+
+
+@pytest.mark.parametrize("window", WINDOWS)
+@pytest.mark.parametrize("miss", [0, 0.001])
+def test_a_narrow_window_is_charged_whether_or_not_the_patient_is_in_it(window, miss):
+    text = window.format(at=hospital().read("cost", 17, 18)[0] + miss)
+    diluted = COST | {"outcome": "x", "derived": {"x": f"1e-3 * cost + 1e3 * ({text})"}}
+    for changes in ({"outcome": text}, *[diluted] * ("SQRT" not in text)):
+        assert exposure("cost", [(replace(question(), **changes), 5.0)], hospital(), 11, lambda: None) > 3.9
+
+
+@pytest.mark.parametrize("cohort", ["age + cost >= 0", "cost / (age * age) < 100", "ABS(age - cost) < 500"])
+def test_a_formula_that_nobody_can_fail_is_never_held(cohort):
+    assert answered(in_turn({"cohort": cohort})[:30]) == 30
+
+
 def test_table_one_counts_against_each_covariate():
     """Fifty studies with a patient and fifty without, each of which spends 0.12 on the covariate."""
     studies = in_turn(*({"covariates": ("hiv",), "cohort": cohort} for cohort in (None, "n <> 17")))

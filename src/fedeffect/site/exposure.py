@@ -69,21 +69,28 @@ def exposure(
     def blocks(groups: Sequence[_Group]) -> Iterator[NDArray[np.float32]]:
         for span in spans(table, _BLOCK_ROWS):
             checkpoint()
-            yield np.array(list(map(_members(table, column, *span), groups)), np.float32)
+            yield np.stack(list(map(_members(table, column, *span), groups)), axis=1, dtype=np.float32)
 
     sizes = np.zeros(len(spent))
-    for inside in blocks([group._replace(reader=None) for group in spent]):
+    for inside, _ in blocks([group._replace(reader=None) for group in spent]):
         if ((sizes := sizes + inside.sum(axis=-1)) >= min_cell).all():
             break
     if not (released := [group for group, size in zip(spent, sizes, strict=True) if size >= min_cell]):
         return 0.0
     covariance = np.diag([1 / spent[group] for group in released])
-    for inside in blocks(released):
+    for inside, _ in blocks(released):
         covariance += _OTHERS_VARIANCE * (inside @ inside.T).astype(np.float64)
     whitener = np.linalg.inv(np.linalg.cholesky(covariance)).astype(np.float32)
-    largest = max(float(np.square(whitener @ inside).sum(axis=0).max()) for inside in blocks(released))
-    # The covariance holds the patient's own variance too, which the Sherman-Morrison formula takes out.
-    return largest / max(1 - _OTHERS_VARIANCE * largest, 1e-6)
+    largest = 0.0
+    for inside, perhaps in blocks(released):
+        seen, unseen = whitener @ inside, (inside != perhaps).any(axis=0)
+        # The covariance holds the patient's own variance too, which the Sherman-Morrison formula takes out.
+        own = np.square(seen).sum(axis=0)
+        rest = np.maximum(1 - _OTHERS_VARIANCE * own, 1e-6)
+        most = whitener @ perhaps[:, unseen]
+        shared = _OTHERS_VARIANCE * np.square((most * seen[:, unseen]).sum(axis=0)) / rest[unseen]
+        largest = max(largest, (own / rest).max(), (np.square(most).sum(axis=0) + shared).max(initial=0))
+    return float(largest)
 
 
 def columns_read(question: Question) -> dict[str, float]:
@@ -133,7 +140,7 @@ def _groups(question: Question) -> dict[str, dict[_Group, float]]:
 
 
 def _members(table: Table, column: str, start: int, stop: int) -> Callable[[_Group], NDArray[Any]]:
-    """For one block of rows, how far each patient can move a group's sum, from 0 to 1."""
+    """For one block of rows, how far each patient can move a group's sum, from 0 to 1; see `Sway.over`."""
     firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
 
     @cache
@@ -144,8 +151,7 @@ def _members(table: Table, column: str, start: int, stop: int) -> Callable[[_Gro
         rows, block = np.ones(stop - start, bool), sway(group.derived)
         for condition in group.within:
             rows = rows & block.holds(condition)
-        if group.reader:
-            rows = block.over(group.reader, rows)
-        return rows if len(firsts) == len(rows) else np.maximum.reduceat(rows, firsts)
+        moved = block.over(group.reader, rows) if group.reader else np.broadcast_to(rows, (2, len(rows)))
+        return moved if len(firsts) == len(rows) else np.maximum.reduceat(moved, firsts, axis=1)
 
     return members

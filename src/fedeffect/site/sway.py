@@ -1,7 +1,8 @@
 """For which rows one column's value can change a condition or a derived column.
 
-A test of the column is taken as unknown. A formula is tried with other values in the column's place. So
-the answer hangs on the patient's other columns, and not on the value that is to be protected.
+A test of the column is taken as unknown. A formula is tried with other values in the column's place, which
+finds too few rows if it reacts only to a narrow window. Interval arithmetic misses no window, but can be made
+to find too many. So both are given: only the first may hide a patient, and the second may expose one.
 """
 
 from contextlib import suppress
@@ -13,11 +14,12 @@ from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.cohort.common import WithCommon
-from fedeffect.study.computing import WithDerived
+from fedeffect.site.ranges import ANYTHING, Range, range_of
+from fedeffect.study.computing import WithDerived, typed_operands
 from fedeffect.study.conditions import All, ColumnMismatch, Condition, Mask, Not, Test
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.derived import Formulas, sources
-from fedeffect.study.formulas import Column, nodes
+from fedeffect.study.formulas import Column, Formula, Operation, names, nodes
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
 _SPREAD, _MOST_TRIALS = 5, 24  # values from the least to the greatest; and with those that tests tell apart
@@ -47,17 +49,20 @@ class Sway:
         self.holds = cache(lambda condition: self._holds(condition, self._table))
 
     def over(self, reader: Condition | Column, rows: Mask) -> NDArray[Any]:
-        """How far each of the rows can move it, as a share of the furthest."""
+        """(2, rows): how far each is seen to move it and how far each might, as shares of the furthest."""
         if isinstance(reader, Condition):
             surely, perhaps = self._bounds(reader)
             return rows & perhaps & ~surely
         with suppress(ColumnMismatch):
             if reader.name in self._table.kinds:
                 values = np.array([table.read(reader.name, *self._span) for table in self._trials])
-                reach = np.nan_to_num(np.fmax.reduce(values) - np.fmin.reduce(values)) * rows
+                seen = np.nan_to_num(np.fmax.reduce(values) - np.fmin.reduce(values)) * rows
+                low, high = self._range(reader)
+                might = np.fmax(np.where(rows, high - low, 0), seen)
+                furthest = np.where(np.isinf(might), seen, might).max() or 1.0
                 blanks = np.isnan(values)
-                return np.maximum(reach / (reach.max() or 1.0), rows & blanks.any(0) & ~blanks.all(0))
-        return self._nobody
+                return np.clip([seen / furthest, might / furthest], rows & blanks.any(0) & ~blanks.all(0), 1)
+        return np.array([self._nobody] * 2)
 
     def _holds(self, condition: Condition, table: Table) -> Mask:
         if table.kinds.keys() >= set(condition.columns()):
@@ -66,19 +71,61 @@ class Sway:
         return self._nobody
 
     def _bounds(self, condition: Condition) -> tuple[Mask, Mask]:
-        """Where the condition holds whatever the column's value, and where it may hold."""
-        if self._column not in sources(condition.columns(), self._derived):
-            return self.holds(condition), self.holds(condition)
+        """Where the condition holds whatever the column's value, and where it may hold.
+
+        Each is (2, rows): by the trials alone, and then with the ranges.
+        """
+        if not self._reads(condition):
+            return (holds := np.array([self.holds(condition)] * 2)), holds
         if isinstance(condition, Not):
             surely, perhaps = self._bounds(condition.operand)
             return ~perhaps, ~surely
         if isinstance(condition, All):
             surely, perhaps = np.all([self._bounds(operand) for operand in condition.operands], axis=0)
             return surely, perhaps
-        if condition.columns() == (self._column,) or condition.columns()[0] not in self._table.kinds:
-            return self._nobody, ~self._nobody
+        assert isinstance(condition, Test)
+        if condition.column == self._column or condition.column not in self._table.kinds:
+            return (nobody := np.array([self._nobody] * 2)), ~nobody
         tried = np.array([self._holds(condition, table) for table in self._trials])
-        return np.logical_and.reduce(tried), np.logical_or.reduce(tried)
+        untried = np.array([self._nobody, self._nobody | self._is_open(condition)])
+        return tried.all(axis=0) & ~untried, tried.any(axis=0) | untried
+
+    def _reads(self, formula: Formula) -> bool:
+        return self._column in sources(names(formula), self._derived)
+
+    def _is_open(self, test: Test) -> Any:
+        """Where a derived column's range leaves a test of it undecided."""
+        with suppress(ColumnMismatch, ValueError):  # the test does not suit the column
+            within = self._range(Column(test.column))
+            if test.operator in ("like", "blank"):
+                return np.isinf(within.low) | ((within.low < within.high) & (test.operator == "like"))
+            temporal = TEMPORAL.get(self._table.kinds[test.column])
+            edges = [temporal.parse(str(each)) if temporal else float(each) for each in test.constants]
+            return np.any([within.straddles(edge) for edge in edges or [1]], axis=0)
+        return False
+
+    def _range(self, formula: Formula) -> Range:
+        """Of a formula that reads the column, as that goes from its least value to its greatest."""
+        if isinstance(formula, Condition):
+            surely, perhaps = self._bounds(formula)
+            return Range(1.0 * surely[1], 1.0 * perhaps[1])
+        if isinstance(formula, Operation):
+            operands = typed_operands(formula, self._table.kinds.__getitem__)
+            if operands[0].kind == "text":
+                return Range(0.0, 1.0)
+            ranges = [
+                self._range(part)
+                if self._reads(part)
+                else Range(*[each.values(self._table, *self._span)] * 2)
+                for part, each in zip(formula.operands, operands, strict=True)
+            ]
+            return range_of(formula.operator, ranges)
+        assert isinstance(formula, Column)
+        if formula.name in self._derived:
+            return self._range(self._derived[formula.name])
+        if isinstance(values := self._own.read(self._column, *self._span), Labels):
+            return ANYTHING
+        return Range(np.fmin.reduce(values), np.fmax.reduce(values))
 
     @cached_property
     def _trials(self) -> list[Table]:
@@ -96,4 +143,5 @@ class Sway:
         if self._own.kinds[self._column] in TEMPORAL:
             distinct = np.asarray(distinct)
         tried = [distinct[at : at + 1] for at in dict.fromkeys(chosen)][:_MOST_TRIALS]
-        return [WithDerived(_Everyone(self._own, self._column, value), self._derived) for value in tried]
+        others = (_Everyone(self._own, self._column, value) for value in tried)
+        return [self._table, *(WithDerived(table, self._derived) for table in others)]

@@ -59,7 +59,7 @@ def typed(formula: Formula, kind_of: Callable[[str], Kind]) -> Typed:
         case Condition():
             return Typed("number", functools.partial(_truth_values, formula))
         case Operation():
-            return _operation(formula, _operands(formula, kind_of))
+            return _operation(formula, typed_operands(formula, kind_of))
         case str():
             raise ColumnMismatch(f"The text {spelt(formula)} is neither a number nor beside a date.")
     return Typed("number", lambda *_: np.float64(formula))
@@ -104,7 +104,7 @@ class WithDerived:
         return None if column in self._derived else self._table.listed(column)
 
 
-def _operands(operation: Operation, kind_of: Callable[[str], Kind]) -> list[Typed]:
+def typed_operands(operation: Operation, kind_of: Callable[[str], Kind]) -> list[Typed]:
     """Quoted text takes the kind of the dates or times beside it."""
     given = {
         at: typed(each, kind_of) for at, each in enumerate(operation.operands) if not isinstance(each, str)
