@@ -23,7 +23,7 @@ survival curve does not widen the headline. A study with subgroups and modifiers
 |---|--:|---|
 | The arms' means | 0.5 | With 0.44, the trial's worst analysis was over 1.3 times as wide in one draw of five |
 | Subgroups | 0.22 | With 0.18 the trial's subgroups were 1.26 times as wide, over the aim of 1.25 |
-| The basis; curves; each control | 0.1; 0.1; 0.075 | Only where the study has them. The basis and the controls gave up 0.02 and 0.025 for [the test of misfit](small-studies.md) |
+| The basis; curves; each control | 0.1; 0.1; 0.055 | Only where the study has them. The basis and the controls gave up 0.02 and 0.045 for [the test of misfit](small-studies.md) |
 | Squares, of the headline and of the rest | 0.045, 0.015 | See below |
 | Rows; events; each check | 0.04; 0.03; 0.01 to 0.03 | A count is then wrong by 5 to 10 patients |
 

@@ -68,9 +68,12 @@ def test_a_few_strong_terms_call_for_little_allowance_and_a_crowd_of_faint_ones_
 
 
 def test_the_allowance_is_slight_where_confounding_is_linear():
-    sites = make_sites([6000, 6000])
-    left = allowance(share(problem(), sites, limits=Limits(mu=np.inf)).message, sites["site 0"])
-    assert abs(left) < 0.15 / np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
+    left = []
+    for seed in range(8):
+        sites = {f"site {at}": make_site(6000, 2 * seed + at) for at in range(2)}
+        left.append(allowance(share(problem(), sites, limits=Limits(mu=np.inf)).message, sites["site 0"]))
+    errors = np.array(left) * np.sqrt(6000)  # the standard error is about 1 / sqrt(n)
+    assert np.sqrt(np.mean(errors**2)) < 0.35  # which widens an interval by about 6%
 
 
 @pytest.mark.parametrize(("floor", "low", "high"), [(0.03, 0.012, 0.05), (0.0, 0.0, 0.006)])

@@ -92,8 +92,10 @@ def test_clusters_of_risk_and_structural_zeros_give_the_right_effect(seed):
     sites = network(SIZES[seed % 4], clusters(seed, [0.1, 0.3, 0.5, 0.8]), seed)
     estimate = run(sites, **STUDY).estimate
     assert miss(estimate.effect, tilted(sites, np.ones_like)) < 3
-    widest = 10 if SIZES[seed % 4][0] < 1000 else 8  # such sites may miss a cluster, and then allow for it
-    assert estimate.effect.high - estimate.effect.low < widest / np.sqrt(estimate.rows)
+    # Sites of 300 rows may miss a cluster, and then rightly allow for it.
+    allowed = 2 * estimate.bias_allowance * (SIZES[seed % 4][0] < 1000)
+    assert estimate.effect.high - estimate.effect.low - allowed < 8 / np.sqrt(estimate.rows)
+    assert estimate.bias_allowance < 4 * estimate.standard_error
     assert check(estimate, "model_fit").value > -10 / min(SIZES[seed % 4])  # what a few idle terms cost
 
 

@@ -20,7 +20,7 @@ from fedeffect.exact.message import Message
 
 HEADLINE, PROGNOSIS = Share(0.5, reads_outcome=True), Share(0.03, reads_outcome=True)
 SUBGROUPS, TIMES = Share(0.22, reads_outcome=True), Share(0.1, reads_outcome=True)
-POPULATIONS, CONTROLS = Share(0.04, reads_outcome=True), Share(0.075)
+POPULATIONS, CONTROLS = Share(0.04, reads_outcome=True), Share(0.055)
 SQUARES, OTHER_SQUARES = Share(0.045, reads_outcome=True), Share(0.015, reads_outcome=True)
 BIAS, GLANCE = Share(0.005, reads_outcome=True), Share(0.01, reads_outcome=True)
 SUBGROUP_ROWS = Share(0.02)
