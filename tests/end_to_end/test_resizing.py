@@ -67,7 +67,6 @@ class Machines:
         for words in filter(None, (shlex.split(line, comments=True) for line in script.splitlines())):
             if words[:2] == ["systemctl", "stop"]:
                 self.kill("c3")
-                eventually(lambda: "c3" not in self.operator.call(api.COORDINATORS).reachable)
             elif words[:3] == ["fedeffect", "coordinator", "--home"]:
                 self.start(words[3])
             else:

@@ -19,6 +19,7 @@ from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.home_record import RETRY_S, SAVE_EVERY_S, ledger_folder, network_name
 from fedeffect.coordinator.settings import Settings
 from fedeffect.ledger.epoch import majority
+from fedeffect.ledger.membership import SILENCE_S, Greet
 from fedeffect.wire import api
 from fedeffect.wire.addresses import HomeError, Network
 from fedeffect.wire.home import Home, write_file
@@ -93,9 +94,9 @@ class AddressBook:
 
     async def _check(self, network: Network, revised: Network) -> None:
         status = self._ledger.status()
-        for name in status.serving:
-            if name in revised.by_name and revised.coordinator(name) != network.coordinator(name):
-                if len(status.replicas) < 3:
+        for name, before in network.by_name.items():
+            if revised.by_name.get(name, before) != before and await self._is_running(name):
+                if name in status.replicas and len(status.replicas) < 3:
                     raise HomeError(f"nobody would serve while {name} moves; grow to three first")
                 raise HomeError(f"{name} is still running at its old address; stop it first")
         staying = revised.by_name.keys() & {*status.replicas}
@@ -103,6 +104,14 @@ class AddressBook:
             raise HomeError("most of those who would remain are not serving")
         if len(revised.coordinators) > 1 and self._settings.arbiter == "etcd":
             await asyncio.to_thread(ledger.checked_etcd)
+
+    async def _is_running(self, name: str) -> bool:
+        """Asked afresh, since the command may come a moment after the stop."""
+        try:
+            await self._ledger.mesh.ask(name, Greet(), SILENCE_S)
+        except ledger.Unavailable:
+            return False
+        return True
 
     async def _store(self, network: Network) -> Network:
         value = await self._ledger.create(f"{self._prefix}{network.revision:06d}", records.encode(network))
