@@ -26,6 +26,8 @@ from fedeffect.wire.home import Home, write_file
 
 log = logging.getLogger(__name__)
 
+_LOCAL_FAULTS = OSError, HomeError, ledger.LedgerError
+
 
 def _voters(home: Home) -> Path:
     return home.path / "record" / "voters"
@@ -64,9 +66,14 @@ class AddressBook:
                     await self.latest()
                     await self._note_voters()
                 await asyncio.sleep(SAVE_EVERY_S)
-            except (OSError, HomeError, ledger.LedgerError) as error:
+            except _LOCAL_FAULTS as error:
                 log.error("cannot follow the list of coordinators", extra={"cause": str(error)})
                 await asyncio.sleep(RETRY_S)
+
+    async def try_latest(self) -> None:
+        """A home that cannot be written must not silence this coordinator. `run` logs the cause."""
+        with suppress(*_LOCAL_FAULTS):
+            await self.latest()
 
     async def latest(self) -> Network:
         view = await self._ledger.view_of(self._prefix)

@@ -70,7 +70,7 @@ class Handlers:
             api.COLUMNS: lambda _: self._network.columns(),
             api.SITES: lambda _: self._network.sites(),
             api.HEALTH: lambda _: self._network.health(),
-            api.COORDINATORS: lambda _: self._network.coordinators(),
+            api.COORDINATORS: self._coordinators,
             api.REVOKED: lambda _: self._network.revoked(),
             api.NETWORK: lambda _: self._book.latest(),
             api.PING: self._ping,
@@ -194,6 +194,11 @@ class Handlers:
     async def _revoke(self, call: Call) -> None:
         await self._network.revoke(await call.body(api.Revocation), call.caller.name)
         await self._record.save_revocations()
+
+    async def _coordinators(self, _: Call) -> api.Health:
+        """It shows a change of coordinators as soon as that is acknowledged."""
+        await self._book.try_latest()
+        return await self._network.coordinators()
 
     async def _change(self, call: Call) -> Network:
         return await self._book.change(await call.body(api.Change))
