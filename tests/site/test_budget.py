@@ -176,6 +176,15 @@ def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(
     assert answered(campaign[100:], ledger=ledger) >= 3
 
 
+def test_an_answer_that_another_lane_is_computing_counts():
+    ledger, campaign = Budget(Database(":memory:")), in_turn(FOR_ONE)
+    last = answered(campaign) - 1
+    answered(campaign[:last], ledger=ledger)
+    with ledger.reserving("other", "ann", question(**campaign[100]), Policy(), False):
+        assert answered([campaign[last]], ledger=ledger) == 0
+    assert answered([campaign[last]], ledger=ledger) == 1
+
+
 def test_a_column_that_the_site_has_lost_stops_nothing():
     assert answered(in_turn({"subgroups": {"a": "gone = 1"}})[:10]) == 10
 

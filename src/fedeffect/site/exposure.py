@@ -8,12 +8,14 @@ and subtracted to leave that patient nearly alone, often enough for the noise to
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
 
+import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
+from cachetools import LRUCache, cached
 from msgspec import UNSET
 from numpy.typing import NDArray
 
@@ -59,13 +61,26 @@ def exposure(
     table: Table,
     min_cell: int,
     checkpoint: Callable[[], None],
+    known: dict[Hashable, float] | None = None,
 ) -> float:
-    """The most exposed patient's. Each study comes with its mu squared: the exposure of one who is alone."""
+    """The most exposed patient's. Each study comes with its mu squared: the exposure of one who is alone.
+
+    Columns that are summed over the same groups, as covariates are, share one result through `known`.
+    """
     spent: dict[_Group, float] = defaultdict(float)
     for question, cost in studies:
         for group, share in _groups(question).get(column, {}).items():
             spent[group] += cost * share
+    key = frozenset(spent.items()), any(group.reader for group in spent) and column
+    known = {} if known is None else known
+    if key not in known:
+        known[key] = _largest(column, spent, table, min_cell, checkpoint)
+    return known[key]
 
+
+def _largest(
+    column: str, spent: dict[_Group, float], table: Table, min_cell: int, checkpoint: Callable[[], None]
+) -> float:
     def blocks(groups: Sequence[_Group]) -> Iterator[NDArray[np.float32]]:
         for span in spans(table, _BLOCK_ROWS):
             checkpoint()
@@ -98,6 +113,7 @@ def columns_read(question: Question) -> dict[str, float]:
     return {column: min(sum(groups.values()), 1.0) for column, groups in _groups(question).items()}
 
 
+@cached(LRUCache(256), key=repr, lock=threading.Lock())
 def _groups(question: Question) -> dict[str, dict[_Group, float]]:
     """For each column, the groups that sum it, each with the share of the study's cost that it carries."""
     derived = formulas(question)

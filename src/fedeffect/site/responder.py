@@ -7,8 +7,8 @@ import json
 import shutil
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
-from functools import partial
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from functools import lru_cache, partial
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -57,11 +57,17 @@ class _Rejected(Exception):
     pass
 
 
+@lru_cache(maxsize=256)
+def _check_limits(question: bytes) -> None:
+    """Those on a study's size hold here too. Each of its rounds brings the same question."""
+    parse_study(json.loads(question))
+
+
 def _study_of(request: Message) -> Question:
     """What the hospital judges. A round may ask about that study's `fit_cohort`, and about nothing else."""
     header = header_of(request)
     question = header.on_behalf_of or header.question
-    parse_study(json.loads(canonical_json(question)))  # the limits on size hold here too
+    _check_limits(canonical_json(question))
     if header.on_behalf_of and (question.fit_cohort is UNSET or wider(question) != header.question):
         raise StudyError("The request asks about another cohort than its study names.")
     return question
@@ -231,11 +237,15 @@ class Responder:
             return Answer(task, pin, request, limits, key, None)
         question = estimation.question_of(request)
         header = header_of(request)
-        if (header.step == "score" or header.dry_run) and self._budget.would_overspend(
-            key, task.owner, question, snapshot, policy, workspace.checkpoint, header.dry_run
-        ):
-            self._await_approval(task, question)
-        with aside():
+        with ExitStack() as stack:
+            if header.step == "score" or header.dry_run:
+                asked = key, task.owner, question
+                stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
+                if self._budget.would_overspend(
+                    *asked, snapshot, policy, workspace.checkpoint, header.dry_run, aside
+                ):
+                    self._await_approval(task, question)
+            stack.enter_context(aside())
             draft = self.cores.answer(
                 request,
                 self._site,
