@@ -94,3 +94,49 @@ slept for each arrival's whole offset, although the start lay in the past. So th
 
 A study on these machines takes 12 to 14 s, not the model's 5, which puts us near the model's row for twice the cost. The target of 20 s needs the row for half the cost.
 Of a cold 12.4 s, the search took 4.8, curvature 2.8, the gradient 1.2 and Score 2.9. So the next gain is in the search, or in reusing one for the next study of the same cohort and treatment.
+
+## Reading a real week, study by study
+
+The first half hour of another week (seed 5, new tables) ran at `154f4d7` only to be read: `python -m benchmarks.speed.tail` lists each late
+study's rounds, with the last site to answer and its fault. Its 97 studies showed three things that the model had hidden or we had not asked it.
+
+**Planning time is exposure.** An outage starts every 51 s on average, and the measure forgives only those that had begun by submission. So each second
+between submission and a site's Score answer gives a strict study a 2% chance of a wait of 30 s or more. At 10 s that alone is 6% of all studies. No
+waiting rule can help; only [cheaper planning](quick-planning.md) can.
+
+**Each study found the same slow site anew.** One site ran at 0.15 of its pace for 13 minutes. Its mark lapsed after 30 s, and short tasks never outlasted the
+grace, so single rounds of planning took up to 18 s for a usual 5. Now the seconds of overdue tasks add up across rounds and studies, a prompt
+answer halves them, and the earlier rounds remember them for ten minutes. Score keeps the 30 s, since a site that is missing there is missing from the estimate.
+
+We also considered letting a site report its own share of a processor, which needs no peers. On one overloaded machine, as in `run` or CI, some sites are starved and others not,
+so it would change digests at random. It was not built.
+
+**In a backlog, order does matter, if it goes by size.** We had ordered by need, and concluded that order cannot move the p95. But the measure counts studies over a limit,
+and shortest-first minimises that count. A task now carries the bound on its cohort.
+
+| The model, 800 studies | p90 | p95 | p99 | Over 20 s |
+|---|--:|--:|--:|--:|
+| Before | 15.2 | 29.8 | 45.8 | 7.4% |
+| Slow sites remembered | 14.2 | 28.8 | 45.5 | 6.8% |
+| And backlogs smallest first (chosen) | 13.1 | 25.4 | 45.3 | 6.0% |
+| Before, but told the slow sites by an oracle | 13.5 | 24.8 | 43.2 | 6.4% |
+
+With the oracle and tasks at 0.7 of the model's cost, we listed every study over 15 s. About three in five were in the backlog of one of the two largest sites, after an outage of
+13 minutes or more. Most others met an outage within 4 s of submission, or needed the largest site while it was slow.
+
+## The burst
+
+Sixty studies at once took 163 s at `0e91e88`, where planning had just been halved and Score at 8M rows cut by a quarter. We had expected the largest sites to set the pace, and had spared them.
+They used 3.0 to 3.6 core-seconds a study. **The sites of 1 to 2M rows used up to 5.1,** since they searched for 70% of studies and sent curvature for most, and two of them were on slower machines.
+
+Curvature must come from the sites that send the gradient, so only the search can move. By a table of task costs over the burst's cohorts:
+
+| Spared from the search | The busiest site, core-seconds a study | The largest |
+|---|--:|--:|
+| Over a quarter of the largest cohort (before) | 3.98 | 2.7 |
+| Over half | 3.55 | 2.7 |
+| Over 60% (chosen) | 3.45 | 2.7 |
+| Nobody | 3.35 | 3.3 |
+
+Sparing nobody is a shade better in a burst, but puts the search on the sites whose slow spells and backlogs make the week's tail. Choosing sites by their real backlog would
+also even out slow machines. It was not built, since the same study would then have another digest each time.
