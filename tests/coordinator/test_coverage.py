@@ -8,7 +8,7 @@ from fedeffect.coordinator.denied import Denied
 from fedeffect.coordinator.stragglers import GRACE_S
 from fedeffect.wire import api
 from fedeffect.wire.pki import Identity
-from tests.coordinator.toy import SET_ASIDE_ROWS
+from tests.coordinator.toy import SET_ASIDE_ROWS, STUDY
 from tests.simulation.loop import now
 
 FIVE = {name: {"rows": 1000} for name in ("s1", "s2", "s3", "s4", "s5")}
@@ -166,6 +166,18 @@ def test_a_slow_site_is_remembered_between_studies_and_cleared_once_it_recovers(
         for seed in (2, 3):
             status = await net.analyst.until(await net.analyst.submit(f"k{seed}", seed=seed))
         assert status.missed_planning == ()
+
+
+def test_a_study_never_waits_for_a_site_that_it_leaves_out(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        submission = api.Submission(key="k", study=STUDY | {"sites": {"exclude": ["s2"]}})
+
+        async def submit(coordinator):
+            return coordinator.studies.status(await coordinator.studies.submit("ann", submission))
+
+        assert (await net.analyst.call(submit, 5)).waiting_for == ("s1", "s3", "s4", "s5")
 
 
 def test_a_few_fast_machines_do_not_make_stragglers_of_the_rest(simulated):

@@ -59,7 +59,7 @@ class StudyDesk:
         except StudyError as error:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
-        stored = folded(msgspec.json.decode(found.submitted.study, type=Study))
+        stored = folded(_definition(found))
         if (stored, found.submitted.dry_run) != (study, submission.dry_run):
             raise Denied(409, f"The key {submission.key!r} already names another study, {id}. Use a new key.")
         return found
@@ -170,7 +170,7 @@ class StudyDesk:
     def _progress(self, found: Found) -> tuple[tuple[str, ...], api.Progress]:
         live = self._mirror.live.get(found.id)
         if live is None or live.stage.round is None:
-            sites = live.seats if live else self._mirror.roster.members()
+            sites = live.seats if live else self._mirror.roster.seats(_definition(found).question())
             return tuple(sorted(sites)), api.Progress(step="queued", asked=len(sites))
         round, answered = live.stage.round, len(live.answers)
         progress = api.Progress(
@@ -247,6 +247,10 @@ async def _search(view: View, lines: list[Line], words: list[str], most: int) ->
         if count % PAGE == 0:
             await asyncio.sleep(0)
     return found
+
+
+def _definition(found: Found) -> Study:
+    return msgspec.json.decode(found.submitted.study, type=Study)
 
 
 def _find(view: View, study: str, version: int | None) -> Found:
