@@ -91,7 +91,7 @@ def test_the_descriptive_tables_read_as_a_paper_would_print_them(tmp_path):
             "<b>self</b> | <0.8% | 120 (2.0%) | - | - | 2.0% | -",
         ]
         assert rows("#attrition")[:2] == [
-            "In the sites' tables |  |  | 12,775",
+            "At the contributing sites |  |  | 12,775",
             "age >= 18 | 700 | 45 | 12,030",
         ]
         assert rows("#rates")[0] == "Treated | 720 | 360,000 | 2.00 (1.90 to 2.10)"

@@ -108,3 +108,14 @@ def test_dates_compare_only_when_the_year_comes_first():
 def test_a_condition_splits_into_its_and_terms_as_written(terms):
     assert and_terms(" and ".join(terms)) == tuple(terms)
     assert len(terms) == 1 or and_terms(f" (({' AND '.join(terms)})) ") == tuple(terms)
+
+
+def test_spaces_pasted_from_a_document_separate_words():
+    pasted = "age\u00a0>=\u202f40\u00a0AND\u2009sex = 'male'"
+    assert parse_condition(pasted) == parse_condition("age >= 40 AND sex = 'male'")
+    assert len(and_terms(pasted)) == 2
+
+
+def test_an_unknown_function_gets_the_choices_and_no_loose_guess():
+    with pytest.raises(StudyError, match=r"The choices are .*'ln'"):
+        parse_condition("LOG(age) > 3")

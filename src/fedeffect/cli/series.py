@@ -52,14 +52,14 @@ def _parts(series: Series) -> Iterator[RenderableType]:
     for measure, members in compare.by_measure(series).items():
         yield ""
         yield text("Cohorts" if series.dry_run else f"{measure}, treated minus control", "bold")
-        yield _comparison(members)
+        yield _comparison(members, "State" if series.dry_run else "Effect (95% interval)")
     for sentence, names in compare.alerts(series):
         whose = "Every study" if len(names) == len(series.members) else some_of(names, 6, "; ")
         yield text("! ", "bold red") + text(f"{whose}: {sentence}", "not bold default")
     yield f"\n{series.title or 'The series'}: {series.series} is {series.state}."
 
 
-def _comparison(members: Sequence[Member]) -> Table:
+def _comparison(members: Sequence[Member], heading: str) -> Table:
     effects = [compare.effect(member) for member in members]
     places, ends = wording.decimals(*effects), [0.0]
     ends += [end for each in effects if each for end in (each.low, each.high) if end is not None]
@@ -71,7 +71,7 @@ def _comparison(members: Sequence[Member]) -> Table:
         name = text(member.name, "" if member.state in ("published", "pending") else "bold red")
         rows.append([name, *counts, compare.outcome(member, places), _whisker(effect, min(ends), max(ends))])
         rows[-1] += [wording.interval(ratio, 2) if ratio else ""] * has_ratios
-    headings = ["Study", ">Rows", ">Sites", ">Effect (95% interval)", "<" + "| is no effect" * any(effects)]
+    headings = ["Study", ">Rows", ">Sites", f">{heading}", "<" + "| is no effect" * any(effects)]
     return table(headings + [">Risk ratio"] * has_ratios, rows)
 
 

@@ -37,6 +37,7 @@ def alerts(series: Series) -> list[tuple[str, list[str]]]:
     unfinished = f"It was never queued. Submit the file again with the key {series.key!r}."
     for member in series.members:
         sentences = [unfinished if member.state == "unsubmitted" else member.reason]
-        for sentence in filter(None, [*sentences, *(member.figures.warnings if member.figures else ())]):
+        sentences += map(wording.without_field_names, member.figures.warnings if member.figures else ())
+        for sentence in filter(None, sentences):
             found.setdefault(sentence, []).append(member.name)
     return list(found.items())

@@ -135,7 +135,7 @@ def attrition(steps: Sequence["t.Attrition"], criteria: Sequence["t.Criterion"])
     headings, lines = ["Step", "Lost", *["Lost to blanks"] * bool(criteria), "Left"], []
     if criteria:
         start = criteria[0].remaining + criteria[0].failed + criteria[0].blank
-        lines.append(Line("In the sites' tables", ["", "", count(start)]))
+        lines.append(Line("At the contributing sites", ["", "", count(start)]))
     for each in criteria:
         cells = [count(each.failed), count(each.blank) if each.condition else "", count(each.remaining)]
         lines.append(

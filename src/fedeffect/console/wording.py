@@ -187,10 +187,10 @@ def alerts(estimate: "Estimate") -> list[str]:
     """The estimate's warnings, and any failed check that they leave out."""
     failed = (check.sentence for check in estimate.diagnostics if check.verdict == "fail")
     extra = (s for s in failed if not any(s in w for w in estimate.warnings))
-    return [*map(_without_field_names, estimate.warnings), *extra]
+    return [*map(without_field_names, estimate.warnings), *extra]
 
 
-def _without_field_names(warning: str) -> str:
+def without_field_names(warning: str) -> str:
     """A warning is under the digest and names fields of the JSON, so it is reworded only when shown."""
     for stored, shown in _FIELDS.items():
         warning = warning.replace(stored, shown)

@@ -54,8 +54,7 @@ NAME: /[^\W\d][\w.]*/
 QUOTED_NAME: /"([^"]|"")+"/
 TEXT: /'([^']|'')*'/
 %import common.NUMBER
-%import common.WS
-%ignore WS
+%ignore /\s+/
 """
 
 _ARITHMETIC = {"+": operator.add, "-": operator.sub, "*": operator.mul, "/": operator.truediv}

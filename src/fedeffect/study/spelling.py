@@ -8,7 +8,9 @@ def unknown(what: str, name: str, known: Iterable[str]) -> str:
     """A sentence such as "Unknown column 'agee'. Did you mean 'age'?"."""
     options = sorted(known)
     sentence = f"Unknown {what} {name[:100]!r}."
-    if nearest := difflib.get_close_matches(name[:100], options, n=1, cutoff=0.5):
+    # A short list helps more than a loose guess, such as 'exclude' for 'include', or 'floor' for 'log'.
+    cutoff = 0.75 if len(options) < 8 else 0.5
+    if nearest := difflib.get_close_matches(name[:100], options, n=1, cutoff=cutoff):
         return f"{sentence} Did you mean {nearest[0]!r}?"
     if 0 < len(options) <= 20:
         return f"{sentence} The choices are {', '.join(map(repr, options))}."
