@@ -64,9 +64,9 @@ class Frames:
             return pd.DataFrame()
         if formatted:
             names = pd.Index(["  " * line.is_inset + line.name for line in made.lines], name=made.headings[0])
-            frame = pd.DataFrame([[*line.cells] for line in made.lines], names, [*made.headings[1:]]).fillna(
-                ""
-            )
+            columns = [*made.headings[1:]]
+            cells = [[*line.cells, *[""] * (len(columns) - len(line.cells))] for line in made.lines]
+            frame = pd.DataFrame(cells, names, columns)
         else:
             frame = _numbers_of(estimate.table_one.lines)
         frame.attrs["notes"] = list(made.notes)
