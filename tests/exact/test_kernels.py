@@ -16,6 +16,7 @@ from fedeffect.exact.cells import CELLS, cell_sums
 from fedeffect.exact.feature_map import FeatureMap, Gate, atom
 from fedeffect.exact.features import BINS, NUMBER, Shape
 from fedeffect.exact.logistic import logistic_errors
+from fedeffect.exact.random import drawn_below
 from fedeffect.exact.regression import one_pass
 from fedeffect.exact.rows import look_up
 
@@ -386,3 +387,10 @@ def test_threads_do_not_disturb_one_another():
 
     with ThreadPoolExecutor(4) as pool:
         assert list(pool.map(work, blocks)) == list(map(work, blocks))
+
+
+@pytest.mark.parametrize("bar", [0, 2**62, 2**63 + 2**62, 2**64 - 1])
+def test_draws_below_a_bar(bar):
+    places = np.random.default_rng(0).integers(0, 2**40, 2002)[::2]
+    assert drawn_below(places, 2**64 - 5, bar).mean() == pytest.approx(bar / 2**64, abs=0.05)
+    assert_twins(lambda: drawn_below(places, 2**64 - 5, bar))

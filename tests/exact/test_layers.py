@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedeffect.exact import layers, native
+from fedeffect.exact import layers, linalg, native
 from tests.exact.test_kernels import assert_twins
 
 
@@ -16,10 +16,11 @@ def singles(rng, *shape):
 def one_layer(rng, units, inputs, rows, scale=1):
     weights, values, mix = singles(rng, units, inputs) * scale, singles(rng, inputs, rows), singles(rng, 2)
     onward, errors = singles(rng, units, 3), singles(rng, 3, rows)
-    sums, curved, passed = (layers.block(units, rows) for _ in range(3))
+    sums, curved = (layers.block(units, rows) for _ in range(2))
+    pushes = np.zeros((layers.SHAPES, units, layers.LANES), np.float32)
     layers.forward(weights, values, mix, sums, curved)
-    pushes = layers.backward(onward, errors, mix, sums, passed)
-    return (weights, values, mix, onward @ errors), (curved, layers.products(passed, values), pushes)
+    layers.backward(onward, errors, mix, sums, pushes)
+    return (weights, values, mix, onward @ errors), (curved, layers.products(sums, values), pushes)
 
 
 def test_the_backward_pass_gives_the_slopes_of_the_forward_one():
@@ -44,6 +45,30 @@ def test_every_path_gives_the_same_bits(seed, units, inputs, blocks, scale):
     def compute():
         results = one_layer(np.random.default_rng(seed), units, inputs, blocks * layers.ROWS, scale)[1]
         return np.concatenate([result.ravel() for result in results])
+
+    assert_twins(compute)
+
+
+@pytest.mark.parametrize("units", [1, 3, 4, 7, 18])
+def test_every_path_gives_the_same_bits_for_a_blocks_products_with_itself_and_for_a_step(units):
+    rng = np.random.default_rng(units)
+    values, middle, right = singles(rng, units, 128), rng.normal(size=(units, 37)), rng.normal(size=(37, 37))
+
+    def compute():
+        moments, step = layers.products(values, values), np.ones_like(middle)
+        size = linalg.two_sided(moments, middle, right, step)
+        assert step == pytest.approx(moments @ middle @ right)
+        return np.concatenate([moments, step, size], axis=None)
+
+    assert_twins(compute)
+
+
+def test_every_path_scales_a_range_of_rows_alike():
+    features = np.random.default_rng(0).integers(-127, 128, (3, 200), np.int8)[:, 7:140]
+
+    def compute():
+        layers.inputs(features, np.float32([[0.5], [0], [-0.3]]), scaled := np.empty((3, 133), np.float32))
+        return scaled
 
     assert_twins(compute)
 

@@ -1,7 +1,7 @@
 """Layers of a neural network, in single precision and a fixed order, so that every machine rounds alike.
 
-Blocks are (units, rows), with rows a multiple of ROWS. A sum over units takes its products one by one, each
-rounded before it is added. A sum over rows is kept in LANES parts, each of every LANES-th row.
+Blocks are dense (units, rows), with rows a multiple of ROWS. A sum over units takes its products one by one,
+each rounded before it is added. A sum over rows is kept in LANES parts, each of every LANES-th row.
 
 A layer's curve is mix[0] |z| + mix[1] t, where t is nearly tanh z. The slope of t is taken as 1 - t².
 """
@@ -23,39 +23,45 @@ def block(units: int, rows: int) -> Singles:
     return room[start : start + units * rows].reshape(units, rows)
 
 
+def inputs(features: NDArray[np.int8], gains: Singles, scaled: Singles) -> None:
+    """Fill `scaled` with the features times a column of gains. They may be any range of a block's rows."""
+    if native.kernels:
+        native.kernels.layer_inputs(features, gains, scaled)
+    else:
+        scaled[:] = features * gains
+
+
 def forward(weights: Singles, values: Singles, mix: Singles, sums: Singles, curved: Singles) -> None:
     """Fill `sums` with weights @ values, and `curved` with the curve of those."""
     if native.kernels:
-        native.kernels.layer_forward(*native.dense(weights, values, mix), sums, curved)
+        native.kernels.layer_forward(weights, values, mix, sums, curved)
         return
     sums[:] = _weighted(weights, values)
     crease, sigmoid = _shapes(sums)
     curved[:] = mix[0] * crease + mix[1] * sigmoid
 
 
-def backward(weights: Singles, errors: Singles, mix: Singles, sums: Singles, passed: Singles) -> Singles:
-    """Fill `passed` with the pulls, weights @ errors, times the curve's slope at `sums`.
+def backward(weights: Singles, errors: Singles, mix: Singles, sums: Singles, pushes: Singles) -> None:
+    """Replace `sums` by the pulls, weights @ errors, times the curve's slope there.
 
-    Gives (SHAPES, units, LANES): the sums over rows of pull times shape.
+    Adds to `pushes`, which is (SHAPES, units, LANES), the sums over rows of pull times shape.
     """
-    pushes = np.zeros((SHAPES, len(weights), LANES), np.float32)
     if native.kernels:
-        native.kernels.layer_backward(*native.dense(weights, errors, mix, sums), passed, pushes)
-        return pushes
+        native.kernels.layer_backward(weights, errors, mix, sums, pushes)
+        return
     pulls, shapes = _weighted(weights, errors), _shapes(sums)
     slopes = mix[0] * np.copysign(np.float32(1), sums) + mix[1] * (1 - shapes[1] * shapes[1])
-    passed[:] = pulls * slopes
+    sums[:] = pulls * slopes
     terms = pulls * shapes
     for row in range(0, sums.shape[1], LANES):
         pushes += terms[:, :, row : row + LANES]
-    return pushes
 
 
 def products(left: Singles, right: Singles) -> NDArray[np.float64]:
     """left @ right'. The lanes are joined by adding the upper half to the lower, until one is left."""
     if native.kernels:
         joined = np.empty((len(left), len(right)))
-        native.kernels.layer_products(*native.dense(left, right), joined)
+        native.kernels.layer_products(left, right, joined)
         return joined
     sums = np.zeros((len(left), len(right), LANES), np.float32)
     for row in range(0, left.shape[1], LANES):

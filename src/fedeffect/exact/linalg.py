@@ -72,6 +72,20 @@ def dot(u: ArrayLike, v: ArrayLike) -> Floats:
     return total(floats(u) * floats(v))
 
 
+def two_sided(left: Floats, middle: Floats, right: Floats, product: Floats) -> float:
+    """Fill `product` with (left @ middle) @ right. Gives its inner product with left @ middle.
+
+    All are dense, and `left` and `right` are square.
+    """
+    if native.kernels:
+        size = np.empty(1)
+        native.kernels.two_sided(left, middle, right, product, size)
+        return size.item()
+    half = matmul(left, middle)
+    product[:] = matmul(half, right)
+    return float(dot(product.ravel(), half.ravel()))
+
+
 def cholesky(a: ArrayLike) -> Floats:
     """The lower-triangular L with L L' = a. Only the lower triangle of `a` counts."""
     square = floats(a)

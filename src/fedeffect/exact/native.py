@@ -12,7 +12,7 @@ PATHS = ("avx512", "avx2", "portable", "numpy")
 """Fastest first."""
 
 VARIABLE = "FEDEFFECT_KERNELS"
-_INTERFACE = 16
+_INTERFACE = 17
 
 
 def _compiled() -> ModuleType | None:

@@ -6,6 +6,7 @@ import math
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedeffect.exact import native
 from fedeffect.exact.maths import Floats, cos, floats, log
 from fedeffect.exact.message import canonical_json
 
@@ -29,6 +30,15 @@ def mix(keys: Keys, salt: int = 0) -> Keys:
     mixed *= np.uint64(0x94D049BB133111EB)
     mixed ^= mixed >> np.uint64(31)
     return mixed
+
+
+def drawn_below(places: NDArray[np.intp], salt: int, bar: int) -> NDArray[np.bool_]:
+    """Whether the 64-bit draws at these places of the salt's sequence are below the bar."""
+    if native.kernels:
+        below, numbers = np.empty(len(places), bool), np.array([salt, bar], np.uint64).view(np.int64)
+        native.kernels.drawn_below(*native.dense(places.astype(np.int64, copy=False)), numbers, below)
+        return below
+    return mix(places.astype(np.uint64) * GOLDEN, salt) < np.uint64(bar)
 
 
 class Stream:

@@ -13,7 +13,7 @@ from fedeffect.estimation.nuisance.inputs import Covariate
 from fedeffect.estimation.nuisance.terms import Atom, column, pack, unit
 from fedeffect.estimation.protocol import Limits
 from fedeffect.exact.features import Shape
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 from tests.estimation.nuisance.network import (
     checked_answer,
     make_site,
@@ -141,6 +141,19 @@ def test_if_no_site_trains_it_the_study_goes_on_without(turn, sites):
     shared, tasks = finish(turn, sites, lambda task, name: task == "train")
     assert [task for task, _ in tasks] == ["train", "curvature", "gradient"]
     assert Design.of(shared.message).deep is None
+
+
+@pytest.mark.parametrize(("link", "digest"), [("logistic", "29ddd8efe294"), ("identity", "332c4de215a2")])
+def test_the_trained_weights_keep_their_bits(link, digest):
+    """Two turns of over two laps each, with missing outcomes and patients of two rows."""
+    sites, rows = make_sites(SIZES, layered, link), np.arange(50_000)
+    site = make_site(len(rows), 0, layered, link)
+    site = site.changed(known=np.array([rows >= 0, rows % 9 > 0]), first=rows % 7 > 0)
+    step = shortened(after_search(problem(link), sites, faint_terms(30)), rows=110_000, turns=2)
+    for _ in range(2):
+        summary = checked_answer(step.request, "site 0", site)
+        step = nuisance.advance(step.request, step.memo, {"site 0": summary})
+    assert summary.arrays["weights"].any() and sha256(summary.encode())[:12] == digest
 
 
 def test_every_path_trains_to_the_same_bits(turn):

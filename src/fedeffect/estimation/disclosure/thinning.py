@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.protocol import Limits
-from fedeffect.exact.random import GOLDEN, hash64, mix
+from fedeffect.exact.random import drawn_below, hash64
 
 IN_SUMS, IN_SHAPES = 0.8, 0.95
 """The shares that are kept. A patient moves a quantile or a term far less than they move a sum."""
@@ -20,5 +20,4 @@ def is_kept(places: NDArray[np.intp], share: float, limits: Limits, study: objec
     """For patients at these places in the cohort. Any JSON value may name the study."""
     if Noise(limits).is_off:
         return np.ones(len(places), bool)
-    draws = mix(places.astype(np.uint64) * GOLDEN, hash64("thinning", limits.secret, study))
-    return draws < np.uint64(int(share * 2**64))
+    return drawn_below(places, hash64("thinning", limits.secret, study), int(share * 2**64))

@@ -25,15 +25,19 @@ class Thinned(Derived):
 
     def read(self, start: int, stop: int) -> Rows:
         rows = self.cohort.read(start, stop)
-        first_rows = start + np.maximum.accumulate(np.arange(len(rows.first)) * rows.first)
+        first_rows = np.arange(start, start + len(rows.first))
+        if not rows.first.all():
+            first_rows = np.maximum.accumulate(np.where(rows.first, first_rows, start))
         known = rows.known & is_kept(first_rows, self.share, self.limits, self.seed)
         return replace(rows, known=known, labels=rows.labels.clip(-_LARGEST_LABEL, _LARGEST_LABEL))
 
 
 def with_decoys(rows: Rows, start: int, cohort_rows: int, problem: Problem, limits: Limits) -> Rows:
     """A few secret rows have their yes-or-no labels reversed, so that a network singles out no event."""
-    true = is_kept(
-        start + np.arange(len(rows.first)), 1 - _DECOYS / cohort_rows, limits, ["decoy", problem.seed]
-    )
-    logistic = np.array([model.link == "logistic" for model in problem.models])[:, None]
-    return replace(rows, labels=np.where(logistic & ~true, 1 - rows.labels, rows.labels))
+    places = np.arange(start, start + len(rows.first))
+    decoys = np.flatnonzero(~is_kept(places, 1 - _DECOYS / cohort_rows, limits, ["decoy", problem.seed]))
+    if not len(decoys):
+        return rows
+    labels, logistic = rows.labels.copy(), np.array([model.link == "logistic" for model in problem.models])
+    labels[np.ix_(logistic, decoys)] = 1 - labels[np.ix_(logistic, decoys)]
+    return replace(rows, labels=labels)

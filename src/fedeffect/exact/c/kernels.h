@@ -106,12 +106,14 @@ typedef struct {
     Size (*number_values)(const uint64_t *values, Size count, uint64_t *known, Size knowns, Size room, int64_t *counts,
                           uint16_t *places, uint16_t *slots);
     void (*pair_counts)(const uint64_t *bits, Size masks, Size words, int64_t *counts);
+    void (*drawn_below)(const uint64_t *places, Size count, uint64_t salt, uint64_t bar, uint8_t *below);
     Status (*short_product)(const int16_t *left, Size lefts, const double *right, Size rights, Size rows, double *sums);
     Status (*short_gram)(const int16_t *values, Size count, Size rows, int64_t *sums);
+    void (*layer_inputs)(const int8_t *features, Size stride, Size units, Size rows, const float *gains, float *inputs);
     void (*layer_forward)(const float *weights, Size units, Size inputs, const float *values, Size rows,
                           const float *mix, float *sums, float *curved);
     void (*layer_backward)(const float *weights, Size units, Size inputs, const float *errors, Size rows,
-                           const float *mix, const float *sums, float *passed, float *pushes);
+                           const float *mix, float *sums, float *pushes);
     void (*layer_products)(const float *left, Size lefts, const float *right, Size rights, Size rows, double *sums);
     Status (*run_program)(const Program *, Size *too_large);
 } Kernels;

@@ -19,6 +19,12 @@ INLINE Floats nearly_tanh(Floats z) {
     return held * (square + 27) / (square * 9 + 27);
 }
 
+KERNEL void layer_inputs(const int8_t *features, Size stride, Size units, Size rows, const float *gains,
+                         float *restrict inputs) {
+    for (Size u = 0; u < units; u++)
+        for (Size row = 0; row < rows; row++) inputs[u * rows + row] = features[u * stride + row] * gains[u];
+}
+
 KERNEL void layer_forward(const float *weights, Size units, Size inputs, const float *values, Size rows,
                           const float *mix, float *sums, float *curved) {
     const float crease = mix[0], sigmoid = mix[1];
@@ -36,7 +42,7 @@ KERNEL void layer_forward(const float *weights, Size units, Size inputs, const f
 }
 
 KERNEL void layer_backward(const float *weights, Size units, Size inputs, const float *errors, Size rows,
-                           const float *mix, const float *sums, float *passed, float *pushes) {
+                           const float *mix, float *sums, float *pushes) {
     const float crease = mix[0], sigmoid = mix[1];
     for (Size row = 0; row < rows; row += ABREAST * LANES)
         for (Size first = 0; first < units; first += 4) {
@@ -47,7 +53,7 @@ KERNEL void layer_backward(const float *weights, Size units, Size inputs, const 
                 const Floats pull = tile[u][v], z = *(const Floats *)(sums + at), t = nearly_tanh(z);
                 const Floats sign = (Floats)(((Ints)z & INT32_MIN) | (Ints)all(1));
                 const Floats shapes[2] = {magnitude(z), t};
-                *(Floats *)(passed + at) = pull * (crease * sign + sigmoid * (1 - t * t));
+                *(Floats *)(sums + at) = pull * (crease * sign + sigmoid * (1 - t * t));
                 EACH(s, 2) *(Floats *)(pushes + (s * units + first + u) * LAYER_LANES + lane) += pull * shapes[s];
             }
         }
@@ -61,8 +67,9 @@ INLINE float joined(const float lanes[LAYER_LANES]) {
 }
 
 KERNEL void layer_products(const float *left, Size lefts, const float *right, Size rights, Size rows, double *sums) {
+    const int symmetric = left == right && lefts == rights;
     for (Size top = 0; top < lefts; top += ABREAST)
-        for (Size start = 0; start < rights; start += 4) {
+        for (Size start = symmetric ? top / 4 * 4 : 0; start < rights; start += 4) {
             _Alignas(64) float lanes[ABREAST][4][LAYER_LANES];
             const float *a[ABREAST], *b[4];
             EACH(i, ABREAST) a[i] = left + least(top + i, lefts - 1) * rows;
@@ -77,4 +84,6 @@ KERNEL void layer_products(const float *left, Size lefts, const float *right, Si
                 for (Size j = 0; j < least(4, rights - start); j++)
                     sums[(top + i) * rights + start + j] = joined(lanes[i][j]);
         }
+    for (Size i = 0; symmetric && i < lefts; i++)
+        for (Size j = 0; j < i; j++) sums[i * rights + j] = sums[j * rights + i];
 }

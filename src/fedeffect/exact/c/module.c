@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 16, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 17, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
 };
@@ -247,11 +247,24 @@ FUNCTION(pair_counts, "qmw qmm!") {
     return DONE;
 }
 
+FUNCTION(drawn_below, "qn q2 ?n!") {
+    const uint64_t *salt_and_bar = ARRAY(1);
+    kernels->drawn_below(ARRAY(0), SIZE('n'), salt_and_bar[0], salt_and_bar[1], ARRAY(2));
+    return DONE;
+}
+
 FUNCTION(short_product, "hfr dmr dfm!") {
     return kernels->short_product(ARRAY(0), SIZE('f'), ARRAY(1), SIZE('m'), SIZE('r'), ARRAY(2));
 }
 
 FUNCTION(short_gram, "hfr qff!") { return kernels->short_gram(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1)); }
+
+FUNCTION(layer_inputs, "bur~ fu1 fur!") {
+    const Size *strides = call->array->strides;
+    if (SIZE('r') > 1 && strides[1] != 1) return OUT_OF_RANGE;
+    kernels->layer_inputs(ARRAY(0), strides[0], SIZE('u'), SIZE('r'), ARRAY(1), ARRAY(2));
+    return DONE;
+}
 
 FUNCTION(layer_forward, "fuk fkr f2 fur! fur!") {
     if (SIZE('r') % LAYER_ROWS) return OUT_OF_RANGE;
@@ -259,9 +272,9 @@ FUNCTION(layer_forward, "fuk fkr f2 fur! fur!") {
     return DONE;
 }
 
-FUNCTION(layer_backward, "fuk fkr f2 fur fur! f2ul!") {
+FUNCTION(layer_backward, "fuk fkr f2 fur! f2ul!") {
     if (SIZE('r') % LAYER_ROWS || SIZE('l') != LAYER_LANES) return OUT_OF_RANGE;
-    kernels->layer_backward(ARRAY(0), SIZE('u'), SIZE('k'), ARRAY(1), SIZE('r'), ARRAY(2), ARRAY(3), ARRAY(4), ARRAY(5));
+    kernels->layer_backward(ARRAY(0), SIZE('u'), SIZE('k'), ARRAY(1), SIZE('r'), ARRAY(2), ARRAY(3), ARRAY(4));
     return DONE;
 }
 
@@ -312,6 +325,17 @@ FUNCTION(matmul, "dsmk~ dskn dsmn!") {
         kernels->matmul(strided(call->array, s), layer(call->array + 1, s), SIZE('m'), SIZE('k'), SIZE('n'),
                         layer(call->array + 2, s));
     return DONE;
+}
+
+FUNCTION(two_sided, "dmm dmn dnn dmn! d1!") {
+    const Size m = SIZE('m'), n = SIZE('n');
+    double *half = calloc(m * n + 1, sizeof *half), *product = memset(ARRAY(3), 0, m * n * sizeof *product);
+    if (!half) return NO_MEMORY;
+    kernels->matmul((Strided){ARRAY(0), m, 1}, ARRAY(1), m, m, n, half);
+    kernels->matmul((Strided){half, n, 1}, ARRAY(2), m, n, n, product);
+    const Status status = kernels->total(product, half, 1, m * n, 1, ARRAY(4));
+    free(half);
+    return status;
 }
 
 FUNCTION(cholesky, "dsnn~ dsnn!") {
@@ -392,7 +416,7 @@ static PyMethodDef methods[] = {
     METHOD(short_product), METHOD(short_gram), METHOD(exponential), METHOD(logarithm), METHOD(logistic_errors),
     METHOD(decode),    METHOD(spread_bits), METHOD(take_bits), METHOD(number_values), METHOD(pair_counts),
     METHOD(layer_forward), METHOD(layer_backward), METHOD(layer_products), METHOD(accumulate_codes), METHOD(regression_pass), METHOD(run_program),
-    METHOD(predict_shorts), {NULL},
+    METHOD(predict_shorts), METHOD(layer_inputs), METHOD(two_sided), METHOD(drawn_below), {NULL},
 };
 
 PyMODINIT_FUNC PyInit__kernels(void) {

@@ -280,3 +280,13 @@ KERNEL void pair_counts(const uint64_t *bits, Size masks, Size words, int64_t *c
             }
     }
 }
+
+/* The twin of the function in random.py. */
+KERNEL void drawn_below(const uint64_t *places, Size count, uint64_t salt, uint64_t bar, uint8_t *restrict below) {
+    for (Size i = 0; i < count; i++) {
+        uint64_t mixed = places[i] * 0x9E3779B97F4A7C15 + salt;
+        mixed = (mixed ^ mixed >> 30) * 0xBF58476D1CE4E5B9;
+        mixed = (mixed ^ mixed >> 27) * 0x94D049BB133111EB;
+        below[i] = (mixed ^ mixed >> 31) < bar;
+    }
+}

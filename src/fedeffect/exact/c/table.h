@@ -17,7 +17,7 @@ const Kernels KERNELS = {
     features, predict_codes, predict_shorts, accumulate_codes, regression_pass,
     predict, accumulate, curvature, weigh, histogram, cell_sums,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logarithm, logistic_errors, encode,
-    take, look_up, decode, spread_bits, take_bits, number_values, pair_counts,
+    take, look_up, decode, spread_bits, take_bits, number_values, pair_counts, drawn_below,
     short_product, short_gram,
-    layer_forward, layer_backward, layer_products, run_program,
+    layer_inputs, layer_forward, layer_backward, layer_products, run_program,
 };

@@ -10,6 +10,7 @@ from fedeffect.caching import cached_property
 from fedeffect.estimation.nuisance.deep.network import HEADS, Layout, Network
 from fedeffect.estimation.nuisance.inputs import CODE_LIMIT, Covariate
 from fedeffect.estimation.nuisance.terms import Atom, Columns, Map, Source, Term, column, line
+from fedeffect.exact import layers
 from fedeffect.exact.features import NUMBER, Shape
 from fedeffect.exact.layers import Singles
 from fedeffect.exact.rows import Shorts
@@ -45,7 +46,9 @@ class Reader:
         return cls(columns.compile([(columns.linear(index),) for index in inputs]), gains[:, None])
 
     def __call__(self, codes: Shorts) -> Singles:
-        return self.fmap.features(codes) * self.gains
+        inputs = np.empty((len(self.fmap), codes.shape[1]), np.float32)
+        layers.inputs(self.fmap.features(codes), self.gains, inputs)
+        return inputs
 
 
 @dataclass(frozen=True)

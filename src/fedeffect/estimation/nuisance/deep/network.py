@@ -5,14 +5,18 @@ only if its units have the form of that function's own parts.
 """
 
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.exact import layers
 from fedeffect.exact.layers import SHAPES, Singles
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Shorts
+
+Number = TypeVar("Number", bound=np.generic)
 
 HEADS = 3
 """The treatment's predictor, the outcome's, and half of the outcome's difference between the arms."""
@@ -59,42 +63,62 @@ class Layout:
     def size(self) -> int:
         return sum(rows * columns for rows, columns in self.shapes)
 
+    def parts(self, numbers: NDArray[Number]) -> list[NDArray[Number]]:
+        """Views of a vector, in the `shapes`."""
+        ends = np.cumsum([rows * columns for rows, columns in self.shapes])
+        return [
+            part.reshape(shape) for part, shape in zip(np.split(numbers, ends[:-1]), self.shapes, strict=True)
+        ]
+
 
 class Activity:
-    """Room for what one batch makes of each unit: its weighted sum, and its signal."""
+    """Room for what one batch makes of each unit: its weighted sum, and its signal.
+
+    Every view is made here, once, since making one takes as long as a small product.
+    """
 
     def __init__(self, layout: Layout) -> None:
         self.signals = layers.block(layout.signals, BATCH_ROWS)
         self.signals[layout.inputs] = 1
-        self.sums = [layers.block(units, BATCH_ROWS) for units, _ in layout.shapes[:3]]
-        self.curved = [*(self.signals[units] for units in layout.writes), layers.block(HEADS, BATCH_ROWS)]
+        self.values = [self.signals[reads] for reads in layout.reads]
+        self.all_sums = layers.block(layout.first + layout.second + HEADS, BATCH_ROWS)
+        self.sums = np.split(self.all_sums, [layout.first, layout.first + layout.second])
+        self.singles = np.empty(layout.size, np.float32)  # the network's numbers, rounded
+        *weights, self.mixes = layout.parts(self.singles)
+        curved = [*(self.signals[units] for units in layout.writes), layers.block(HEADS, BATCH_ROWS)]
+        self.layers = list(
+            zip(weights, self.values, (*self.mixes, self.mixes[1]), self.sums, curved, strict=True)
+        )
 
 
 @dataclass(frozen=True)
 class Network:
     layout: Layout
-    weights: list[Floats]  # each layer's, and then the heads'
-    mixes: Floats
+    numbers: Floats
 
     @classmethod
     def unpack(cls, layout: Layout, packed: Shorts) -> "Network":
         """Any numbers make a sound network."""
-        ends = np.cumsum([rows * columns for rows, columns in layout.shapes])
-        parts = zip(np.split(packed / _WEIGHT_UNIT, ends[:-1]), layout.shapes, strict=True)
-        *weights, mixes = (part.reshape(shape) for part, shape in parts)
-        return cls(layout, weights, mixes)
+        return cls(layout, packed / _WEIGHT_UNIT)
 
     def pack(self) -> Shorts:
-        numbers = np.concatenate([part.ravel() for part in (*self.weights, self.mixes)])
-        return np.rint(numbers * _WEIGHT_UNIT).clip(-32767, 32767).astype(np.int16)
+        return np.rint(self.numbers * _WEIGHT_UNIT).clip(-32767, 32767).astype(np.int16)
+
+    @cached_property
+    def weights(self) -> list[Floats]:
+        """Each layer's, and then the heads'."""
+        return self.layout.parts(self.numbers)[:-1]
+
+    @cached_property
+    def mixes(self) -> Floats:
+        return self.layout.parts(self.numbers)[-1]
 
     def forward(self, inputs: Singles, activity: Activity) -> Singles:
         """The heads, for at most one batch of rows. They last until `activity` is used again."""
         activity.signals[: len(inputs), : inputs.shape[1]] = inputs
-        mixes = self.mixes.astype(np.float32)
-        for at, (weights, reads) in enumerate(zip(self.weights, self.layout.reads, strict=True)):
-            values, sums, curved = activity.signals[reads], activity.sums[at], activity.curved[at]
-            layers.forward(weights.astype(np.float32), values, mixes[min(at, 1)], sums, curved)
+        activity.singles[:] = self.numbers
+        for layer in activity.layers:
+            layers.forward(*layer)
         return activity.sums[2][:, : inputs.shape[1]]
 
     def __call__(self, inputs: Singles) -> Singles:

@@ -5,15 +5,15 @@ errors, so its step is G⁻¹ ∇ A⁻¹. A hidden layer's step is then scaled t
 """
 
 import math
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.nuisance.deep.network import BATCH_ROWS, HEADS, Activity, Layout, Network
+from fedeffect.estimation.nuisance.deep.network import BATCH_ROWS, Activity, Layout, Network
 from fedeffect.exact import layers, linalg
 from fedeffect.exact.layers import LANES, SHAPES, Singles
-from fedeffect.exact.linalg import dot, matmul
+from fedeffect.exact.linalg import dot
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
@@ -28,10 +28,9 @@ _SHAPE_SIZES, _PURITY = np.array([1.0, 1.5]), 0.03
 _WORST_ERROR = 8.0
 
 
-@dataclass(frozen=True)
-class Batch:
+class Batch(NamedTuple):
     inputs: Singles
-    arm: Floats  # -1 or +1
+    arm: Singles  # -1 or +1
     labels: Singles  # the treatment's and the outcome's
     known: NDArray[np.bool_]
 
@@ -45,69 +44,66 @@ def initial(layout: Layout, numbers: int, stream: Stream) -> Network:
     heads[:] = heads[0] * 0.5 / np.sqrt(layout.second)
     heads[:, : layout.writes[1].start] = heads[-1] = 0
     weights = [_FIRST_SPREAD * first, _FIRST_SPREAD * second / np.sqrt(layout.first), heads]
-    return Network(layout, weights, np.array([_FIRST_MIX] * 2) * _SHAPE_SIZES)
+    mixes = np.array([_FIRST_MIX] * 2) * _SHAPE_SIZES
+    return Network(layout, np.concatenate([*weights, mixes], axis=None))
 
 
 class Trainer:
-    """Changes the network in place. If it must `settle`, its first steps fit the heads alone to the site."""
+    """Changes the network in place. If it must `settle`, its first steps fit the heads alone to the site.
+
+    A step is short, so it works on whole vectors through views that are made once. Each unit's error replaces
+    its sum, so that a batch stays in the second-level cache. See journal/training-steps.md.
+    """
 
     def __init__(self, network: Network, *, logistic: bool, settle: bool) -> None:
         self._network, self._logistic, self._settling = network, logistic, _SETTLING * settle
         layout = network.layout
-        self._activity, self._layers = Activity(layout), [_Layer(*shape) for shape in layout.shapes[:3]]
-        self._errors = layers.block(layout.first + layout.second + HEADS, BATCH_ROWS)
-        self._own_errors = np.split(self._errors, [layout.first, layout.first + layout.second])
+        self._activity = activity = Activity(layout)
+        self._changes = np.zeros(layout.size)
+        self._layers = list(map(_Layer, activity.values, activity.sums, layout.parts(self._changes)))
+        self._hidden = network.numbers[: sum(weights.size for weights in network.weights[:2])]
+        self._back = _WayBack(layout, activity)
         self._moments = np.zeros((layout.signals, layout.signals))
-        self._pushes = [np.zeros((SHAPES, units, LANES)) for units in (layout.first, layout.second)]
         self._push_sizes = np.zeros(2)
         self._steps, self._dispersion = 0, 1.0
 
     def learn(self, batch: Batch, pace: float) -> None:
         """One step. `pace` falls from 1 to 0 over the whole of the training."""
-        network, signals = self._network, self._activity.signals
-        self._judge(batch, network.forward(batch.inputs, self._activity))
-        self._pass_back()
+        self._judge(batch, self._network.forward(batch.inputs, self._activity))
+        self._back.run()
         if self._steps < 3 or not self._steps % _REFRESH:
             self._refresh()
         self._steps += 1
-        settling = self._steps <= self._settling
-        for at in (2,) if settling else (0, 1, 2):
-            gradient = layers.products(self._own_errors[at], signals[network.layout.reads[at]])
-            layer, weights = self._layers[at], network.weights[at]
-            if at == 2:
-                rate = _SETTLING_RATE if settling else _HEAD_RATE * max(pace, 0.1)
-                weights += layer.step(gradient) * (rate / BATCH_ROWS)
-            else:
-                weights *= 1 - _RATE * pace * _DECAY
-                weights += layer.step_of_length(gradient, _RATE * pace)
+        settling, (first, second, heads) = self._steps <= self._settling, self._layers
+        if not settling:
+            self._hidden *= 1 - _RATE * pace * _DECAY
+            first.step_of_length(_RATE * pace)
+            second.step_of_length(_RATE * pace)
+        heads.step((_SETTLING_RATE if settling else _HEAD_RATE * max(pace, 0.1)) / BATCH_ROWS)
+        self._network.numbers[:] += self._changes
         if not self._steps % _RECURVE:
             self._recurve(0.0 if settling else pace)
 
     def _judge(self, batch: Batch, heads: Singles) -> None:
-        """The heads' errors: minus the loss's slopes. A continuous outcome counts by its precision."""
+        """Replaces the heads by their errors: minus the loss's slopes.
+
+        A continuous outcome counts by its precision.
+        """
         predictors = heads[:2].astype(np.float64)
-        predictors[1] += batch.arm * heads[2]
-        residuals = logistic_errors(predictors, batch.labels, batch.known)[1]
+        outcome = predictors[1]
+        outcome += batch.arm * heads[2]
+        heads[:2] = logistic_errors(predictors, batch.labels, batch.known)[1]
         if not self._logistic:
-            error = (batch.labels[1] - predictors[1]).clip(-_WORST_ERROR, _WORST_ERROR) * batch.known[1]
+            error = (batch.labels[1] - outcome).clip(-_WORST_ERROR, _WORST_ERROR) * batch.known[1]
             seen = (float(dot(error, error)) + 1) / (np.count_nonzero(batch.known[1]) + 1)
             self._dispersion += (seen - self._dispersion) * (0.1 if self._steps else 1.0)
-            residuals[1] = error / self._dispersion
-        self._errors[-HEADS:-1], self._errors[-1] = residuals, batch.arm * residuals[1]
-
-    def _pass_back(self) -> None:
-        layout, (_, second, heads) = self._network.layout, self._network.weights
-        mixes = self._network.mixes.astype(np.float32)
-        onward = np.concatenate([second[:, 1:], heads[:, layout.writes[0]]]), heads[:, layout.writes[1]]
-        for at in (1, 0):
-            weights, errors = onward[at].T.astype(np.float32, order="C"), self._errors[-len(onward[at]) :]
-            sums, passed = self._activity.sums[at], self._own_errors[at]
-            self._pushes[at] += layers.backward(weights, errors, mixes[at], sums, passed)
+            heads[1] = error / self._dispersion
+        np.multiply(batch.arm, heads[1], out=heads[2])
 
     def _refresh(self) -> None:
         share, signals = max(1 / (self._steps + 1), 0.3), self._activity.signals
         self._moments += share * (layers.products(signals, signals) / BATCH_ROWS - self._moments)
-        for at, (layer, errors) in enumerate(zip(self._layers, self._own_errors, strict=True)):
+        for at, (layer, errors) in enumerate(zip(self._layers, self._activity.sums, strict=True)):
             layer.spread += share * (layers.products(errors, errors) / BATCH_ROWS - layer.spread)
             reads, variances = self._network.layout.reads[at], linalg.diagonal(layer.spread)
             if at == 2:
@@ -118,32 +114,76 @@ class Trainer:
 
     def _recurve(self, pace: float) -> None:
         """Each mix takes a step of a set length, and leans to its larger part: pure curves learn faster."""
-        pushes = np.array([total(sums.reshape(SHAPES, -1)) for sums in self._pushes]) * _SHAPE_SIZES
-        self._pushes = [np.zeros_like(sums) for sums in self._pushes]
-        self._push_sizes += (dot(pushes, pushes) - self._push_sizes) * np.where(self._push_sizes, 0.1, 1.0)
+        pushes = self._back.pushes() * _SHAPE_SIZES
+        self._push_sizes += (_squares(pushes) - self._push_sizes) * np.where(self._push_sizes, 0.1, 1.0)
         mixes = self._network.mixes / _SHAPE_SIZES
         mixes += _CURVE_RATE * pace * pushes / np.sqrt(self._push_sizes + 1e-12)[:, None]
         mixes *= 1 + _PURITY * pace * mixes * mixes
-        self._network.mixes[:] = _SHAPE_SIZES * mixes / np.sqrt(dot(mixes, mixes) + 1e-12)[:, None]
+        self._network.mixes[:] = _SHAPE_SIZES * mixes / np.sqrt(_squares(mixes) + 1e-12)[:, None]
+
+
+class _WayBack:
+    """Passes the heads' errors back through the layers, and sums how they push on each layer's curve."""
+
+    def __init__(self, layout: Layout, activity: Activity) -> None:
+        _, second, heads, _ = layout.parts(np.arange(layout.size))
+        onward = np.concatenate([second[:, 1:], heads[:, layout.writes[0]]]).T, heads[:, layout.writes[1]].T
+        self._singles, self._places = activity.singles, np.concatenate(onward, axis=None)
+        self._weights = np.empty(len(self._places), np.float32)
+        self._latest = np.empty(SHAPES * (layout.first + layout.second) * LANES, np.float32)
+        self._pushes, cut = np.zeros(len(self._latest)), [SHAPES * layout.first * LANES]
+        self._by_layer = [pushes.reshape(SHAPES, -1) for pushes in np.split(self._pushes, cut)]
+        weights, latest = np.split(self._weights, [onward[0].size]), np.split(self._latest, cut)
+        self._layers = [
+            (
+                weights[at].reshape(onward[at].shape),
+                activity.all_sums[-onward[at].shape[1] :],
+                activity.mixes[at],
+                activity.sums[at],
+                latest[at].reshape(SHAPES, -1, LANES),
+            )
+            for at in (1, 0)
+        ]
+
+    def run(self) -> None:
+        self._singles.take(self._places, out=self._weights, mode="wrap")  # the default mode makes a copy
+        self._latest.fill(0)
+        for layer in self._layers:
+            layers.backward(*layer)
+        self._pushes += self._latest
+
+    def pushes(self) -> Floats:
+        """(layers, SHAPES), since the last call."""
+        sums = np.array([total(pushes) for pushes in self._by_layer])
+        self._pushes.fill(0)
+        return sums
 
 
 class _Layer:
-    """`spread` is G, `left` is G⁻¹ and `right` is A⁻¹."""
+    """`spread` is G, `left` is G⁻¹ and `right` is A⁻¹. A step is written to `change`."""
 
-    def __init__(self, units: int, inputs: int) -> None:
+    def __init__(self, values: Singles, errors: Singles, change: Floats) -> None:
+        self._values, self._errors, self._change, self._size = values, errors, change, 0.0
+        units, inputs = change.shape
         self.spread, self.left, self.right = np.zeros((units, units)), np.eye(units), np.eye(inputs)
-        self._size = 0.0
 
-    def step(self, gradient: Floats) -> Floats:
-        return matmul(matmul(self.left, gradient), self.right)
+    def step(self, rate: float) -> None:
+        self._aim()
+        self._change *= rate
 
-    def step_of_length(self, gradient: Floats, length: float) -> Floats:
+    def step_of_length(self, length: float) -> None:
         """Scaled so that of late such steps have moved a unit by `length`, in the root mean square."""
-        pushed = matmul(self.left, gradient)
-        step = matmul(pushed, self.right)
-        size = float(dot(step.ravel(), pushed.ravel())) / len(step)
-        self._size += (size - self._size) * (0.1 if self._size else 1.0)
-        return step * (length / math.sqrt(abs(self._size) + 1e-30))
+        self._size += (self._aim() / len(self._change) - self._size) * (0.1 if self._size else 1.0)
+        self._change *= length / math.sqrt(abs(self._size) + 1e-30)
+
+    def _aim(self) -> float:
+        gradient = layers.products(self._errors, self._values)
+        return linalg.two_sided(self.left, gradient, self.right, self._change)
+
+
+def _squares(pairs: Floats) -> Floats:
+    squares = pairs * pairs
+    return squares[:, 0] + squares[:, 1]
 
 
 def _inverse(moments: Floats, damping: float) -> Floats:

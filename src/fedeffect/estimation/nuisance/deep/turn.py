@@ -2,13 +2,14 @@
 
 import math
 from collections.abc import Iterator
-from dataclasses import replace
-from itertools import islice
+from dataclasses import dataclass, replace
+from itertools import count
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.nuisance.cells import view, without_rare_levels
-from fedeffect.estimation.nuisance.deep.features import Deep, Reader
+from fedeffect.estimation.nuisance.deep.features import Course, Deep, Reader
 from fedeffect.estimation.nuisance.deep.network import BATCH_ROWS, Network
 from fedeffect.estimation.nuisance.deep.training import Batch, Trainer
 from fedeffect.estimation.nuisance.inputs import Cohort, Problem
@@ -16,9 +17,22 @@ from fedeffect.estimation.nuisance.sample import Sample
 from fedeffect.estimation.nuisance.terms import Columns, Term, product
 from fedeffect.estimation.nuisance.thinning import with_decoys
 from fedeffect.estimation.protocol import Draft, Limits, Part
+from fedeffect.exact import layers
+from fedeffect.exact.layers import Singles
 from fedeffect.exact.message import Message
 
-_READ_ROWS = 16 * BATCH_ROWS
+_RUN_BATCHES = 16
+_READ_ROWS = _RUN_BATCHES * BATCH_ROWS
+
+
+@dataclass(frozen=True)
+class _Run:
+    """The batches that are read together."""
+
+    features: NDArray[np.int8]  # (inputs, rows)
+    arm: Singles  # (batches, rows)
+    labels: Singles  # (batches, models, rows)
+    known: NDArray[np.bool_]
 
 
 def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> Draft:
@@ -38,13 +52,16 @@ def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> D
     reader, network = Reader.of(columns, course.inputs), Network.unpack(course.layout, deep.weights)
     reader = replace(reader, gains=reader.gains * allowed[1:, None])
     trainer = Trainer(network, logistic=problem.models[guides[1]].link == "logistic", settle=course.done > 0)
-    known = np.zeros(len(guides), np.int64)
-    for step, batch in enumerate(
-        islice(_batches(sample, reader, course.done * course.rows, problem, limits), steps)
-    ):
+    known, inputs = np.zeros(len(guides), np.int64), layers.block(len(course.inputs), BATCH_ROWS)
+    runs = _runs(sample, reader, course, problem, limits)
+    for step in range(steps):
+        if not (at := step % _RUN_BATCHES):
+            run = next(runs)
+            if step < cohort.rows // _READ_ROWS * _RUN_BATCHES:  # rows not yet counted
+                known += [np.count_nonzero(run.known[: steps - step, m]) for m in range(len(guides))]
+        layers.inputs(run.features[:, at * BATCH_ROWS : (at + 1) * BATCH_ROWS], reader.gains, inputs)
+        batch = Batch(inputs, run.arm[at], run.labels[at], run.known[at])
         trainer.learn(batch, 1 - (course.done + step / steps) / course.turns)
-        if step < cohort.rows // _READ_ROWS * (_READ_ROWS // BATCH_ROWS):  # rows not yet counted
-            known += np.count_nonzero(batch.known, axis=1)
     # A patient's repeated rows count as the independent rows that they are worth, or a network trained on a
     # few thousand patients would learn them by heart. See journal/misread-sources.md.
     part = Part("network", len(deep.weights), int((known * sample.shares).min()))
@@ -55,17 +72,24 @@ def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> D
     )
 
 
-def _batches(
-    sample: Sample, reader: Reader, skipped: int, problem: Problem, limits: Limits
-) -> Iterator[Batch]:
-    """Round and round the cohort, from so many rows in."""
-    models, block = list(sample.models), skipped // _READ_ROWS
-    while True:
-        start = block % (sample.cohort.rows // _READ_ROWS) * _READ_ROWS
-        rows, block = sample.cohort.read(start, start + _READ_ROWS), block + 1
-        rows = with_decoys(rows, start, sample.cohort.rows, problem, limits)
-        inputs, arm = reader(rows.codes), 2.0 * rows.treated - 1
-        labels, known = rows.labels[models].astype(np.float32), rows.known[models]
-        for at in range(0, _READ_ROWS, BATCH_ROWS):
-            some = slice(at, at + BATCH_ROWS)
-            yield Batch(inputs[:, some], arm[some], labels[:, some], known[:, some])
+def _runs(sample: Sample, reader: Reader, course: Course, problem: Problem, limits: Limits) -> Iterator[_Run]:
+    """Round and round the cohort, from where the last turn ended. A run is kept if it will come again."""
+    cohort, models = sample.cohort, list(sample.models)
+    first, lap, kept = course.done * course.rows // _READ_ROWS, cohort.rows // _READ_ROWS, dict[int, _Run]()
+
+    def read(start: int) -> _Run:
+        rows = with_decoys(cohort.read(start, start + _READ_ROWS), start, cohort.rows, problem, limits)
+        shape = len(models), _RUN_BATCHES, BATCH_ROWS
+        return _Run(
+            reader.fmap.features(rows.codes),
+            2 * rows.treated.reshape(shape[1:]).astype(np.float32) - 1,
+            rows.labels[models].reshape(shape).swapaxes(0, 1).astype(np.float32, order="C"),
+            rows.known[models].reshape(shape).swapaxes(0, 1).copy(),
+        )
+
+    for number in count():
+        start = (first + number) % lap * _READ_ROWS
+        run = kept.pop(start, None) or read(start)
+        if (number + lap) * _READ_ROWS < course.rows:
+            kept[start] = run
+        yield run

@@ -145,7 +145,8 @@ class _Network:
             layers.block(size + 1 + _UNITS, rows),
             layers.block(_UNITS + models, rows),
         )
-        self._sums, self._fitted = layers.block(_UNITS, rows), layers.block(2 * models, rows)
+        self._sums, self._fitted = self._errors[:_UNITS], layers.block(2 * models, rows)
+        self._unused = np.zeros((layers.SHAPES, _UNITS, layers.LANES), np.float32)  # its curve is fixed
 
     def learn(self, block: Features, residual: Singles, weight: Singles, rate: float) -> None:
         (size, rows), models = block.shape, len(residual)
@@ -155,10 +156,10 @@ class _Network:
         slopes32, outer = slopes.astype(np.float32), self.outer.astype(np.float32)
         inputs[:, :rows], fitted = block, self._fitted[:models]
         layers.forward(slopes32[:_UNITS], inputs, _CREASE, self._sums, hidden)
-        heads = np.concatenate([slopes32[_UNITS:], outer.T], axis=1)
+        heads = np.ascontiguousarray(np.concatenate([slopes32[_UNITS:], outer.T], axis=1))
         layers.forward(heads, self._signals, _CREASE, fitted, self._fitted[models:])
         error[:, :rows], error[:, rows:] = residual - weight * fitted[:, :rows], 0
-        layers.backward(outer, error, _CREASE, self._sums, self._errors[:_UNITS])
+        layers.backward(outer, error, _CREASE, self._sums, self._unused)
         pushes, pulls = layers.products(self._errors, inputs) * self._unit, layers.products(hidden, error)
         pushes -= pushes[:, -1:] * self._mean
         natural = matmul(pushes, self._whiten)
