@@ -68,6 +68,13 @@ def test_a_series_is_compared_and_each_of_its_studies_stands_alone(network, stud
         assert "older" in repr(result) and "older" in result._repr_html_()
 
 
+def test_a_dry_run_says_why_sites_were_not_counted(network, tmp_path):
+    file = write_study(tmp_path / "series.toml", variants={"nobody": {"restrict": "age > 200"}})
+    main, nobody = (member["figures"] for member in network.json("dry-run", file)["members"])
+    assert main["contributed"] > 0 and nobody["contributed"] == 0
+    assert any("Not counted at" in each and "no eligible patients" in each for each in nobody["warnings"])
+
+
 def test_one_failed_study_leaves_the_rest_of_a_run(sites, tmp_path):
     file = write_study(tmp_path / "series.toml", variants={"nobody": {"restrict": "age > 200"}})
     options = "--bundle", tmp_path / "x.zip", "--report", tmp_path / "x.html"

@@ -15,10 +15,12 @@ from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.study.model import StudyError
 from fedeffect.study.series import Member, parse_series
+from fedeffect.study.spelling import some_of
 from fedeffect.wire import api
 
 SERIES = "series/"
 FIGURES_CACHED = 5000
+MOST_NAMED = 8  # sites in one sentence
 
 _BY_URGENCY: tuple[api.MemberState, ...] = ("pending", "unsubmitted", "failed", "cancelled", "published")
 
@@ -154,7 +156,14 @@ def _key(series: str, name: str) -> str:
 def _counted(content: bytes) -> api.Figures:
     sites = records.Counted.decode(content).sites
     rows = [site.rows or 0 for site in sites if site.status == "included"]
-    return api.Figures(rows=sum(rows), contributed=len(rows), sites=len(sites))
+    uncounted: dict[str, list[str]] = {}
+    for site in sites:
+        if site.status != "included":
+            uncounted.setdefault(site.reason or site.status, []).append(site.site)
+    warnings = tuple(
+        f"Not counted at {some_of(names, MOST_NAMED)}: {reason}" for reason, names in uncounted.items()
+    )
+    return api.Figures(rows=sum(rows), contributed=len(rows), sites=len(sites), warnings=warnings)
 
 
 def _estimated(content: bytes, digest: str) -> api.Figures:
