@@ -119,7 +119,11 @@ SCENARIOS = {
     "protocols": _paired("Decision trees, some of them each hospital's own", shapes.protocols, 1.2),
     **{
         f"blind-{number}": Scenario(
-            "Held out, to judge an estimator", ORDINARY, severity.linear, changes, held_out=True
+            "Confounding laws written apart from the estimator",
+            ORDINARY,
+            severity.linear,
+            changes,
+            held_out=True,
         )
         for number, changes in enumerate(blind.TWISTS, 1)
     },
