@@ -7,7 +7,7 @@ lost it carries on, and each analyst gets one more budget.
 
 import time
 from collections.abc import Callable, Hashable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import contextmanager
 from functools import lru_cache
 
 import msgspec
@@ -65,7 +65,6 @@ class Budget:
         policy: Policy,
         checkpoint: Callable[[], None],
         dry_run: bool = False,
-        aside: Callable[[], AbstractContextManager[None]] = nullcontext,
     ) -> bool:
         """What the answer will cost is not yet known, so it counts at the most that the policy allows."""
         budget, cost = policy.approval.budget, _most(question, policy, dry_run)
@@ -81,18 +80,16 @@ class Budget:
             if whose == analyst and other != key
         ]
         known: dict[Hashable, float] = {}
-        looks = dict(self._looks)
         for column, share in sorted(columns_read(question).items()):
             past = [
                 (asked, at, spent, shares[column]) for asked, shares, at, spent in recent if column in shares
             ]
-            looked_at, found = looks.get((analyst, column), (0.0, 0.0))
+            looked_at, found = self._looks.get((analyst, column), (0.0, 0.0))
             # A look reads the whole table, so it waits until later studies could have filled the budget.
             since = sum(spent * part for _, at, spent, part in past if at > looked_at)
             if past and found + cost * share + since > budget:
                 studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
-                with aside():
-                    found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
+                found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
                 self._looks[analyst, column] = now, found
                 if found > budget:
                     return True

@@ -10,7 +10,7 @@ Nothing here reaches a summary, so it may use floating-point BLAS.
 
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from functools import cache, partial
 from typing import Any, NamedTuple
 
@@ -81,28 +81,32 @@ def exposure(
 def _largest(
     column: str, spent: dict[_Group, float], table: Table, min_cell: int, checkpoint: Callable[[], None]
 ) -> float:
-    def blocks(groups: Sequence[_Group]) -> Iterator[NDArray[np.float32]]:
+    def blocks() -> Iterator[Callable[[_Group], NDArray[Any]]]:
         for span in spans(table, _BLOCK_ROWS):
             checkpoint()
-            yield np.stack(list(map(_members(table, column, *span), groups)), axis=1, dtype=np.float32)
+            yield _members(table, column, *span)
 
-    sizes = np.zeros(len(spent))
-    for inside, _ in blocks([group._replace(reader=None) for group in spent]):
-        if ((sizes := sizes + inside.sum(axis=-1)) >= min_cell).all():
+    lacking = dict.fromkeys(spent, min_cell)
+    for members in blocks():
+        left = {g: n - np.count_nonzero(members(g._replace(reader=None))[0]) for g, n in lacking.items()}
+        if not (lacking := {group: short for group, short in left.items() if short > 0}):
             break
-    if not (released := [group for group, size in zip(spent, sizes, strict=True) if size >= min_cell]):
+    if not (released := [group for group in spent if group not in lacking]):
         return 0.0
     covariance = np.diag([1 / spent[group] for group in released])
-    for inside, _ in blocks(released):
+    for members in blocks():
+        inside = np.array([members(group)[0] for group in released], np.float32)
         covariance += _OTHERS_VARIANCE * (inside @ inside.T).astype(np.float64)
     whitener = np.linalg.inv(np.linalg.cholesky(covariance)).astype(np.float32)
     largest = 0.0
-    for inside, perhaps in blocks(released):
-        seen, unseen = whitener @ inside, (inside != perhaps).any(axis=0)
+    for members in blocks():
+        moved = [members(group) for group in released]
+        seen = whitener @ np.array([inside for inside, _ in moved], np.float32)
         # The covariance holds the patient's own variance too, which the Sherman-Morrison formula takes out.
-        own = np.square(seen).sum(axis=0)
+        own = np.einsum("gp,gp->p", seen, seen)
         rest = np.maximum(1 - _OTHERS_VARIANCE * own, 1e-6)
-        most = whitener @ perhaps[:, unseen]
+        unseen = np.flatnonzero(np.any([inside != perhaps for inside, perhaps in moved], axis=0))
+        most = whitener @ np.array([perhaps[unseen] for _, perhaps in moved], np.float32)
         shared = _OTHERS_VARIANCE * np.square((most * seen[:, unseen]).sum(axis=0)) / rest[unseen]
         largest = max(largest, (own / rest).max(), (np.square(most).sum(axis=0) + shared).max(initial=0))
     return float(largest)
@@ -167,7 +171,7 @@ def _members(table: Table, column: str, start: int, stop: int) -> Callable[[_Gro
         rows, block = np.ones(stop - start, bool), sway(group.derived)
         for condition in group.within:
             rows = rows & block.holds(condition)
-        moved = block.over(group.reader, rows) if group.reader else np.broadcast_to(rows, (2, len(rows)))
+        moved = block.over(group.reader, rows) if group.reader else np.array([rows, rows])
         return moved if len(firsts) == len(rows) else np.maximum.reduceat(moved, firsts, axis=1)
 
     return members

@@ -242,7 +242,7 @@ class Responder:
                 asked = key, task.owner, question
                 stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
                 if self._budget.would_overspend(
-                    *asked, snapshot, policy, workspace.checkpoint, header.dry_run, aside
+                    *asked, snapshot, policy, workspace.checkpoint, header.dry_run
                 ):
                     self._await_approval(task, question)
             stack.enter_context(aside())
