@@ -114,3 +114,21 @@ about 30% more core time. The pass keeps 1.8 cores busy. The rest is the Python 
 | A heap for each thread, in case freed arrays were moving between caches | 3.2 to 3.8 s against 3.5 to 3.7, and 63 MiB more |
 | Whether the checksums hand the lock over at each block | They do not: 71 switches in 200,000 calls |
 | Splitting one pass between the node and its helper | Not built. The models, the Fourier grids and the leading rows would all have to cross, and it would not help the fits |
+
+## What a site spends outside the statistics
+
+Six sites ran three studies and two series of twenty under py-spy. Of about 23,000 samples in their processes, the budget had 5%, the gate 4%, vetting 4%, canonical JSON 3%, the children's
+imports up to 5%, the children's own fits 2%, and parsing the study 1%. **No cost is large, and nothing below made a series cheaper.**
+
+| Tried | Result |
+|---|---|
+| The budget's looks outside the turn | Lost. Both lanes then make the same look: 11 to 13 core-seconds against 3 to 6, in three pairs that differed by the next row too. A lock around it could be held by a paused task |
+| Answers in hand count against the budget | Kept, since two lanes could each pass the check before either was charged. It may bring a look forward |
+| Covariates share one look; a question's groups and limits are remembered | Kept. Not timed by themselves |
+| [Ranges](derived-columns.md) beside trials, stacked as one array | A look at 200,000 rows for twenty cohorts went from 1.0 s to 3.0. With contiguous arrays it is 0.96 against 0.73 |
+| Merging patients who are in the same groups | Lost: 2.6 s against 3.0, where contiguous arrays alone give 0.96 |
+| Switching threads every 0.5 ms instead of 5 | Nothing. In a burst of ten studies, Profile took 0.116 and 0.131 s against 0.135 and 0.116 |
+| Sharing fitted models with the child | Not built. It could save 2%, and files would need a format for models, as a site unpickles no file |
+
+On six sites and six shared cores, twenty cohorts cost 53.6, 53.8 and 55.2 core-seconds before, and 56.5 and 55.0 after: six to seven studies either way, and three to four in wall time.
+The 0.3 to 0.4 s that Profile takes in a burst on separate machines was not reproduced on one, so its cause is unknown.

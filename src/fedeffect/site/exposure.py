@@ -88,7 +88,7 @@ def _largest(
 
     lacking = dict.fromkeys(spent, min_cell)
     for members in blocks():
-        left = {g: n - np.count_nonzero(members(g._replace(reader=None))[0]) for g, n in lacking.items()}
+        left = {g: n - int(members(g._replace(reader=None))[0].sum()) for g, n in lacking.items()}
         if not (lacking := {group: short for group, short in left.items() if short > 0}):
             break
     if not (released := [group for group in spent if group not in lacking]):
