@@ -130,5 +130,5 @@ imports up to 5%, the children's own fits 2%, and parsing the study 1%. **No cos
 | Switching threads every 0.5 ms instead of 5 | Nothing. In a burst of ten studies, Profile took 0.116 and 0.131 s against 0.135 and 0.116 |
 | Sharing fitted models with the child | Not built. It could save 2%, and files would need a format for models, as a site unpickles no file |
 
-On six sites and six shared cores, twenty cohorts cost 53.6, 53.8 and 55.2 core-seconds before, and 56.5 and 55.0 after: six to seven studies either way, and three to four in wall time.
+On six sites and six shared cores, twenty cohorts cost 53.6, 53.8 and 55.2 core-seconds before, and 56.5, 55.0 and 55.9 after: six to seven studies either way, and three to four in wall time.
 The 0.3 to 0.4 s that Profile takes in a burst on separate machines was not reproduced on one, so its cause is unknown.
