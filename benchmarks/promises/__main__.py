@@ -15,7 +15,7 @@ from typing import Any
 import click
 
 from benchmarks.fleet import Fleet
-from benchmarks.promises import cold, faults, nemesis, nodes, outages, run, verdict
+from benchmarks.promises import cold, faults, nemesis, nodes, outages, resizing, run, verdict
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record, read_lines
 
@@ -65,7 +65,12 @@ def check(fleet: Path, folder: Path) -> None:
 @click.option("--hosts", is_flag=True, help="Give each node its own network, disk and clock. Needs root.")
 @click.option("--faults", "count", default=20, help="How many strike the coordinators, one after another.")
 @click.option("--seconds", default=float("inf"), help="Start no fault after this long.")
-@click.option("--only", multiple=True, type=click.Choice([*faults.ON_HOSTS]), help="A kind of fault to use.")
+@click.option(
+    "--only",
+    multiple=True,
+    type=click.Choice([*faults.ON_HOSTS, *resizing.KINDS]),
+    help="A kind of fault to use.",
+)
 @click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
 @click.option("--submitters", default=3)
 @click.option("--probe-every", default=0.4, help="Seconds between the probe's studies. Sites start on each.")
@@ -91,7 +96,7 @@ def local(
             os.execvpe("unshare", [*nodes.PRIVATE, *reaper, *sys.orig_argv], os.environ | {INSIDE: "1"})
         nodes.make_hub()
     kinds = nemesis.schedule(
-        only or [*(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK)], count, seed
+        only or [*(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK), *resizing.KINDS], count, seed
     )
     trial["encore"] = [] if too_much else kinds[: 1 + count // 4]
     kinds += ["kill-all", "pause", faults.TOO_MUCH] if too_much else []

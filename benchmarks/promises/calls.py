@@ -15,7 +15,7 @@ import aiohttp
 import msgspec
 
 from benchmarks.promises.clean import audit_bytes
-from benchmarks.promises.record import NO_ANSWER, Answer, Call, Content, Line, Seen, Verb, sha256
+from benchmarks.promises.record import NO_ANSWER, Answer, Call, Content, Line, Member, Seen, Verb, sha256
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Rejected, Unreachable
 from fedeffect.wire.home import Home
@@ -29,10 +29,12 @@ ROUTES = {
     "cancel": api.CANCEL,
     "close": api.CLOSE,
     "list": api.LIST,
+    "submit-series": api.SUBMIT_SERIES,
+    "series": api.SHOW_SERIES,
 }
 PROMISED_FIELDS = (
     *("round", "features", "effect", "face_value", "consensus", "arms", "attrition", "diagnostics"),
-    *("warnings", "whole_network", "subgroups", "sites", "transfer"),
+    *("warnings", "whole_network", "subgroups", "sites", "transfer", "table_one"),
 )
 OUTSIDE_THE_DIGEST = {*api.Status.__struct_fields__, "version", "digest", "replicas", "extract_dates"}
 PINNED_TIMEOUT_S = 8.0
@@ -42,7 +44,10 @@ HUNG_AFTER_S = 90.0
 class Recorder:
     """The file, the clock, and what the clients have learnt so far."""
 
-    def __init__(self, file: io.BufferedIOBase, auditors: Executor, tables: Path) -> None:
+    def __init__(
+        self, file: io.BufferedIOBase, auditors: Executor, tables: Path, urls: dict[str, str]
+    ) -> None:
+        self.urls = urls
         self._file = file
         self._auditors, self._tables = auditors, tables
         self._zero = time.monotonic()
@@ -73,6 +78,8 @@ class Recorder:
             return Answer(file=name, content=self._content(fields))
         if verb == "exports":
             return Answer(exports=tuple((each["name"], each["version"]) for each in fields["exports"]))
+        if verb in ("submit-series", "series"):
+            return Answer(members=msgspec.convert(fields["members"], tuple[Member, ...]))
         if verb == "list":
             return Answer(seen=tuple(map(self._seen, fields["studies"])))
         answer = Answer(seen=(self._seen(fields),))
@@ -176,10 +183,10 @@ class Caller:
         if via is None:
             try:
                 async with asyncio.timeout(HUNG_AFTER_S):
-                    return 200, await self.dialler.fetch(route, body, query, study=study)
+                    return 200, await self.dialler.fetch(route, body, query, study=study, series=study)
             except Rejected as refusal:
                 return refusal.status, str(refusal).encode()
-        url = self.urls[via] + route.url(study=study)
+        url = self.urls[via] + route.url(study=study, series=study)
         document = msgspec.to_builtins(body)
         async with self.session.request(route.method, url, json=document, params=query) as response:
             return response.status, await response.read()
@@ -187,11 +194,10 @@ class Caller:
 
 @asynccontextmanager
 async def connect(recorder: Recorder, actor: str, home: Home) -> AsyncIterator[Caller]:
-    urls = {replica.name: replica.url for replica in home.network().coordinators}
     connector = aiohttp.TCPConnector(ssl=home.client_context())
     timeout = aiohttp.ClientTimeout(sock_connect=PINNED_TIMEOUT_S, sock_read=PINNED_TIMEOUT_S)
     async with (
         Dialler(home) as dialler,
         aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
     ):
-        yield Caller(recorder, actor, home.path.name, urls, dialler, session)
+        yield Caller(recorder, actor, home.path.name, recorder.urls, dialler, session)

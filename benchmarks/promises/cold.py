@@ -11,8 +11,8 @@ from tempfile import TemporaryDirectory
 import msgspec
 
 from benchmarks.promises.estimates import Version, versions
+from benchmarks.promises.questions import questions
 from benchmarks.promises.record import FILE, Cold, Content, Record, read_lines
-from benchmarks.promises.workload import questions
 from fedeffect import synth
 
 AT_ONCE = 3

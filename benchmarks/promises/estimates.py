@@ -3,11 +3,11 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
+from benchmarks.promises.questions import questions
 from benchmarks.promises.record import Call, Content, Posed, Record, Seen, SiteEntry
-from benchmarks.promises.workload import questions
 from fedeffect import synth
 
 CONTRIBUTED = ("included", "discordant")
@@ -31,7 +31,7 @@ class Counts:
         def groups(study: synth.Study) -> object:
             return study.cohort, tuple(study.subgroups.items())
 
-        distinct = {groups(study): study for study in questions(world)}
+        distinct = {groups(each.study): each.study for each in questions(world)}
         counts = {
             key: cls(
                 {name: site.cohort.rows for name, site in truth.sites.items()},
@@ -42,7 +42,10 @@ class Counts:
             )
             for key, truth in zip(distinct, synth.truths(world, [*distinct.values()]), strict=True)
         }
-        return [counts[groups(study)] for study in questions(world)]
+        return [counts[groups(each.study)].without(each.left_out) for each in questions(world)]
+
+    def without(self, sites: list[str]) -> Self:
+        return replace(self, cohort={name: rows for name, rows in self.cohort.items() if name not in sites})
 
 
 @dataclass(frozen=True)
@@ -90,8 +93,11 @@ def never_partial(record: Record) -> Iterator[str]:
     for study, sightings in record.sightings().items():
         for call, seen in sightings:
             parts = (seen.version, seen.digest, seen.content)
-            if seen.state != "published":
-                if any(parts) or seen.versions:
+            if seen.state == "published" and record.posed[seen.title].dry_run:
+                if seen.content or (call.verb == "show" and not (seen.counts and seen.totals)):
+                    yield f"{study}: {record.when(call)} saw the dry run as {seen}"
+            elif seen.state != "published":
+                if any(parts) or seen.versions or seen.counts:
                     yield f"{study}: {record.when(call)} is {seen.state}, with part of an estimate"
             elif call.verb == "show" and not (all(parts) and seen.version == (call.version or seen.versions)):
                 yield f"{study}: {record.when(call)} asked for version {call.version} and got {seen}"
@@ -231,9 +237,7 @@ def coverage_is_honoured(record: Record, truth: list[Counts]) -> Iterator[str]:
 
 def stragglers_get_their_time(record: Record) -> Iterator[str]:
     """Nobody may see an estimate without a site until `wait_s` after the study was first sent."""
-    sent: dict[str | None, float] = defaultdict(lambda: math.inf)
-    for call in record.calls:
-        sent[call.title] = min(sent[call.title], call.start)
+    sent = record.first_sent()
     for version in versions(record).values():
         wait_s = (version.posed.coverage or {}).get("wait_s", 0)
         if version.sites("absent") and (waited := version.call.end - sent[version.posed.title]) < wait_s:

@@ -35,7 +35,7 @@ def never_stale(record: Record) -> Iterator[str]:
 def never_lost(record: Record) -> Iterator[str]:
     """Clients ask only for studies and versions that they have been told of, so any 404 is a loss."""
     for call in record.calls:
-        if call.status == 404:
+        if call.status == 404 and call.verb != "series":
             yield f"{call.study} version {call.version}: {record.when(call)} got {call.answer.error}"
     swept = record.phases.get("sweeping", 0.0)
     for study, sightings in record.sightings().items():

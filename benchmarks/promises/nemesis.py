@@ -12,19 +12,25 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from benchmarks import fleet as fleets
 from benchmarks.fleet import Fleet
-from benchmarks.promises import faults, nodes, run
+from benchmarks.promises import faults, nodes, resizing, run
 from benchmarks.promises.faults import Strike
 from benchmarks.promises.nodes import Host, Node
 from benchmarks.promises.record import EPISODES, LOGS, Episode
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.site import operator
+from fedeffect.site.home import SiteHome
+from fedeffect.site.policy import Approval, open_policy, write_policy
 from fedeffect.wire import api
 from fedeffect.wire.home import Replica
 
 FOREVER_S = 1e9
+GUESTS = 2
+TIGHT_BUDGET = 0.05
+"""Under the cost of one study at a small site, so that the last analyst's studies are held there."""
 
 
 @dataclass(frozen=True)
@@ -53,10 +59,11 @@ async def torment(out: Path, trial: Trial, settings: run.Settings) -> Fleet:
     with Ports() as ports:
         fleet = _plan(out / "fleet", trial, ports)
         members = _prepare(fleet, trial)
+        guests = _guests(fleet, trial, len(members), ports)
         for node in members:
             node.start()
         try:
-            nemesis = Nemesis(fleet, members, trial, settings, out)
+            nemesis = Nemesis(fleet, members, trial, settings, out, guests, _claim(ports, 3))
             async with asyncio.TaskGroup() as group:
                 approving = group.create_task(nemesis.approve())
                 await run.record(fleet, out, nemesis.strike, settings)
@@ -68,17 +75,25 @@ async def torment(out: Path, trial: Trial, settings: run.Settings) -> Fleet:
             for node in members:
                 node.signal(signal.SIGKILL, helpers=True)
                 node.kill()
+            for node in guests:
+                node.kill()
     if crashed := [node.name for node in members if node.crashes]:
         raise RuntimeError(f"{crashed} ended by themselves; see their logs. The record can still be checked.")
     return fleet
 
 
-def _plan(folder: Path, trial: Trial, ports: Ports) -> Fleet:
+def _claim(ports: Ports, count: int) -> int:
+    """The first of so many ports in a row."""
     first = ports.claim()
-    while any(ports.claim(port) != port for port in range(first + 1, first + 3 * trial.coordinators)):
+    while any(ports.claim(port) != port for port in range(first + 1, first + count)):
         first = ports.claim()
+    return first
+
+
+def _plan(folder: Path, trial: Trial, ports: Ports) -> Fleet:
+    first = _claim(ports, 3 * trial.coordinators)
     hosts = ",".join(nodes.address(n) if trial.hosts else LOOPBACK for n in range(trial.coordinators))
-    options = [f"--coordinators={hosts}", f"--port={first}", f"--scale={trial.scale}", "--analysts=5"]
+    options = [f"--coordinators={hosts}", f"--port={first}", f"--scale={trial.scale}", "--analysts=7"]
     fleets.plan.main([str(folder), trial.scenario, *options], standalone_mode=False)
     return Fleet(folder)
 
@@ -92,17 +107,51 @@ def _prepare(fleet: Fleet, trial: Trial) -> list[Node]:
         members.append(node := Host(role, home, number) if trial.hosts else Node(role, home))
         fleets.prepare.main([str(fleet.path), name, str(home)], standalone_mode=False)
         if role == "coordinator":
-            (home / "coordinator.toml").write_text(f'arbiter = "{trial.arbiter}"\nworkers = 2\n')
+            _configure(node, trial)
             node.keep_disk()
+        elif name == fleet.world.sites[-1].name:
+            tighten_budget(fleet, home)
         node.sync()
     return members
 
 
+def tighten_budget(fleet: Fleet, home: Path) -> None:
+    """For the last analyst alone, or no study would have every site until the faults are over."""
+    approval = Approval(budget=TIGHT_BUDGET, trusted=tuple(each.path.name for each in fleet.analysts()[:-1]))
+    write_policy(SiteHome(home).policy_file, replace(open_policy(), approval=approval))
+
+
+def _configure(node: Node, trial: Trial) -> None:
+    node.home.mkdir(exist_ok=True)
+    (node.home / "coordinator.toml").write_text(f'arbiter = "{trial.arbiter}"\nworkers = 2\n')
+
+
+def _guests(fleet: Fleet, trial: Trial, first: int, ports: Ports) -> dict[Node, Replica]:
+    guests = {}
+    for number in range(first, first + GUESTS):
+        home, port = fleet.path / "nodes" / f"spare-{number}", _claim(ports, 3)
+        node = Host("coordinator", home, number) if trial.hosts else Node("coordinator", home)
+        host = nodes.address(number) if trial.hosts else LOOPBACK
+        guests[node] = Replica(node.name, host, port, port + 1, port + 2)
+        _configure(node, trial)
+    return guests
+
+
 class Nemesis:
     def __init__(
-        self, fleet: Fleet, members: list[Node], trial: Trial, settings: run.Settings, out: Path
+        self,
+        fleet: Fleet,
+        members: list[Node],
+        trial: Trial,
+        settings: run.Settings,
+        out: Path,
+        guests: dict[Node, Replica],
+        spare_port: int,
     ) -> None:
         self._operator = fleet.home("operator")
+        self._founders = self._operator.network().coordinators
+        resizer = resizing.Resizer(fleet, guests, spare_port, self._until_served_by)
+        self._faults = faults.FAULTS | {kind: getattr(resizer, kind) for kind in resizing.KINDS}
         self._coordinators, self._sites = members[: trial.coordinators], members[trial.coordinators :]
         self._trial, self._settings, self._out = trial, settings, out
         self._healed, self._calm = asyncio.Event(), asyncio.Event()
@@ -115,7 +164,7 @@ class Nemesis:
         async with asyncio.TaskGroup() as group:
             for lane in range(lanes):
                 group.create_task(self._impair(self._sites[lane::lanes], random.Random(draw.random())))
-            await self._until_whole()
+            await self._until_served_by(self._founders)
             for kind in self._trial.kinds:
                 if time.monotonic() < deadline:
                     await self._episode(kind, draw)
@@ -149,10 +198,10 @@ class Nemesis:
         others = [node for node in every if node not in victims]
         start = time.time()
         _say(f"{kind}: {', '.join(node.name for node in victims)}")
-        await faults.FAULTS[kind](Strike(victims, others, draw.uniform(0.3, 10), draw))
+        await self._faults[kind](Strike(victims, others, draw.uniform(0.3, 10), draw))
         ended = time.time()
         _say("over")
-        await self._until_whole()
+        await self._until_served_by(self._founders)
         episode = Episode(kind, tuple(node.name for node in victims), start, ended, time.time())
         with (self._out / EPISODES).open("ab") as file:
             file.write(msgspec.json.encode(episode) + b"\n")
@@ -169,16 +218,17 @@ class Nemesis:
             await faults.FAULTS[kind](Strike([site], [], draw.uniform(0.5, 14), draw))
             await asyncio.sleep(draw.uniform(0, 1))
 
-    async def _until_whole(self) -> None:
+    async def _until_served_by(self, replicas: Sequence[Replica]) -> None:
         """A disk counts as damaged until its coordinator serves, so the next fault waits for that."""
-        replicas = self._operator.network().coordinators
         connector = aiohttp.TCPConnector(ssl=self._operator.client_context())
         async with aiohttp.ClientSession(connector=connector) as session:
 
             async def serves(replica: Replica) -> bool:
                 try:
                     async with asyncio.timeout(10), session.get(replica.url + api.HEALTH.path) as response:
-                        return len((await response.json()).get("reachable", ())) == len(replicas)
+                        health = await response.json()
+                        is_changing = health.get("joining") or health.get("leaving")
+                        return len(health.get("reachable", ())) == len(replicas) and not is_changing
                 except (aiohttp.ClientError, TimeoutError):
                     return False
 

@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -15,7 +16,9 @@ LOGS = "logs"
 """A folder with SITE.json for each site, as `fedeffect site log --json` printed it after the run."""
 NO_ANSWER = 0
 
-Verb = Literal["submit", "show", "estimate", "export", "exports", "cancel", "close", "list"]
+Verb = Literal[
+    "submit", "show", "estimate", "export", "exports", "cancel", "close", "list", "submit-series", "series"
+]
 
 
 def sha256(content: bytes) -> str:
@@ -33,7 +36,10 @@ class Began(Part, frozen=True, tag=True):
 
 
 class Posed(Part, frozen=True, tag=True):
-    """A study, before it is sent. Its title is unique. `question` indexes the scenario's studies."""
+    """A study, before it is sent. Its title is unique. `question` indexes `questions`.
+
+    A study of a series is sent under the title `series`.
+    """
 
     title: str
     key: str
@@ -41,6 +47,8 @@ class Posed(Part, frozen=True, tag=True):
     seed: int
     coverage: dict[str, Any] | None = None
     probe: bool = False
+    dry_run: bool = False
+    series: str | None = None
 
 
 class SiteEntry(Part, frozen=True):
@@ -62,6 +70,24 @@ class Transfer(Part, frozen=True):
     sites: tuple[str, ...]
 
 
+class TableOne(Part, frozen=True):
+    treated_rows: int
+    control_rows: int
+
+
+class Omission(Part, frozen=True):
+    part: str
+    sites: tuple[str, ...]
+
+
+class Totals(Part, frozen=True):
+    rows: int
+
+
+class Standing(Part, frozen=True):
+    delays: dict[str, str] = msgspec.field(default_factory=dict)
+
+
 class Content(Part, frozen=True, tag=True):
     """What is checked of an estimate, written once. `id` is a hash of all of it, as it was served."""
 
@@ -75,6 +101,8 @@ class Content(Part, frozen=True, tag=True):
     sites: tuple[SiteEntry, ...] = ()
     subgroups: dict[str, SubgroupEntry] = msgspec.field(default_factory=dict)
     transfer: Transfer | None = None
+    table_one: TableOne | None = None
+    omissions: tuple[Omission, ...] = ()
 
 
 class Seen(Part, frozen=True):
@@ -91,12 +119,30 @@ class Seen(Part, frozen=True):
     version: int | None = None
     digest: str | None = None
     content: str | None = None
+    progress: Standing | None = None
+    counts: tuple[SiteEntry, ...] | None = None
+    totals: Totals | None = None
+
+
+class Figures(Part, frozen=True):
+    digest: str | None = None
+
+
+class Member(Part, frozen=True):
+    """A row of a series' table."""
+
+    name: str
+    study: str
+    state: str
+    version: int = 0
+    figures: Figures | None = None
 
 
 class Answer(Part, frozen=True):
     """`file` is the SHA-256 of an estimate's bytes or a bundle. `exports` are (name, version)."""
 
     seen: tuple[Seen, ...] = ()
+    members: tuple[Member, ...] = ()
     file: str | None = None
     content: str | None = None
     exports: tuple[tuple[str, int], ...] = ()
@@ -229,6 +275,13 @@ class Record:
             for study, sightings in found.items()
             if any(seen.title in self.posed for _, seen in sightings)
         }
+
+    def first_sent(self) -> dict[str, float]:
+        """By title, when each study was first sent."""
+        sent: dict[str | None, float] = {}
+        for call in sorted(self.calls, key=lambda call: call.start):
+            sent.setdefault(call.title, call.start)
+        return {title: sent.get(posed.series or title, math.inf) for title, posed in self.posed.items()}
 
     def when(self, call: Call) -> str:
         """Enough to find a call in the coordinators' logs."""

@@ -49,9 +49,9 @@ async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]],
         gzip.open(out / FILE, "xb") as file,
         ProcessPoolExecutor(settings.auditors, spawn, os.nice, (5,)) as auditors,
     ):
-        recorder = Recorder(file, auditors, tables)
-        coordinators = tuple(replica.name for replica in auditor.network().coordinators)
-        recorder.write(Began(unix=time.time(), coordinators=coordinators))
+        urls = {replica.name: replica.url for replica in auditor.network().coordinators}
+        recorder = Recorder(file, auditors, tables, urls)
+        recorder.write(Began(unix=time.time(), coordinators=tuple(urls)))
         _say(recorder, "loading")
         async with asyncio.TaskGroup() as group:
             workload = Workload(fleet, recorder, settings.seed, settings.probe_every_s, settings.repeats)

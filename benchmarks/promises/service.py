@@ -11,6 +11,7 @@ from benchmarks.promises.record import NO_ANSWER, Record
 STEADY_S = 2.0
 """A coordinator that answers its own reader at least this often is serving."""
 CUTS_OFF = ("cut", "cut-from-peers", "cut-one-way", "one-way-in", "one-way-out", "no-majority", "unplug")
+MIN_CELL = 11
 INJECTION_S = 1.5
 """How long a logged fault may take to begin, or to be lifted."""
 BLAMES_A_FAULT = (
@@ -55,9 +56,7 @@ def faults_drop_no_site(record: Record) -> Iterator[str]:
     that has contributed to a question may not refuse it in a study that is sent later. The
     combiner may still set it aside, which depends on who else answered.
     """
-    sent: dict[str | None, float] = {}
-    for call in sorted(record.calls, key=lambda call: call.start):
-        sent.setdefault(call.title, call.start)
+    sent = record.first_sent()
     given: dict[tuple[int, bool, str], Version] = {}
     for version in sorted(versions(record).values(), key=lambda version: version.call.end):
         question = version.posed.question, version.posed.probe
@@ -69,18 +68,30 @@ def faults_drop_no_site(record: Record) -> Iterator[str]:
                 yield f"{version} lacks {name} for good: {site.reason}"
             elif name in version.set_aside(record):
                 continue
-            elif before and before.call.end < sent.get(version.posed.title, 0):
+            elif before and before.call.end < sent[version.posed.title]:
                 yield f"{version} lacks {name}, which answered the same question in {before}: {site.reason}"
 
 
 def waits_only_for_its_sites(record: Record, truth: list[Counts]) -> Iterator[str]:
     for study, sightings in record.sightings().items():
         for call, seen in sightings:
-            sites = truth[0].cohort.keys() if seen.state == "pending" else set()
+            own = truth[record.posed[seen.title].question].cohort.keys()
+            sites = own if seen.state == "pending" else set()
             if strangers := set(seen.waiting_for) - sites:
                 yield f"{study}: {record.when(call)} saw it {seen.state}, waiting for {sorted(strangers)}"
-            if strangers := set(seen.missed_planning) - truth[0].cohort.keys():
+            if strangers := set(seen.missed_planning) - own:
                 yield f"{study}: {record.when(call)} says that {sorted(strangers)} missed planning"
+
+
+def only_chosen_sites_answer(record: Record, truth: list[Counts]) -> Iterator[str]:
+    """By its own log, a site sends nothing to a study that leaves it out, or in which it has too few."""
+    sightings = record.sightings()
+    for (name, study), lines in record.sent.items():
+        if lines and study in sightings:
+            posed = record.posed[sightings[study][0][1].title]
+            rows = truth[posed.question].cohort.get(name)
+            if rows is None or (rows < MIN_CELL and any(line.note == "score" for line in lines)):
+                yield f"{study}: {name} sent a summary, with {rows} rows in the study"
 
 
 def missed_planning_is_told(record: Record) -> Iterator[str]:

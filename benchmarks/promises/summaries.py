@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from benchmarks.promises.estimates import CONTRIBUTED, COUNT_NOISE, SIGMAS, Counts, versions
 from benchmarks.promises.record import Record
+from benchmarks.promises.service import BLAMES_A_FAULT
 
 
 def summaries_recompute(record: Record) -> Iterator[str]:
@@ -51,6 +52,37 @@ def rows_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:
                 yield f"{version} has {entry.rows} rows in {group}, and its sites hold {sum(parts)}"
     if not _within_noise(error := sum(errors.values()), len(errors)):
         yield f"Over {len(errors)} summaries, the rows are out by {error / len(errors):+.2f} on average"
+
+
+def table_one_counts_once(record: Record, truth: list[Counts]) -> Iterator[str]:
+    """It describes the contributors' rows, less those of the sites that it says it omits."""
+    for version in versions(record).values():
+        content, cohort = version.content, truth[version.posed.question].cohort
+        omitted = {name for each in content.omissions if each.part == "table_one" for name in each.sites}
+        parts = [cohort.get(name, 0) for name in version.sites(*CONTRIBUTED).keys() - omitted]
+        rows = content.table_one.treated_rows + content.table_one.control_rows if content.table_one else 0
+        if not _within_noise(rows - sum(parts), len(parts)):
+            yield f"{version} describes {rows} rows in Table 1, and its sites hold {sum(parts)}"
+
+
+def dry_runs_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:
+    """A dry run has one answer, which lists every site, each near its true size or with a reason."""
+    for study, sightings in record.sightings().items():
+        answers = {(seen.counts, seen.totals): seen.title for _, seen in sightings if seen.counts}
+        if len(answers) > 1:
+            yield f"The dry run {study} has had {len(answers)} answers"
+        for (counts, totals), title in answers.items():
+            cohort = truth[record.posed[title].question].cohort
+            if sorted(site.site for site in counts) != sorted(cohort):
+                yield f"The dry run {study} does not list every site once"
+            for site in counts:
+                if site.status == "included":
+                    if not _within_noise((site.rows or 0) - cohort.get(site.site, 0), 1):
+                        yield f"The dry run {study} has {site}, which holds {cohort.get(site.site)}"
+                elif not site.reason or any(words in site.reason for words in BLAMES_A_FAULT):
+                    yield f"The dry run {study} has {site}"
+            if totals and totals.rows != sum(site.rows or 0 for site in counts if site.status == "included"):
+                yield f"The dry run {study} has {totals}, which is not the sum of its sites"
 
 
 def _within_noise(error: int, counts: int) -> bool:

@@ -4,7 +4,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from benchmarks.promises import cold, estimates, history, outages, service, summaries
+from benchmarks.promises import cold, estimates, history, outages, series, service, summaries
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record
 
@@ -35,6 +35,8 @@ OF_THE_RECORD = (
     estimates.stragglers_get_their_time,
     estimates.faults_change_no_digest,
     cold.cold_runs_agree,
+    series.series_are_never_stale,
+    series.series_list_their_studies,
     estimates.every_version_audits,
     estimates.the_sweep_is_whole,
 )
@@ -42,7 +44,10 @@ AGAINST_THE_TRUTH = (
     estimates.absences_are_marked,
     estimates.coverage_is_honoured,
     summaries.rows_count_once,
+    summaries.table_one_counts_once,
+    summaries.dry_runs_count_once,
     service.waits_only_for_its_sites,
+    service.only_chosen_sites_answer,
 )
 
 
@@ -72,6 +77,15 @@ def extent(record: Record) -> Iterator[str]:
         f"{sum(map(len, estimates.twins(record)))} versions compared with a twin's digest; "
         f"{sum(len(audit.due) for audit in record.audits.values())} summaries recomputed; "
         f"{len(sent)} in the sites' logs, {sum(line.recovered for line in sent)} of them lost and recovered"
+    )
+    tables = [call for call in record.calls if call.answer.members]
+    partial = {call.study for call in tables for each in call.answer.members if each.state == "unsubmitted"}
+    standings = (seen for call in record.calls for seen in call.answer.seen if seen.progress)
+    held = {seen.study for seen in standings if seen.progress and "held" in seen.progress.delays.values()}
+    yield (
+        f"{len({call.study for call in tables})} series, {len(partial)} seen partly queued; "
+        f"{sum(posed.dry_run for posed in record.posed.values())} dry runs; {len(held)} studies seen held; "
+        f"versions by question: {dict(sorted(Counter(each.posed.question for each in versions).items()))}"
     )
     pending = (
         (max(times) - min(times), study)

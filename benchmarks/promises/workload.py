@@ -6,13 +6,15 @@ import random
 import secrets
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import replace
 from typing import Any
 
+from msgspec.structs import replace
+
 from benchmarks.fleet import Fleet
+from benchmarks.promises import questions
 from benchmarks.promises.calls import Caller, Recorder, connect
 from benchmarks.promises.record import Call, Posed, Stalled
-from fedeffect import synth
+from fedeffect.coordinator.records import study_id
 from fedeffect.wire import api
 from fedeffect.wire.home import Home
 
@@ -21,22 +23,12 @@ WATCH_S = 45.0
 MOST_LEFT_PENDING = 6
 STRICT_A_SEED = 6
 """Among repeats the seed moves on, or sites would soon have every answer stored and compute nothing."""
+DRY_RUN_EVERY_S = 3.0
 READERS, READ_EVERY_S = 2, 0.15
 PROBE_LANES = 8
 PROBE_READS_EVERY_S = 0.125
 PROBE_RECONNECTS_S = 30.0
 """A client stays with the coordinator that last answered, so old ones drift away from the faults."""
-
-
-def questions(world: synth.World) -> list[synth.Study]:
-    """The scenario's studies, and then near-repeats of its first, for which sites reuse their work."""
-    first = world.study
-    near = (
-        replace(first, subgroups=dict([*first.subgroups.items()][:1])),
-        replace(first, modifiers=first.modifiers[:1], profiles=()),
-        replace(first, cohort=(*first.cohort, ("age", ">=", 45))),
-    )
-    return [first, *world.other_studies, *near]
 
 
 class Workload:
@@ -49,9 +41,10 @@ class Workload:
         self._fleet = fleet
         self._recorder = recorder
         self._random = random.Random(seed)
-        self._questions = questions(fleet.world)
-        own = 1 + len(fleet.world.other_studies)
-        self._asked = [0, *range(own, len(self._questions))] if repeats else [*range(own)]
+        self._questions = questions.questions(fleet.world)
+        own, near = len(questions.own(fleet.world)), len(questions.near(fleet.world))
+        self._asked = [0, *range(own, own + near)] if repeats else [*range(own)]
+        self._further = [*range(own + near, len(self._questions))]
         self._repeats = repeats
         self._keys = map(f"{secrets.token_hex(3)}-{{}}".format, itertools.count())
         self._strict: list[Posed] = []
@@ -60,11 +53,16 @@ class Workload:
         self._submitted: list[str] = []
 
     def clients(self, submitters: int) -> Iterator[Coroutine[Any, Any, None]]:
-        prober, *analysts = self._fleet.analysts()
+        """The last analyst is the one whom a site's budget may hold."""
+        prober, *analysts, explorer, held = self._fleet.analysts()
         auditor = self._fleet.home("auditor")
         for number in range(submitters):
-            yield self._submitter(analysts[number % len(analysts)])
-        for via in [*[None] * READERS, *(replica.name for replica in auditor.network().coordinators)]:
+            yield self._submitter(analysts[number % len(analysts)], self._asked)
+        yield self._submitter(explorer, self._further)
+        yield self._series(explorer)
+        yield self._dry_runs(explorer)
+        yield self._submitter(held, self._asked)
+        for via in [*[None] * READERS, *self._recorder.urls]:
             yield self._reader(auditor, via)
         for kind, lane in itertools.product(self._probe_every_s, range(PROBE_LANES)):
             yield self._probe(prober, kind, lane)
@@ -85,22 +83,69 @@ class Workload:
             async with connect(self._recorder, "submitter", home) as caller:
                 await caller.insist("submit", body=self._body(twin))
 
-    async def _submitter(self, home: Home) -> None:
+    async def _submitter(self, home: Home, asked: list[int]) -> None:
         async with connect(self._recorder, "submitter", home) as caller:
             while True:
-                study = await self._submit(caller)
+                study = await self._submit(caller, asked)
                 if study is None:
                     await asyncio.sleep(1)
                     continue
                 self._submitted.append(study)
                 await self._follow(caller, study)
 
-    async def _submit(self, caller: Caller) -> str | None:
+    async def _series(self, home: Home) -> None:
+        """Two coordinators queue each at once, while a third call looks at how far they have got."""
+        async with connect(self._recorder, "submitter", home) as caller:
+            while True:
+                body = self._pose_series(next(self._keys))
+                series = api.SERIES_PREFIX + study_id(caller.member, body.key)
+                async with asyncio.TaskGroup() as group:
+                    watching = group.create_task(self._watch_series(caller, series))
+                    pair = self._random.sample([*caller.urls] * 2, 2)
+                    await asyncio.gather(
+                        *(caller.call("submit-series", series, via=v, body=body) for v in pair)
+                    )
+                    for member in (await caller.insist("submit-series", series, body=body)).answer.members:
+                        await caller.insist("show", member.study)
+                        self._submitted.append(member.study)
+                    members = (await caller.insist("series", series)).answer.members
+                    await asyncio.gather(*(self._follow(caller, member.study) for member in members))
+                    watching.cancel()
+                await asyncio.sleep(1)
+
+    async def _watch_series(self, caller: Caller, series: str) -> None:
+        for number in itertools.count(1):
+            await caller.call("series", series, via=self._random.choice([*caller.urls]))
+            await asyncio.sleep(min(0.01 * number, 0.5))
+
+    def _pose_series(self, key: str) -> api.Submission:
+        """Each study of it is owed the digest of the same question asked alone."""
+        seed, coverage = self._random.randrange(1 << 30), self._coverage([0, *self._further])
+        main = Posed(title=f"{key}: main", key=key, question=0, seed=seed, coverage=coverage, series=key)
+        variants = {}
+        for number, question in enumerate(self._questions):
+            if question.variant:
+                variants[str(number)] = question.variant
+                title = f"{key}: {number}"
+                self._note(replace(main, title=title, key=title, question=number))
+        study = self._body(self._note(main)).study | {"title": key, "variants": variants}
+        return api.Submission(key=key, study=study)
+
+    async def _dry_runs(self, home: Home) -> None:
+        async with connect(self._recorder, "submitter", home) as caller:
+            while True:
+                key, question = next(self._keys), self._random.choice([0, *self._further])
+                posed = self._note(Posed(title=key, key=key, question=question, seed=0, dry_run=True))
+                for seen in (await caller.insist("submit", body=self._body(posed))).answer.seen:
+                    await caller.insist("show", seen.study, wait_s=5)
+                await asyncio.sleep(DRY_RUN_EVERY_S)
+
+    async def _submit(self, caller: Caller, asked: list[int]) -> str | None:
         """Send one key once, or to two coordinators at once, perhaps with a different study for each."""
-        first = second = self._pose(next(self._keys), "a")
+        first = second = self._pose(next(self._keys), "a", asked)
         draw = self._random.random()
         if draw < 0.25:
-            second = self._pose(first.key, "b")
+            second = self._pose(first.key, "b", asked)
         if draw < 0.6:
             pair = zip((first, second), self._random.sample([*caller.urls] * 2, 2), strict=True)
             await asyncio.gather(*(caller.call("submit", via=via, body=self._body(p)) for p, via in pair))
@@ -134,24 +179,33 @@ class Workload:
         await caller.call(verb, study, via=self._random.choice([*caller.urls]))
         await caller.insist(verb, study)
 
-    def _pose(self, key: str, variant: str) -> Posed:
+    def _pose(self, key: str, variant: str, asked: list[int]) -> Posed:
         draw = self._random
-        question, seed, coverage = draw.choice(self._asked), draw.randrange(1 << 30), None
+        question, seed = draw.choice(asked), draw.randrange(1 << 30)
         if self._repeats:
             seed = len(self._strict) // STRICT_A_SEED
-        if draw.random() < (0.5 if self._repeats else 0.75):
-            coverage = {
-                "min_patient_share": draw.choice([0.5, 0.6, 0.75]),
-                "min_site_share": draw.choice([0.0, 0.25]),
-                "required": [site.name for site in self._fleet.world.sites[:4] if draw.random() < 0.1],
-                "wait_s": draw.choice([0, 2, 10]),
-            }
-        elif self._strict and draw.random() < 0.4:
+        coverage = self._coverage(asked)
+        if not coverage and self._strict and draw.random() < 0.4:
             twin = draw.choice(self._strict)
             question, seed = twin.question, twin.seed
         posed = Posed(title=key + variant, key=key, question=question, seed=seed, coverage=coverage)
         if coverage is None:
             self._strict.append(posed)
+        return self._note(posed)
+
+    def _coverage(self, asked: list[int]) -> dict[str, Any] | None:
+        """Only the first site is sure to count in each of the further questions."""
+        draw, sites = self._random, self._fleet.world.sites[: 4 if asked is self._asked else 1]
+        if draw.random() >= (0.5 if self._repeats else 0.75):
+            return None
+        return {
+            "min_patient_share": draw.choice([0.5, 0.6, 0.75]),
+            "min_site_share": draw.choice([0.0, 0.25]),
+            "required": [site.name for site in sites if draw.random() < 0.1],
+            "wait_s": draw.choice([0, 2, 10]),
+        }
+
+    def _note(self, posed: Posed) -> Posed:
         self._posed[posed.title] = posed
         self._recorder.write(posed)
         return posed
@@ -161,8 +215,8 @@ class Workload:
         if posed.coverage:
             study["coverage"] = posed.coverage
         if posed.probe:
-            study |= {"covariates": self._questions[0].covariates[:1], "modifiers": [], "subgroups": {}}
-        return api.Submission(key=posed.key, study=study)
+            study |= {"covariates": self._questions[0].study.covariates[:1], "modifiers": [], "subgroups": {}}
+        return api.Submission(key=posed.key, study=study, dry_run=posed.dry_run)
 
     async def _reader(self, home: Home, via: str | None) -> None:
         """Mostly asks for what has just changed, which a stale coordinator would get wrong."""

@@ -15,6 +15,9 @@ from benchmarks.promises.record import (
     Cold,
     Content,
     Episode,
+    Figures,
+    Member,
+    Omission,
     Phase,
     Posed,
     Record,
@@ -23,6 +26,8 @@ from benchmarks.promises.record import (
     SiteEntry,
     Stalled,
     SubgroupEntry,
+    TableOne,
+    Totals,
     Transfer,
 )
 
@@ -43,6 +48,7 @@ WHOLE = Content(
     whole_network=HEADLINE,
     sites=(BIG, MID, SMALL),
     subgroups={"old": SubgroupEntry(rows=900, omitted=("small",))},
+    table_one=TableOne(treated_rows=4000, control_rows=6000),
 )
 DECLINED = replace(ABSENT, status="declined", reason="Its policy does not allow it.")
 EARLY = replace(
@@ -53,6 +59,8 @@ EARLY = replace(
     warnings=("One site is missing.",),
     sites=(BIG, MID, ABSENT),
     subgroups={"old": SubgroupEntry(rows=900)},
+    table_one=TableOne(treated_rows=3000, control_rows=4000),
+    omissions=(Omission(part="table_one", sites=("mid",)),),
 )
 
 
@@ -77,6 +85,17 @@ def call(verb, start, study=None, sees=None, **fields):
     return Call(verb=verb, start=start, study=study, **fields)
 
 
+def table(verb, start, state, version=0, digest=None, name="main"):
+    member = Member(
+        name=name, study="late", state=state, version=version, figures=digest and Figures(digest=digest)
+    )
+    return call(verb, start, "series", answer=Answer(members=(member,)))
+
+
+def dry_run(*counts, rows=9000):
+    return replace(seen("dry", "published", closed=True), counts=counts, totals=Totals(rows=rows))
+
+
 def sweep():
     """Every line of the final phase, named by its verb, study, version and coordinator."""
     contents = {"late": ["early", "whole"], "strict": ["strict"], "twin": ["strict"], "dropped": []}
@@ -84,8 +103,10 @@ def sweep():
         study: seen(study, "published" if ids else "cancelled", len(ids), True)
         for study, ids in contents.items()
     }
+    dry = dry_run(BIG, MID, ABSENT)
     for via in "ab":
-        yield f"list {via}", call("list", 100, via=via, answer=Answer(seen=tuple(last.values())))
+        yield f"list {via}", call("list", 100, via=via, answer=Answer(seen=(*last.values(), dry)))
+        yield f"show dry {via}", call("show", 100, "dry", dry, via=via)
         for study, ids in contents.items():
             shown = last[study]
             for number, name in enumerate(ids, 1):
@@ -114,6 +135,11 @@ def sound():
         "posed": Posed(title="late", key="k", question=0, seed=1, coverage=RULE),
         "posed rival": Posed(title="rival", key="k", question=0, seed=2),
         **{name: Posed(title=name, key=name, question=0, seed=3) for name in ("strict", "twin", "dropped")},
+        "dry": Posed(title="dry", key="dry", question=0, seed=0, dry_run=True),
+        "no series yet": call("series", 0, "series", status=404),
+        "partly queued": table("series", 0, "unsubmitted"),
+        "queued": table("submit-series", 0, "pending"),
+        "compared": table("series", 12, "published", 1, "sha early"),
         "early": EARLY,
         "whole": WHOLE,
         "strict content": STRICT,
@@ -193,6 +219,28 @@ SMALL_WAS_SILENT = both(drop("profile late small"), drop("score late small"))
 LACKS_A_COVARIATE = "It has next to no values of 'lab'."
 
 DOCTORED = [
+    ("series_are_never_stale", add(table("series", 2, "unsubmitted"))),
+    ("series_are_never_stale", add(table("series", 22, "published", 1, "sha early"))),
+    ("series_are_never_stale", add(table("series", 5, "published", 1, "sha early"))),
+    ("series_list_their_studies", change("no series yet", start=3, end=4)),
+    ("series_list_their_studies", add(table("submit-series", 0, "unsubmitted"))),
+    ("series_list_their_studies", add(table("series", 12, "published", 1, "sha whole"))),
+    ("series_list_their_studies", add(table("series", 0, "pending", name="another"))),
+    ("table_one_counts_once", change("early", omissions=())),
+    ("table_one_counts_once", change("whole", table_one=None)),
+    (
+        "dry_runs_count_once",
+        change_seen("show dry a", counts=(BIG, replace(MID, rows=2000, reason="?"), ABSENT)),
+    ),
+    ("dry_runs_count_once", everywhere("dry", counts=(BIG, MID))),
+    ("dry_runs_count_once", everywhere("dry", counts=(BIG, MID, replace(ABSENT, reason=None)))),
+    ("dry_runs_count_once", everywhere("dry", totals=Totals(rows=9001))),
+    (
+        "dry_runs_count_once",
+        everywhere("dry", counts=(BIG, replace(MID, rows=4000), ABSENT), totals=Totals(rows=11_000)),
+    ),
+    ("never_partial", change_seen("show dry a", totals=None)),
+    ("only_chosen_sites_answer", add(sent("stranger", "late", "profile", "any"))),
     ("the_cut_off_do_not_answer", change("first", via="b")),
     ("clients_fail_over", serve_throughout),
     (
@@ -339,7 +387,9 @@ def test_a_site_with_too_few_patients_counts_neither_way():
     tiny = replace(ABSENT, status="not_estimable", expected_rows=0)
     lines = both(change("early", sites=(BIG, MID, tiny)), rule(min_site_share=1))(sound())
     truth = [Counts(ROWS | {"small": 9}, TRUTH[0].subgroups)]
-    assert not verdict.violations(Record.of(lines.values()), truth)["coverage_is_honoured"]
+    found = verdict.violations(Record.of(lines.values()), truth)
+    assert not found["coverage_is_honoured"]
+    assert found["only_chosen_sites_answer"], "its log has a Score summary"
 
 
 def test_overlapping_slow_probes_are_one_gap():

@@ -6,7 +6,7 @@ from tests.machine import needs_etcd
 
 pytestmark = needs_etcd
 
-FAULTS = ("pause", "kill", "old-disk", "empty-disk")
+FAULTS = ("pause", "kill", "old-disk", "empty-disk", "shrink")
 
 
 async def test_every_promise_holds_through_kills_pauses_and_bad_disks(tmp_path):
