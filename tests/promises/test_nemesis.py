@@ -11,7 +11,7 @@ FAULTS = ("pause", "kill", "old-disk", "empty-disk", "shrink")
 
 async def test_every_promise_holds_through_kills_pauses_and_bad_disks(tmp_path):
     trial = nemesis.Trial(FAULTS, scale=0.03, encore=("kill", "pause"))
-    fleet = await nemesis.torment(tmp_path, trial, run.Settings(submitters=2, auditors=1))
+    fleet = await nemesis.torment(tmp_path, trial, run.Settings(submitters=2, auditors=3))
     record = Record.of(read_lines(tmp_path))
     found = verdict.violations(record, estimates.Counts.of_each_question(fleet.world))
     assert {name: sentences for name, sentences in found.items() if sentences} == {}
