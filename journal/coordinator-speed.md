@@ -1,5 +1,7 @@
 # Making the coordinators cheap
 
+Its last three sections are superseded by [own-slowness](own-slowness.md) and [thousand-machines](thousand-machines.md).
+
 This supersedes the figures in [coordinator-scale](coordinator-scale.md), and the beat in
 [coordinator-routing](coordinator-routing.md). Loopback figures are from `python -m benchmarks.coordinator`, on a machine
 whose load average from other work was 17 to 32. Its speed drifted twofold, so versions were run in turn.

@@ -92,4 +92,9 @@ We tried a longer beat while the queue lags, could not measure it on a busy mach
 Several caches were limited in bytes, but a small value's upkeep outweighs its bytes: the rolls of a three-site network would have gone on filling for 5,000 studies.
 Each now also holds at most 1,024 values. `python -m benchmarks.coordinator.memory` ran distinct real studies on two sites:
 
-MEMORY
+| Studies | 1 | 500 | 1,000 | 1,500 | 2,000 | 2,500 | 3,000 | 3,500 | 4,000 |
+|---|---|---|---|---|---|---|---|---|---|
+| A coordinator, MiB | 84 | 189 | 208 | 220 | 229 | 233 | 237 | 240 | 244 |
+
+The earlier run had three sites, and was at 306 MiB after 1,200 and rising by 70 kB a study. This one ends at 7 kB a study, or 70 MiB a year at 200 a week. **That is still not flat,** and
+we did not find what is left. In a burst, memory follows the number of connections.
