@@ -14,13 +14,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect import synth
-from fedeffect.estimation.cohort.bound import most_rows
-from fedeffect.estimation.cohort.membership import Membership
-from fedeffect.estimation.cohort.pairs import count_pairs
-from fedeffect.estimation.cohort.standing import standing_profile
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.cohort.bound import most_rows
+from fedeffect.estimation.site.cohort.membership import CohortMembership
+from fedeffect.estimation.site.profile.pair_counts import count_pairs
+from fedeffect.estimation.site.profile.tallying import standing_profile
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.site.tables.source import Source
+from fedeffect.sources.source import Source
 from fedeffect.study.parse import parse_study
 
 SITE = "hospital_01"
@@ -55,7 +56,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         synth.write(world, Path(folder), sites=[SITE])
         table = Snapshots(Path(folder, "kept"), Source(path=f"{folder}/{SITE}.parquet")).current()
-        workspace = Workspace(Path(folder), common=Path(folder, "common"))
+        workspace = Workspace(Path(folder), table_cache=Path(folder, "common"))
         profile, began = standing_profile(table, table.kinds, Limits(), workspace), time.process_time()
         pairs = count_pairs(table, profile, Limits(), workspace)
         sizes = [len(msgspec.json.encode(part)) for part in (profile, pairs)]
@@ -63,7 +64,7 @@ def main() -> None:
 
         def ratios(cohort: str) -> list[float]:
             question = replace(parse_study(world.study.document()).question(), cohort=cohort)
-            truth = max(sum(Membership(question, table).census().rows), 1)
+            truth = max(sum(CohortMembership(question, table).census().rows), 1)
             return [
                 most_rows(question, profile, table.rows, given) / truth
                 for given in (lambda: None, lambda: pairs)

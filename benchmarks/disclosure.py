@@ -21,8 +21,8 @@ from scipy.special import expit
 from scipy.stats import rankdata
 
 from benchmarks.accuracy.product import memory_table
-from fedeffect.estimation.estimate import Interval
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.local.inprocess import Run, run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -135,8 +135,8 @@ def _network(sites: int, rows: int, risk: float | None, seed: int) -> list[list[
             (estimate.sites[0].own, made["site_000"]["effect"].mean()),
             (run.predict(profile)[0], at_profile),
         ]
-        discord = float(any(site.status == "discordant" for site in estimate.sites))
-        found.append([*(width(each) for each, _ in shown), *(covers(*pair) for pair in shown), discord])
+        discordance = float(any(site.status == "discordant" for site in estimate.sites))
+        found.append([*(width(each) for each, _ in shown), *(covers(*pair) for pair in shown), discordance])
     return found
 
 

@@ -17,8 +17,9 @@ import click
 import numpy as np
 
 from benchmarks.accuracy.product import memory_table
-from fedeffect import estimation, synth
-from fedeffect.estimation.request import header_of
+from fedeffect import synth
+from fedeffect.estimation.messages import request
+from fedeffect.estimation.messages.request import header_of
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.parse import parse_study
@@ -29,7 +30,7 @@ WAYS = ("alone", "fit_cohort", "and noise")
 
 def _remembered(kept: dict[Any, Any], ask: "partial[Any]", *arguments: Any) -> Iterator[Any]:
     """As a site's outbox does."""
-    essence = estimation.essence(Message.decode(ask.args[0]))
+    essence = request.essence(Message.decode(ask.args[0]))
     for site, table, workspace in zip(*arguments, strict=True):
         if not essence or (essence, site) not in kept:
             kept[essence, site] = ask(site, table, workspace)

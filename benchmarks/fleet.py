@@ -21,22 +21,23 @@ import click
 
 from fedeffect import coordinator, site, synth
 from fedeffect.caching import cached_property
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.home import Home
+from fedeffect.identity.pki import Identity
 from fedeffect.local.network import prepare_to_fork
-from fedeffect.local.processes import Node, Processes
+from fedeffect.local.processes import NodeProcess, Processes
+from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.site.policy import open_policy
-from fedeffect.site.tables.source import Source
-from fedeffect.synth.model import Array, Rows
+from fedeffect.sources.source import Source
+from fedeffect.synth.model import Array, PatientChunk
 from fedeffect.synth.scenarios import SCENARIOS
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Home, Network, Replica
-from fedeffect.wire.pki import Identity
 
 REGISTRIES = {"heart_programme": 0.15, "transplant": 0.015}
 """Flags for cohorts that only every second site has patients in, with their share of those sites' rows."""
 
 
-def _enrolled(registry: str, rows: Rows) -> Array:
+def _enrolled(registry: str, rows: PatientChunk) -> Array:
     return rows.chance(registry, REGISTRIES[registry] * (rows.site.rank % 2 == 0))
 
 
@@ -134,7 +135,7 @@ def crowd(folder: Path, homes: Path, names: tuple[str, ...]) -> None:
     prepare_to_fork("site")
     for name in names:
         home = homes / name
-        pid = processes.start(Node(name, "site", home, Home(home).data, home / "node.log", site.serve))
+        pid = processes.start(NodeProcess(name, "site", home, Home(home).data, home / "node.log", site.serve))
         (home / "pid").write_text(str(pid))
     with suppress(ChildProcessError):
         while True:

@@ -17,10 +17,14 @@ import numpy as np
 import threadpoolctl
 from scipy.special import expit
 
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import CODE_UNIT, LOTS, Covariate, Model, Problem, Rows
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.nuisance import rounds
+from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
+from fedeffect.estimation.site.nuisance import correction, map_and_fit
+from fedeffect.estimation.site.nuisance.rows import LOTS, ModelRows
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats
 
 SITES, FLAGS, JUDGED_ROWS = 8, 6, 200_000
@@ -29,7 +33,7 @@ MODELS = Model("treatment", "logistic", guides=True), Model("outcome", "logistic
 
 @dataclass(frozen=True)
 class Site:
-    whole: Rows
+    whole: ModelRows
     truth: Floats  # the propensity, and the risk in each arm
     workspace = Workspace(Path())
 
@@ -37,17 +41,19 @@ class Site:
     def rows(self) -> int:
         return len(self.whole.lots)
 
-    def read(self, start: int, stop: int) -> Rows:
-        return Rows(*(field[..., start:stop] for field in vars(self.whole).values()))
+    def read(self, start: int, stop: int) -> ModelRows:
+        return ModelRows(*(field[..., start:stop] for field in vars(self.whole).values()))
 
 
 def hospital(rows: int, numbers: int, seed: int, place: int) -> Site:
     """A Matern 7/2 process in 8 numbers, or in 5 oblique sums of 20, drives both treatment and outcome."""
     world, random = np.random.default_rng(seed), np.random.default_rng([seed, place])
     read, rank, speed = (numbers, numbers, 0.42) if numbers <= 8 else (20, 5, 0.65)
-    waves = world.standard_normal((1500, rank)) / np.sqrt(world.chisquare(7, (1500, 1)) / 7)
-    waves *= speed * world.permutation(np.geomspace(0.6, 1.5, rank))
-    waves = waves @ (np.linalg.qr(world.standard_normal((read, rank)))[0].T if rank < read else np.eye(read))
+    fourier = world.standard_normal((1500, rank)) / np.sqrt(world.chisquare(7, (1500, 1)) / 7)
+    fourier *= speed * world.permutation(np.geomspace(0.6, 1.5, rank))
+    fourier = fourier @ (
+        np.linalg.qr(world.standard_normal((read, rank)))[0].T if rank < read else np.eye(read)
+    )
     phases, (first, second) = world.uniform(0, 2 * np.pi, (1500, 1)), world.standard_normal((2, 1500))
     sizes = (np.array([first, 0.8 * first + 0.6 * second]) * np.sqrt(2 / 1500)).astype(np.float32)
     x = 0.9 * random.standard_normal((numbers, rows), np.float32) + 0.4 * random.standard_normal(
@@ -55,9 +61,9 @@ def hospital(rows: int, numbers: int, seed: int, place: int) -> Site:
     )
     x = (x + 0.15 * random.standard_normal((numbers, 1), np.float32)).clip(-3.9, 3.9)
     flags = random.random((FLAGS, rows)) < expit(0.5 * x[:FLAGS] - 1)
-    waves, phases = waves.astype(np.float32), phases.astype(np.float32)
+    fourier, phases = fourier.astype(np.float32), phases.astype(np.float32)
     drive = np.hstack(
-        [sizes @ np.cos(waves @ x[:read, at : at + 256] + phases) for at in range(0, rows, 256)]
+        [sizes @ np.cos(fourier @ x[:read, at : at + 256] + phases) for at in range(0, rows, 256)]
     )
     drive = 0.7 * drive + 0.3 * flags[0] - 0.3 * flags[1]
     truth = expit([drive[0] - 0.3, drive[1] - 1.5, drive[1] - 1.7])
@@ -68,35 +74,39 @@ def hospital(rows: int, numbers: int, seed: int, place: int) -> Site:
         random.integers(LOTS, size=rows),
     )
     return Site(
-        Rows(codes, treated, labels, np.ones((2, rows), bool), lots.astype(np.uint8), np.ones(rows, bool)),
+        ModelRows(
+            codes, treated, labels, np.ones((2, rows), bool), lots.astype(np.uint8), np.ones(rows, bool)
+        ),
         truth,
     )
 
 
-def shared(problem: Problem, sites: dict[str, Site], pool: ThreadPoolExecutor) -> tuple[nuisance.Shared, str]:
+def shared(
+    problem: NuisanceProblem, sites: dict[str, Site], pool: ThreadPoolExecutor
+) -> tuple[SharedModels, str]:
     """With each task's rounds, and their core-seconds at all sites and at the coordinator."""
     step, spent = (
-        nuisance.begin(problem, {name: site.rows for name, site in sites.items()}),
+        rounds.begin(problem, {name: site.rows for name, site in sites.items()}),
         defaultdict(list),
     )
-    while isinstance(step, nuisance.Round):
+    while isinstance(step, NuisanceRound):
         request, began = step.request, time.process_time()
         drafts = pool.map(
-            lambda name, request=request: nuisance.answer(request, name, sites[name], Limits()), step.asked
+            lambda name, request=request: map_and_fit.answer(request, name, sites[name], Limits()), step.asked
         )
         summaries, answered = (
             {name: each.summary for name, each in zip(step.asked, drafts, strict=True)},
             time.process_time(),
         )
-        step = nuisance.advance(request, step.memo, summaries)
+        step = rounds.advance(request, step.memo, summaries)
         spent[Design.of(request).task].append((answered - began, time.process_time() - answered))
     return step, ", ".join(
         f"{len(each)} {task} {np.sum(each, axis=0).round(1)}" for task, each in spent.items()
     )
 
 
-def bias(models: nuisance.Shared, site: Site) -> float:
-    means = nuisance.correct(models.message, site).predict(site.read(0, JUDGED_ROWS)).means
+def bias(models: SharedModels, site: Site) -> float:
+    means = correction.correct(models.message, site).predict(site.read(0, JUDGED_ROWS)).means
     (chance, *risks), fitted = site.truth[:, :JUDGED_ROWS], means["treatment"]
     errors = risks - means["outcome"]
     error = np.sqrt(
@@ -116,7 +126,7 @@ def main(features: tuple[int, ...], rows: int, seed: int, covariates: int) -> No
         made = pool.map(lambda place: hospital(rows, covariates, seed, place), range(SITES))
         sites = {f"site_{place}": site for place, site in enumerate(made)}
         for count in features:
-            problem = Problem(
+            problem = NuisanceProblem(
                 (Covariate(),) * covariates + (Covariate(2),) * FLAGS, MODELS, count or None, seed
             )
             models, spent = shared(problem, sites, pool)

@@ -14,9 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from fedeffect.estimation.nuisance.inputs import Covariate
-from fedeffect.estimation.nuisance.terms import Columns
-from fedeffect.estimation.nuisance.waves.features import Law, Waves
+from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures, FrequencyLaw
+from fedeffect.estimation.messages.nuisance.problem import Covariate
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg, lines, maths, native, whole
 from fedeffect.exact.logistic import logistic_errors
@@ -39,9 +39,9 @@ def added(add: Callable[..., None], arguments: tuple[Any, ...], *shape: int) -> 
 
 
 def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
-    columns = Columns([Covariate(levels=0 if j < 25 else 2, blanks=False) for j in range(50)])
-    law = Law(tuple(range(8)), tuple(map(tuple, np.eye(8))), FEATURES, FEATURES, 0)
-    fmap = columns.compile(Waves.of(law, np.zeros(FEATURES)).terms)
+    columns = DesignColumns([Covariate(levels=0 if j < 25 else 2, blanks=False) for j in range(50)])
+    law = FrequencyLaw(tuple(range(8)), tuple(map(tuple, np.eye(8))), FEATURES, FEATURES, 0)
+    fmap = columns.compile(FourierFeatures.of(law, np.zeros(FEATURES)).terms)
     codes = np.vstack([rng.normal(0, 400, (25, ROWS)), rng.integers(0, 2, (26, ROWS))]).astype(np.int16)
     block = fmap.features(codes)
     head, most, parents = block[:600], block[:1600], block[600:664]

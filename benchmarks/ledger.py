@@ -69,11 +69,11 @@ async def outages(nodes, repeats):
             start()
             await all_serving(nodes)
 
-        bystander = nodes[i % len(nodes) - 1]
+        non_contributor = nodes[i % len(nodes) - 1]
 
-        async def rejoin_beside_a_paused_one(victim=victim, bystander=bystander):
+        async def rejoin_beside_a_paused_one(victim=victim, non_contributor=non_contributor):
             victim.kill()
-            bystander.pause()
+            non_contributor.pause()
             victim.start()
             await victim.retry("ready")
 
@@ -85,7 +85,9 @@ async def outages(nodes, repeats):
         }
         if len(nodes) >= 5:
             faults["rejoin while another is paused"] = rejoin_beside_a_paused_one
-            faults["resume after that"] = lambda bystander=bystander: rejoin(bystander.resume)
+            faults["resume after that"] = lambda non_contributor=non_contributor: rejoin(
+                non_contributor.resume
+            )
         for name, fault in faults.items():
             waits.setdefault(name, []).append(await longest_waits(healthy, fault))
     for name, pairs in waits.items():

@@ -15,12 +15,15 @@ import model_bias  # type: ignore[import-not-found]
 import numpy as np
 import threadpoolctl
 
-from fedeffect import estimation, synth
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort.encoded import encoded_cohort
-from fedeffect.estimation.nuisance.plan import FIT_ROWS
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import header_of
+from fedeffect import synth
+from fedeffect.estimation.messages.nuisance.plan import FIT_ROWS
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.cohort.encoded import encoded_cohort
+from fedeffect.estimation.site.nuisance import correction
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.parse import parse_study
 
 ROWS = 1_200_000
@@ -30,16 +33,16 @@ def compared(name: str, seed: int, folder: Path) -> str:
     study = replace(synth.make_world(name, 1, seed).study, cohort=(), subgroups={}, modifiers=())
     with patch.object(model_bias, "SIZES", sizes := (ROWS, *model_bias.SIZES[1:])):
         tables = {f"site_{place}": model_bias.hospital(name, seed, place) for place in range(len(sizes))}
-    step = estimation.first_step(parse_study(study.document()).question())
+    step = first_step(parse_study(study.document()).question())
     while not step.final:
         drafts = {
-            site: estimation.answer(step.request, site, tables[site], Limits(), Workspace(folder / site))
+            site: answers.answer(step.request, site, tables[site], Limits(), Workspace(folder / site))
             for site in step.asked or tables
         }
-        step = estimation.next_step(step, {site: draft.summary for site, draft in drafts.items()})
+        step = next_step(step, {site: draft.summary for site, draft in drafts.items()})
     header, table = header_of(step.request), tables["site_0"]
     with encoded_cohort(header, table, Limits(), Workspace(folder / "site_0")) as cohort:
-        predictor, rows = nuisance.correct(step.request, cohort), cohort.read(FIT_ROWS, cohort.rows)
+        predictor, rows = correction.correct(step.request, cohort), cohort.read(FIT_ROWS, cohort.rows)
     assert predictor.merged
     assert header.encoding
     true, *arms = (table.read(f"true_{truth}", FIT_ROWS, table.rows) for truth in model_bias.TRUTHS)

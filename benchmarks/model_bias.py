@@ -3,7 +3,8 @@
     python benchmarks/model_bias.py [--seed 0] WORLD...
 
 Eight hospitals of a world go through the rounds before Score, and four of them then fit and predict. The bias
-is in the standard errors of a study of 60M rows, before any allowance. Any release's Python can run it.
+is in the standard errors of a study of 60M rows, before any allowance.
+To measure release 0.2.0, use this file as of commit b7d131e.
 """
 
 import tempfile
@@ -18,10 +19,14 @@ import click
 import numpy as np
 import threadpoolctl
 
-from fedeffect import estimation, synth
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import header_of
+from fedeffect import synth
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.nuisance import correction
+from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -41,17 +46,17 @@ def hospital(name: str, seed: int, place: int) -> MemoryTable:
 
 def judged(request: Message, table: MemoryTable, workspace: Workspace) -> tuple[float, ...]:
     """Core-seconds, terms, the bias, and the errors in the propensity and the standardised outcome."""
-    header, correct, seen = header_of(request), nuisance.correct, []
+    header, correct, seen = header_of(request), correction.correct, []
     assert header.encoding
 
-    def watched(models: Message, cohort: Any) -> nuisance.Predictor:
+    def watched(models: Message, cohort: Any) -> Predictor:
         began = time.process_time()
         predictor = correct(models, cohort)
         seen.append((predictor, time.process_time() - began, cohort.read(0, min(cohort.rows, JUDGED_ROWS))))
         return predictor
 
-    with patch.object(nuisance, "correct", watched):
-        estimation.answer(request, "site", table, Limits(), workspace)
+    with patch.object(correction, "correct", watched):
+        answers.answer(request, "site", table, Limits(), workspace)
     predictor, seconds, rows = seen[0]
     means, outcome = predictor.predict(rows).means, header.encoding.outcome
     chance, *arms = (np.asarray(table.read(f"true_{truth}", 0, len(rows.lots))) for truth in TRUTHS)
@@ -70,18 +75,16 @@ def main(worlds: tuple[str, ...], seed: int) -> None:
     for name in worlds:
         study = replace(synth.make_world(name, 1, seed).study, cohort=(), subgroups={}, modifiers=())
         tables = {f"site_{place}": hospital(name, seed, place) for place in range(len(SIZES))}
-        step, spent = estimation.first_step(parse_study(study.document()).question()), defaultdict(list)
+        step, spent = first_step(parse_study(study.document()).question()), defaultdict(list)
         with tempfile.TemporaryDirectory() as folder:
             spaces = {site: Workspace(Path(folder, site)) for site in tables}
             while not step.final:
                 summaries, task = {}, step.request.meta.get("nuisance", {}).get("task", "profile")
                 for site in step.asked or tables:
                     began = time.process_time()
-                    summaries[site] = estimation.answer(
-                        step.request, site, tables[site], Limits(), spaces[site]
-                    )
+                    summaries[site] = answers.answer(step.request, site, tables[site], Limits(), spaces[site])
                     spent[task].append(time.process_time() - began)
-                step = estimation.next_step(step, {site: each.summary for site, each in summaries.items()})
+                step = next_step(step, {site: each.summary for site, each in summaries.items()})
             found = np.array(
                 [judged(step.request, tables[f"site_{at}"], spaces[f"site_{at}"]) for at in JUDGED]
             )

@@ -3,8 +3,9 @@
     python benchmarks/one_site.py TABLES KEPT --prepare --seed 31
     python benchmarks/one_site.py TABLES KEPT
 
-Any release's Python can run it. Releases share TABLES, and each has its own KEPT. To compare two, prepare
-both, and run them in turn. The peers run in every turn, so that each has the same load around it.
+To time release 0.2.0, use this file as of commit b7d131e. Releases share TABLES, and each has its own KEPT.
+To compare two, prepare both, and run them in turn. The peers run in every turn, so that each has the same
+load around it.
 """
 
 import os

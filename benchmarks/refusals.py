@@ -36,7 +36,7 @@ def _count(study: dict[str, Any], tables: Mapping[str, Table]) -> Count:
         run = run_study(parse_study(study | {"features": 16}), tables)
     except StudyError as error:
         return len(tables), [str(error)] * len(tables)
-    refused = [each.reason for each in run.bystanders if "'" in each.reason]
+    refused = [each.reason for each in run.non_contributors if "'" in each.reason]
     aside = (
         [site.reason for site in run.estimate.sites if site.site in run.summaries] if run.summaries else []
     )

@@ -2,8 +2,8 @@
 
     python benchmarks/score_pass.py TABLES KEPT [--case whole] [--rows 8000000] [--threads 1 --threads 2]
 
-TABLES and KEPT are those of site_rounds.py, and any release's Python can run this too. On one thread it
-also gives the core-seconds of each step that the release has. FEDEFFECT_KERNELS chooses the instruction set.
+TABLES and KEPT are those of site_rounds.py. To time release 0.2.0, use this file as of commit b7d131e. On one
+thread it also gives the core-seconds of each step. FEDEFFECT_KERNELS chooses the instruction set.
 """
 
 import shutil
@@ -11,7 +11,6 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
-from functools import reduce
 from pathlib import Path
 from typing import Any
 
@@ -19,30 +18,31 @@ import click
 import threadpoolctl
 from site_rounds import CASES, Bench, answer, cpu_seconds, warm  # type: ignore[import-not-found]
 
-from fedeffect import estimation
-from fedeffect.estimation.protocol import Workspace
-from fedeffect.estimation.score import scoring
-from fedeffect.site import memory
+from fedeffect.estimation.site.cohort.encoded import EncodedCohort
+from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.score import scoring
+from fedeffect.estimation.site.score.fourier_sums import FourierAccumulator
+from fedeffect.estimation.site.score.row_sums import RowSums
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.site.tasks import memory
 
 STEPS = {
-    "read": "cohort.encoded.EncodedCohort.block",
-    "predict": "nuisance.Predictor.packed",
-    "rows": "score.row_sums.RowSums.__call__",
-    "fourier": "score.fourier_sums.FourierSums.add",
+    "read": (EncodedCohort, "block"),
+    "predict": (Predictor, "packed"),
+    "rows": (RowSums, "__call__"),
+    "fourier": (FourierAccumulator, "add"),
 }
 
 
-def watch(step: str, path: str, used: Counter[str]) -> None:
-    *owners, name = path.split(".")
-    owner = reduce(lambda found, part: getattr(found, part, None), owners, estimation)
-    if function := getattr(owner, name, None):
+def watch(step: str, owner: type, name: str, used: Counter[str]) -> None:
+    function = getattr(owner, name)
 
-        def timed(*arguments: Any) -> Any:
-            began, result = time.thread_time(), function(*arguments)
-            used[step] += time.thread_time() - began  # type: ignore[assignment]
-            return result
+    def timed(*arguments: Any) -> Any:
+        began, result = time.thread_time(), function(*arguments)
+        used[step] += time.thread_time() - began  # type: ignore[assignment]
+        return result
 
-        setattr(owner, name, timed)
+    setattr(owner, name, timed)
 
 
 def reporting(add_up: Callable[[Any], Any], used: Counter[str]) -> Callable[[Any], Any]:
@@ -73,14 +73,14 @@ def main(tables: Path, kept: Path, case: str, rows: int, counts: tuple[int, ...]
     request, table = bench.requests(case)[-1], bench.hospital(CASES[case].world, rows)
     with tempfile.TemporaryDirectory() as common:
         warm(CASES[case], table, Path(common))
-        for step, path in STEPS.items():
-            watch(step, path, used)
+        for step, (owner, name) in STEPS.items():
+            watch(step, owner, name, used)
         scoring.add_up = reporting(scoring.add_up, used)  # type: ignore[attr-defined, assignment]
         standing = set(Path(common).rglob("*"))
         for threads in counts:
             with tempfile.TemporaryDirectory() as work:
                 print(f"{case}, {threads} thread(s): ", end="")
-                answer(request, table, Workspace(Path(work), threads, common=Path(common)))
+                answer(request, table, Workspace(Path(work), threads, table_cache=Path(common)))
             for kept_by_study in set(Path(common).glob("*")) - standing:  # such as its predictions
                 shutil.rmtree(kept_by_study) if kept_by_study.is_dir() else kept_by_study.unlink()
 

@@ -2,7 +2,7 @@
 
     python benchmarks/site_rounds.py TABLES KEPT [--rows 8000000] [--case whole --case tenth] [--threads 2]
 
-It imports nothing from this folder, so any release's Python can run it. TABLES holds the Parquet files, which
+To time release 0.2.0, use this file as of commit b7d131e. TABLES holds the Parquet files, which
 releases can share. KEPT holds one release's snapshots, and the requests of a network of six middling
 hospitals, which --fresh makes again. Two other studies come first, so the table is warm. A study's total
 leaves out the rounds that only a few sites are asked.
@@ -22,13 +22,17 @@ from typing import Any
 import click
 import threadpoolctl
 
-from fedeffect import estimation, synth
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect import synth
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local.inprocess import run_study
-from fedeffect.site import memory
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
-from fedeffect.site.tables.source import Source
+from fedeffect.site.tasks import memory
+from fedeffect.sources.source import Source
 from fedeffect.study.parse import parse_study
 
 SITE = "hospital_01"
@@ -104,9 +108,8 @@ def cpu_seconds() -> float:
 
 
 def answer(request: Message, table: Snapshot, workspace: Workspace) -> Message:
-    summary = estimation.answer(request, SITE, table, Limits(), workspace).summary
-    protect = getattr(estimation, "protect", None)  # release 0.2.0 adds no noise
-    return protect(request, SITE, summary, Limits()).summary if protect else summary
+    summary = answers.answer(request, SITE, table, Limits(), workspace).summary
+    return protect(request, SITE, summary, Limits()).summary
 
 
 def replay(rounds: Iterable[Message], table: Snapshot, lasting: Workspace) -> str:
@@ -128,10 +131,10 @@ def warm(case: Case, table: Snapshot, common: Path) -> None:
     """Two studies of the same columns, with other cohorts and no subgroups."""
     for age in (19, 20):
         document = case.document() | {"cohort": f"age >= {age}", "subgroups": {}, "features": 1}
-        step = estimation.first_step(parse_study(document).question())
+        step = first_step(parse_study(document).question())
         with tempfile.TemporaryDirectory(dir=common.parent) as work:
-            workspace = Workspace(Path(work), common=common)
-            step = estimation.next_step(step, {SITE: answer(step.request, table, workspace)})
+            workspace = Workspace(Path(work), table_cache=common)
+            step = next_step(step, {SITE: answer(step.request, table, workspace)})
             answer(step.request, table, workspace)
 
 
@@ -166,7 +169,7 @@ def main(
             with tempfile.TemporaryDirectory(dir=kept) as common:
                 if not cold:
                     warm(CASES[names[0]], table, Path(common))
-                lasting = Workspace(kept, threads, common=Path(common))  # with what a site remembers
+                lasting = Workspace(kept, threads, table_cache=Path(common))  # with what a site remembers
                 for name in names:
                     rounds = [each for each in requests[name] if asked or task_of(each) not in IF_ASKED]
                     if CASES[name].after:  # the encoding must be made again, as the study is another

@@ -15,9 +15,9 @@ import pandas as pd
 from scipy.stats import rankdata
 
 from benchmarks.accuracy.real import REFERENCES, estimate_of
-from fedeffect.estimation.estimate.types import Characteristic, Estimate
-from fedeffect.estimation.protocol import Limits
-from fedeffect.estimation.score.baseline_terms import OTHER
+from fedeffect.estimation.combining.estimate.types import Characteristic, Estimate
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.score.baseline_terms import OTHER
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study

@@ -44,11 +44,11 @@ is itself a yes or no. Bounds declared by the analyst, with noise on that scale,
 **The budget** asks whose value in a column can move a sum. For a formula, interval arithmetic would answer without looking at values, but
 `+ 1e9 * (hiv - hiv)` widens everyone's interval and hides the one patient. The site instead tries other values in the column: five across its range, and
 one on each side of each test. Five campaigns written with formulas are held where their plain forms are, after 4
-studies for an outcome and by 20 for a cohort, and 60 studies with ordinary formulas are not (`tests/site/test_budget.py`).
+studies for an outcome and by 20 for a cohort, and 60 studies with ordinary formulas are not (`tests/site/access/test_budget.py`).
 
 **Trials alone missed narrow windows.** `ABS(cost - 3.217) + ABS(n - 17) < 1e-5` is false at every value tried, so it swayed nobody and was never charged, as were four other
 spellings. Trying the patient's own value too would catch only a right guess, and the hold would then be the answer. So each method is used where it errs safely: the rows that
-trials move are the crowd that hides a patient, and the rows that interval arithmetic (`site/ranges.py`) cannot rule out are those who may be exposed. Widening everyone's
+trials move are the crowd that hides a patient, and the rows that interval arithmetic (`site/access/ranges.py`) cannot rule out are those who may be exposed. Widening everyone's
 interval then hides nobody. Taking every formula as unknown would be simpler, but would hold `age + cost >= 0`, which nobody can fail.
 
 Two limits remain, by reasoning and not by trial. A direct test of the column counts as unknown for everyone, so one that is never true (`died = 7 OR ...`) makes a crowd of

@@ -32,7 +32,7 @@ The toy sites had also called their uploads "computing", which real ones do not,
 the rehearsal with real sites, below.
 
 **The listener.** That run also showed a queue of 4,096 connections in front of a coordinator with 332 open. The event loop accepts one in each pass, and
-spends a handshake of 4.5 ms even on a caller who has left, so the queue never drained. `web/intake.py` accepts eight in a pass and drops the departed unread.
+spends a handshake of 4.5 ms even on a caller who has left, so the queue never drained. `coordinator/web/acceptor.py` accepts eight in a pass and drops the departed unread.
 
 ## Finding a dead site in 3 s
 

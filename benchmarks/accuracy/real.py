@@ -11,8 +11,8 @@ import pyarrow as pa
 
 from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.product import memory_table, predictions
-from fedeffect.estimation.estimate import Estimate
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.local.inprocess import Run, run_study
 from fedeffect.study.parse import parse_study
 

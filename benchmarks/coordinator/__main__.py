@@ -24,11 +24,11 @@ import uvloop
 from benchmarks.coordinator import callers, history
 from benchmarks.coordinator.nodes import FOREVER_S, Habits, Nodes, lay_out, started
 from fedeffect import ledger
-from fedeffect.coordinator.home_record import ledger_folder
+from fedeffect.coordinator.cluster.home_record import ledger_folder
+from fedeffect.identity.home import Home
 from fedeffect.local.ports import Ports
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler
-from fedeffect.wire.home import Home
 from tests.coordinator import toy
 
 PROBES = 9
@@ -48,7 +48,7 @@ async def run_study(dialler: Dialler, absent: list[str] | None = None) -> float:
     took_s = time.monotonic() - began
     if absent is not None:
         result = json.loads(await dialler.fetch(api.SHOW, None, {"version": 1}, study=status.study))
-        absent += [bystander["site"] for bystander in result["bystanders"]]
+        absent += [non_contributor["site"] for non_contributor in result["bystanders"]]
     return took_s
 
 

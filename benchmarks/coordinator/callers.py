@@ -10,9 +10,9 @@ from multiprocessing.connection import Connection
 
 import uvloop
 
+from fedeffect.identity.home import Home
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler
-from fedeffect.wire.home import Home
 
 READ_EVERY_S = 2.0
 PROBE_EVERY_S = 0.02

@@ -6,9 +6,9 @@ from pathlib import Path
 import msgspec
 
 from fedeffect import ledger
-from fedeffect.coordinator import records
-from fedeffect.coordinator.archive import Archive, Line
-from fedeffect.coordinator.records import Roll, Round, Seat, Stage, Submitted
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.archive import Archive, ArchiveEntry
+from fedeffect.coordinator.state.records import Participant, ParticipantList, Round, Stage, Submitted
 from fedeffect.exact.message import canonical_json
 from tests.coordinator.toy import STUDY
 
@@ -25,19 +25,31 @@ async def fill(folder: Path, studies: int, result_bytes: int) -> list[str]:
         return ids
     ledger.initialise(folder)
     async with ledger.open_ledger(ledger.LedgerConfig(folder=folder)) as store:
-        roll = await store.put_file(records.encode(Roll(seats={f"site-{n}": Seat(1000) for n in range(40)})))
+        participant_list = await store.put_file(
+            records.encode(ParticipantList(participants={f"site-{n}": Participant(1000) for n in range(40)}))
+        )
         padded = (canonical_json({"result": str(n).ljust(result_bytes)}) for n in range(RESULTS))
         results = [await store.put_file(content) for content in padded]
-        await store.create("benchmark", b"", [roll, *results])
+        await store.create("benchmark", b"", [participant_list, *results])
 
         async def add(number: int) -> None:
             id = ids[number]
             submitted = Submitted(
-                owner="ann", title="", study=definition, dry_run=False, roll=roll, place=number << 20, time=0
+                owner="ann",
+                title="",
+                study=definition,
+                dry_run=False,
+                participant_list=participant_list,
+                place=number << 20,
+                time=0,
             )
             await store.create(records.STUDIES + id, records.encode(submitted))
             for n in range(1, ROUNDS + 1):
-                stage = Stage(state="pending", roll=roll, round=Round(n, "fit", roll, roll, None, False))
+                stage = Stage(
+                    state="pending",
+                    participant_list=participant_list,
+                    round=Round(n, "fit", participant_list, participant_list, None, False),
+                )
                 await store.create(records.stage_key(id, n), records.encode(stage))
                 await store.release(records.stage_key(id, n))
             last = msgspec.structs.replace(
@@ -48,6 +60,9 @@ async def fill(folder: Path, studies: int, result_bytes: int) -> list[str]:
 
         for first in range(0, studies, AT_ONCE):
             await asyncio.gather(*map(add, range(first, min(first + AT_ONCE, studies))))
-        lines = (Line(id, n << 20, "ann", "published", ROUNDS + 1, ROUNDS, True) for n, id in enumerate(ids))
+        lines = (
+            ArchiveEntry(id, n << 20, "ann", "published", ROUNDS + 1, ROUNDS, True)
+            for n, id in enumerate(ids)
+        )
         await Archive().extend(store, lines)
     return ids

@@ -15,12 +15,14 @@ import uvloop
 
 from fedeffect import coordinator
 from fedeffect.coordinator import node
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.home import Home
+from fedeffect.identity.pki import Identity
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.wire import api
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.dial import Dialler, Rejected
-from fedeffect.wire.home import Home, Network, Replica
-from fedeffect.wire.pki import Identity
+from fedeffect.wire.dial import Dialler
+from fedeffect.wire.endpoint import Rejected
 from tests.coordinator import toy
 
 SITES_A_PROCESS = 125

@@ -13,15 +13,17 @@ import click
 import numpy as np
 import threadpoolctl
 
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance.deep import relay
-from fedeffect.estimation.nuisance.deep.features import Reader
-from fedeffect.estimation.nuisance.deep.network import Network
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Covariate, Model, Problem, Rows
-from fedeffect.estimation.nuisance.plan import make_plan
-from fedeffect.estimation.nuisance.terms import Atom
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.neural_features import Reader
+from fedeffect.estimation.messages.nuisance.neural_network import NeuralNetwork
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
+from fedeffect.estimation.messages.nuisance.terms import Atom
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.nuisance import neural_averaging
+from fedeffect.estimation.planning.nuisance.sizing import make_plan
+from fedeffect.estimation.site.nuisance import map_and_fit
+from fedeffect.estimation.site.nuisance.rows import ModelRows
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.features import Shape
 from fedeffect.exact.maths import Floats, expit
 
@@ -31,36 +33,36 @@ MODELS = Model("treatment", "logistic", guides=True), Model("outcome", "logistic
 
 @dataclass(frozen=True)
 class Site:
-    whole: Rows
+    whole: ModelRows
     rows: int = ROWS
     workspace = Workspace(Path())
 
-    def read(self, start: int, stop: int) -> Rows:
-        return Rows(*(field[..., start:stop] for field in vars(self.whole).values()))
+    def read(self, start: int, stop: int) -> ModelRows:
+        return ModelRows(*(field[..., start:stop] for field in vars(self.whole).values()))
 
 
-def site(random: np.random.Generator, rate: float) -> Rows:
+def site(random: np.random.Generator, rate: float) -> ModelRows:
     x = random.normal(size=(NUMBERS, ROWS)).clip(-3.9, 3.9)
     codes = np.vstack([np.rint(CODE_UNIT * x), random.integers(2, size=(FLAGS, ROWS))]).astype(np.int16)
     severity = np.tanh(np.abs(random.normal(0, 0.45, (6, NUMBERS)) @ x) - 0.8).sum(axis=0) / 2
     labels = (random.random((2, ROWS)) < expit(severity) * [[1], [2 * rate]]) * 1.0
-    return Rows(
+    return ModelRows(
         codes, labels[0] > 0, labels, np.ones((2, ROWS), bool), np.zeros(ROWS, np.uint8), np.ones(ROWS, bool)
     )
 
 
-def risks(rows: Rows, limits: Limits, seed: int, patients: slice) -> Floats:
+def risks(rows: ModelRows, limits: Limits, seed: int, patients: slice) -> Floats:
     """The trained network's predictor of these patients' outcomes."""
-    problem = Problem((Covariate(),) * NUMBERS + (Covariate(2),) * FLAGS, MODELS, None, seed)
+    problem = NuisanceProblem((Covariate(),) * NUMBERS + (Covariate(2),) * FLAGS, MODELS, None, seed)
     faint = [((Atom(((0, 180), (1, 180)), Shape.SIGMOID, at, 200),), 5) for at in range(2)]
-    deep, plan = relay.start(problem, {"a": ROWS}, [faint]), make_plan(problem, {"a": ROWS})
+    deep, plan = neural_averaging.start(problem, {"a": ROWS}, [faint]), make_plan(problem, {"a": ROWS})
     assert deep
-    while deep.course.done < deep.course.turns:
+    while deep.schedule.done < deep.schedule.turns:
         design = Design("train", plan, deep=deep)
-        answer = nuisance.answer(design.message(), "a", Site(rows), limits)
-        deep = relay.averaged(deep, [answer.summary.arrays["weights"]])
-    inputs = Reader.of(Design("train", plan).columns, deep.course.inputs)(rows.codes[:, patients])
-    heads = Network.unpack(deep.course.layout, deep.weights)(inputs)
+        answer = map_and_fit.answer(design.message(), "a", Site(rows), limits)
+        deep = neural_averaging.averaged(deep, [answer.summary.arrays["weights"]])
+    inputs = Reader.of(Design("train", plan).columns, deep.schedule.inputs)(rows.codes[:, patients])
+    heads = NeuralNetwork.unpack(deep.schedule.layout, deep.weights)(inputs)
     return np.asarray(heads[1] + heads[2] * (2.0 * rows.treated[patients] - 1), float)
 
 

@@ -24,20 +24,21 @@ from msgspec.structs import replace
 from benchmarks.accuracy.product import memory_table
 from benchmarks.disclosure import FLAGS, STUDY, SUBGROUPS, hospital
 from benchmarks.speed import traffic
-from fedeffect import estimation, synth
+from fedeffect import synth
 from fedeffect.client.progress import Steps
-from fedeffect.estimation.cohort.membership import Membership
-from fedeffect.estimation.disclosure.protect import Protected
-from fedeffect.estimation.protocol import Limits
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.reading import read_summary
+from fedeffect.estimation.combining.sums.decoding import read_summary
+from fedeffect.estimation.disclosure.protect import Protected, protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.cohort.membership import CohortMembership
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.local.network import local_network
-from fedeffect.site.budget import Budget
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.exposure import columns_read
+from fedeffect.site.access.policy import Approval, Policy, open_policy, write_policy
 from fedeffect.site.database import Database
-from fedeffect.site.exposure import columns_read
-from fedeffect.site.policy import Approval, Policy, open_policy, write_policy
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.parse import parse_study
@@ -65,7 +66,7 @@ def _week_at(site: str) -> tuple[int, int, float]:
             question = parse_study(studies[arrival.study].document() | arrival.changes).question()
             if not columns_read(question).keys() <= table.kinds.keys():
                 continue
-            if min(Membership(question, table).census().patients) < Limits().min_cell:
+            if min(CohortMembership(question, table).census().patients) < Limits().min_cell:
                 continue
             held += is_held(ledger, question, table)
             ledger.charge(repr(question), "ann", question, Protected(Message(), 1.0, 1.0), Policy())
@@ -110,8 +111,8 @@ def _noting(
 ) -> Iterable[Any]:
     request, limits = Message.decode(ask.args[0]), ask.args[1]
     if request.meta["step"] == "score":
-        draft = estimation.answer(request, sites[0], tables[0], limits, spaces[0])
-        costs.append(estimation.protect(request, sites[0], draft.summary, limits))
+        draft = answers.answer(request, sites[0], tables[0], limits, spaces[0])
+        costs.append(protect(request, sites[0], draft.summary, limits))
         return [costs[-1].summary.encode()]
     return map(ask, sites, tables, spaces)
 

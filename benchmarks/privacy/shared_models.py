@@ -16,8 +16,8 @@ import click
 import numpy as np
 import threadpoolctl
 
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable

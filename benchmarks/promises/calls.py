@@ -16,9 +16,10 @@ import msgspec
 
 from benchmarks.promises.clean import audit_bytes
 from benchmarks.promises.record import NO_ANSWER, Answer, Call, Content, Line, Member, Seen, Verb, sha256
+from fedeffect.identity.home import Home
 from fedeffect.wire import api
-from fedeffect.wire.dial import Dialler, Rejected, Unreachable
-from fedeffect.wire.home import Home
+from fedeffect.wire.dial import Dialler, Unreachable
+from fedeffect.wire.endpoint import Rejected
 
 ROUTES = {
     "submit": api.SUBMIT,

@@ -10,13 +10,16 @@ from pathlib import Path
 from tempfile import NamedTemporaryFile, TemporaryDirectory
 
 from benchmarks.promises.record import Audited, sha256
-from fedeffect import estimation, synth
-from fedeffect.estimation.bundle import AuditError, audit
-from fedeffect.estimation.protocol import NotEstimable, Workspace
+from fedeffect import synth
+from fedeffect.estimation.combining.bundle import AuditError, audit
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import NotEstimable
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
-from fedeffect.site.policy import open_policy
+from fedeffect.site.access.policy import open_policy
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
-from fedeffect.site.tables.source import Source
+from fedeffect.sources.source import Source
 
 
 def copy_tables(world: synth.World, folder: Path) -> None:
@@ -49,7 +52,7 @@ def _summary(request: Message, site: str, table: Snapshot) -> str:
     limits = open_policy().release.limits(table.version, b"")
     with TemporaryDirectory() as scratch:
         try:
-            draft = estimation.answer(request, site, table, limits, Workspace(Path(scratch)))
+            draft = answers.answer(request, site, table, limits, Workspace(Path(scratch)))
         except NotEstimable as refusal:
             return f"a refusal: {refusal}"
-        return sha256(estimation.protect(request, site, draft.summary, limits).summary.encode())
+        return sha256(protect(request, site, draft.summary, limits).summary.encode())

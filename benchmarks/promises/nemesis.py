@@ -20,12 +20,12 @@ from benchmarks.promises import faults, nodes, resizing, run
 from benchmarks.promises.faults import Strike
 from benchmarks.promises.nodes import Host, Node
 from benchmarks.promises.record import EPISODES, LOGS, Episode
+from fedeffect.identity.addresses import Replica
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.site import operator
+from fedeffect.site.access.policy import Approval, open_policy, write_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.site.policy import Approval, open_policy, write_policy
 from fedeffect.wire import api
-from fedeffect.wire.home import Replica
 
 FOREVER_S = 1e9
 GUESTS = 2
@@ -159,11 +159,11 @@ class Nemesis:
     async def strike(self) -> None:
         """Returns with everything running. An eighth of the sites, or two, are impaired all the while."""
         draw = random.Random(self._settings.seed)
-        lanes = max(2, len(self._sites) // 8)
+        task_threads = max(2, len(self._sites) // 8)
         deadline = time.monotonic() + self._trial.seconds
         async with asyncio.TaskGroup() as group:
-            for lane in range(lanes):
-                group.create_task(self._impair(self._sites[lane::lanes], random.Random(draw.random())))
+            for lane in range(task_threads):
+                group.create_task(self._impair(self._sites[lane::task_threads], random.Random(draw.random())))
             await self._until_served_by(self._founders)
             for kind in self._trial.kinds:
                 if time.monotonic() < deadline:

@@ -17,9 +17,9 @@ from benchmarks.fleet import Fleet
 from benchmarks.promises import faults
 from benchmarks.promises.faults import Strike
 from benchmarks.promises.nodes import Node
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Replica
-from fedeffect.wire.pki import Identity
+from fedeffect.identity.addresses import Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
 
 KINDS = ("grow", "move", "shrink")
 TRIES = 5

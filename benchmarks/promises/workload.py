@@ -14,9 +14,9 @@ from benchmarks.fleet import Fleet
 from benchmarks.promises import questions
 from benchmarks.promises.calls import Caller, Recorder, connect
 from benchmarks.promises.record import Call, Posed, Stalled
-from fedeffect.coordinator.records import study_id
+from fedeffect.coordinator.state.records import study_id
+from fedeffect.identity.home import Home
 from fedeffect.wire import api
-from fedeffect.wire.home import Home
 
 WATCH_S = 45.0
 """How long a submitter waits for a study before it leaves it pending, or cancels it."""

@@ -35,8 +35,8 @@ from benchmarks.speed.machine import Machine, started
 from benchmarks.speed.record import Record, Recorder, Start
 from benchmarks.speed.report import report
 from benchmarks.speed.traffic import Arrival, broad, distinct, peak_s, week
+from fedeffect.identity.addresses import Replica
 from fedeffect.local.ports import LOOPBACK, Ports
-from fedeffect.wire.home import Replica
 
 WEEK_GAP_S = 3600 / 200
 

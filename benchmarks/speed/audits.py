@@ -10,7 +10,7 @@ from benchmarks.fleet import Fleet
 from benchmarks.speed.load import PATIENCE_S
 from benchmarks.speed.record import Outcome, Record, Recorder
 from benchmarks.speed.tables import every_core
-from fedeffect.estimation.bundle import audit
+from fedeffect.estimation.combining.bundle import audit
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler
 

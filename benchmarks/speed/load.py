@@ -13,9 +13,10 @@ import msgspec
 from benchmarks.fleet import Fleet
 from benchmarks.speed.record import Outcome, Read, Recorder, Version
 from benchmarks.speed.traffic import Arrival, catalogue, zipf
-from fedeffect.estimation.estimate.types import Interval
+from fedeffect.estimation.combining.estimate.types import Interval
 from fedeffect.wire import api
-from fedeffect.wire.dial import Dialler, Rejected, Unreachable
+from fedeffect.wire.dial import Dialler, Unreachable
+from fedeffect.wire.endpoint import Rejected
 
 READ_EVERY_S = 2.0
 PATIENCE_S = 60.0

@@ -17,13 +17,13 @@ from benchmarks.speed.links import relay
 from benchmarks.speed.trouble import family
 from fedeffect import coordinator, site
 from fedeffect.client.progress import Steps
+from fedeffect.identity.home import write_toml
 from fedeffect.local.network import prepare_to_fork, wait_until_ready
 from fedeffect.local.ports import Ports
-from fedeffect.local.processes import Node, Processes
+from fedeffect.local.processes import NodeProcess, Processes
+from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.site.policy import open_policy
-from fedeffect.site.tables.source import Source
-from fedeffect.wire.home import write_toml
+from fedeffect.sources.source import Source
 
 COORDINATORS_SHARE = 6 / 32
 
@@ -82,9 +82,13 @@ def _pinned(cores: list[int], serve: Callable[[Path], object], home: Path) -> No
     serve(home)
 
 
-def _node(fleet: Fleet, name: str, role: str, cores: list[int], serve: Callable[[Path], object]) -> Node:
+def _node(
+    fleet: Fleet, name: str, role: str, cores: list[int], serve: Callable[[Path], object]
+) -> NodeProcess:
     home = fleet.home(name)
-    return Node(name, role, home.path, home.data, home.path / "node.log", partial(_pinned, cores, serve))
+    return NodeProcess(
+        name, role, home.path, home.data, home.path / "node.log", partial(_pinned, cores, serve)
+    )
 
 
 def _reroute(home: SiteHome, ports: Ports) -> dict[int, int]:

@@ -25,7 +25,7 @@ from msgspec import Struct
 
 from benchmarks.fleet import Fleet
 from fedeffect.caching import cached_property
-from fedeffect.wire.home import Home
+from fedeffect.identity.home import Home
 
 SHORTEST_S, LONGEST_S, MEAN_S = 30, 1800, 153
 """A spell's length is Pareto with index 1, cut off at half an hour: one in twenty lasts ten minutes."""

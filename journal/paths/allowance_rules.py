@@ -12,12 +12,13 @@ import numpy as np
 from scipy.stats import norm
 
 from benchmarks.accuracy.product import memory_table
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.estimate.intervals import with_bias
-from fedeffect.estimation.nuisance import bias
-from fedeffect.estimation.nuisance.basis import linear_terms
-from fedeffect.estimation.nuisance.reading import read
-from fedeffect.estimation.request import ScoreRequest
+from fedeffect.estimation.combining.estimate.intervals import with_bias
+from fedeffect.estimation.messages.nuisance.fixed_terms import linear_terms
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score.bias_evidence import BiasEvidence
+from fedeffect.estimation.site.nuisance import bias
+from fedeffect.estimation.site.nuisance.linearisation import linearise
+from fedeffect.estimation.site.score import scoring
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import make_world, sample
@@ -36,7 +37,7 @@ RULES = {
 def faint_sums(cohort, predictor):
     design, rows = predictor.design, cohort.read(0, 8192)
     means = predictor.predict(rows).means
-    reading, e = read(predictor.models, means, rows), means["treatment"]
+    reading, e = linearise(predictor.models, means, rows), means["treatment"]
     linear = [(), *linear_terms(design.columns)]
     fmap = design.columns.compile([*linear, *design.ladders, *design.learned, *design.own])
     a, b = bias._decompose(fmap, rows, np.array([bias.selection(means), reading.prognosis]), reading.slope)
@@ -53,7 +54,7 @@ def faint_sums(cohort, predictor):
 def draw(name, scale, seed):
     """Each rule's chance of covering, and its width over the oracle's."""
     world, sites = make_world(name, scale, seed), []
-    nuisance.remaining_bias = lambda *given: sites.append(faint_sums(*given)) or bias.Signs()
+    scoring.remaining_bias = lambda *given: sites.append(faint_sums(*given)) or BiasEvidence()
     samples = {site.name: sample(world, site.name) for site in world.sites}
     tables = {site: memory_table(each.table) for site, each in samples.items()}
     run = run_study(parse_study(world.study.document()).question(), tables)

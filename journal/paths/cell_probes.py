@@ -1,6 +1,6 @@
 """How much of the models' bias do pairs of similar patients reveal? Less than the product's probe does.
 
-It runs on release 0.2.0.
+It needs release 0.2.0, which has `gauge`. Run it there as it stood at commit b7d131e.
 
     python journal/paths/cell_probes.py WORLD ROWS
 
@@ -19,11 +19,12 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from fedeffect import synth
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort.encoded import encoded_cohort
-from fedeffect.estimation.nuisance.inputs import BLANK
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import ScoreRequest, header_of
+from fedeffect.estimation.messages.nuisance.problem import BLANK
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest, header_of
+from fedeffect.estimation.site.cohort.encoded import encoded_cohort
+from fedeffect.estimation.site.nuisance import bias, correction
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -79,9 +80,9 @@ def main(name, rows):
     with ExitStack() as stack:
         workspace = Workspace(Path(stack.enter_context(tempfile.TemporaryDirectory())))
         cohort = stack.enter_context(encoded_cohort(header_of(message), table, Limits(), workspace))
-        predictor, every = nuisance.correct(message, cohort), cohort.read(0, rows)
+        predictor, every = correction.correct(message, cohort), cohort.read(0, rows)
         means = predictor.predict(every).means
-        error = nuisance.gauge(cohort, predictor).remainder(every, means).error
+        error = bias.gauge(cohort, predictor).remainder(every, means).error
     e, *arms = (table.read(f"true_{k}", 0, rows) / UNIT for k in ("propensity", "control", "treated"))
     control, treated = (np.array(arms) - encoding.outcome.centre) / encoding.outcome.scale - means["outcome"]
     fitted = means["treatment"]

@@ -5,7 +5,7 @@ python journal/paths/extreme_rules.py
 
 import numpy as np
 
-from fedeffect.estimation.extremes import Fence
+from fedeffect.estimation.site.cohort.top_coding import Fence
 
 ROWS, DRAWS, GIANT = 400, 20_000, 1000.0
 

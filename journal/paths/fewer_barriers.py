@@ -11,11 +11,12 @@ from dataclasses import replace
 from unittest.mock import patch
 
 from benchmarks import model_bias
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance import plan, rounds, summaries
-from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.plan import FIT_ROWS
+from fedeffect.estimation.planning.nuisance import rounds, sizing
+from fedeffect.estimation.site.nuisance import map_and_fit
 
-ask_for_scores = rounds._ask_for_scores
+ask_for_scores, answer = rounds._ask_for_scores, map_and_fit.answer
 
 
 def without_gradient(*arguments):
@@ -30,17 +31,17 @@ def without_pooling(design, sizes):
 
 def with_light_curvature(request, *rest):
     """The first pooled fit rests on 200,000 rows a site, and the exact step on all of them."""
-    rows = 200_000 if Design.of(request).task == "curvature" else plan.FIT_ROWS
-    with patch.object(summaries, "fit_rows", lambda problem: rows):
-        return summaries.answer(request, *rest)
+    rows = 200_000 if Design.of(request).task == "curvature" else FIT_ROWS
+    with patch.object(map_and_fit, "fit_rows", lambda problem: rows):
+        return answer(request, *rest)
 
 
 VARIANTS = {
     "chosen": [],
     "no-gradient": [(rounds, "_ask_for_scores", without_gradient)],
-    "light-curvature": [(nuisance, "answer", with_light_curvature)],
+    "light-curvature": [(map_and_fit, "answer", with_light_curvature)],
     "map-only": [(rounds, "_ask_for_curvature", without_pooling)],
-    "half-search": [(plan, "SEARCH_ROWS", 200_000)],
+    "half-search": [(sizing, "SEARCH_ROWS", 200_000)],
 }
 
 if __name__ == "__main__":

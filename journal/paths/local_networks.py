@@ -16,15 +16,16 @@ from nuisance_variants import SITES, ask, encode, profile, spread
 from scipy.spatial import KDTree
 from scipy.special import expit, logit
 
-from fedeffect import estimation
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort import encoded
-from fedeffect.estimation.nuisance.deep import relay
-from fedeffect.estimation.nuisance.deep.features import Reader
-from fedeffect.estimation.nuisance.deep.network import BATCH_ROWS, Layout
-from fedeffect.estimation.nuisance.deep.training import Batch, Trainer, initial
-from fedeffect.estimation.nuisance.terms import Columns
-from fedeffect.estimation.request import header_of
+from fedeffect.estimation.messages.nuisance import regressions
+from fedeffect.estimation.messages.nuisance.neural_features import Reader
+from fedeffect.estimation.messages.nuisance.neural_network import BATCH_ROWS, Architecture, initial
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.planning.nuisance import neural_averaging, rounds
+from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound
+from fedeffect.estimation.site.nuisance import correction
+from fedeffect.estimation.site.nuisance.neural_training import Batch, Trainer
 from fedeffect.exact.random import Stream
 from fedeffect.study.parse import parse_study
 from fedeffect.synth.scenarios import MERIDIAN, SCENARIOS
@@ -44,7 +45,7 @@ class Residual(Trainer):
 
 def trained(site, inputs, numbers, offset, models, seed):
     """The heads at the judged rows, of a network that sees only these models' labels."""
-    rows, network = site.all_rows, initial(Layout(len(inputs), 48, 24), numbers, Stream(seed))
+    rows, network = site.all_rows, initial(Architecture(len(inputs), 48, 24), numbers, Stream(seed))
     trainer, steps = Residual(network, logistic=True, settle=False), VISITS // BATCH_ROWS
     labels, known = rows.labels[:2].astype(np.float32), rows.known[:2] & np.array(models)[:, None]
     for step in range(steps):
@@ -81,13 +82,13 @@ def by_neighbours(truth, means, points):
 
 
 def fitted(request, site):
-    predictor = nuisance.correct(request, site)
+    predictor = correction.correct(request, site)
     blocks = [predictor.predict(site.read(at, at + 50_000)).means for at in range(0, site.rows, 50_000)]
     return np.hstack([np.vstack([means["outcome"], means["treatment"]]) for means in blocks])
 
 
 def judge(problem, plain, shared, name):
-    site, columns = SITES[name], Columns(problem.covariates)
+    site, columns = SITES[name], DesignColumns(problem.covariates)
     means, inputs = fitted(plain, site), Reader.of(columns, range(columns.treatment))(site.all_rows.codes)
     offset = logit([means[2], np.where(site.all_rows.treated, means[1], means[0])])
     truth, train = site.truth[:, -JUDGED:], partial(trained, site, inputs, columns.numbers)
@@ -109,8 +110,8 @@ def judge(problem, plain, shared, name):
 
 
 def finished(step):
-    while isinstance(step, nuisance.Round):
-        step = nuisance.advance(step.request, step.memo, ask(step)[0])
+    while isinstance(step, NuisanceRound):
+        step = rounds.advance(step.request, step.memo, ask(step)[0])
     return step.message
 
 
@@ -118,16 +119,16 @@ def main(name, seed):
     world = replace(SCENARIOS[name], sizes=MERIDIAN).world(1.0, int(seed))
     world = replace(world, sites=tuple(replace(s, rows=min(s.rows, 2_400_000)) for s in world.sites))
     sizes = {world.sites[rank].name: world.sites[rank].rows for rank in RANKS}
-    first = estimation.first_step(parse_study(world.study.document()).question())
+    first = first_step(parse_study(world.study.document()).question())
     profiles = {
         n: draft.summary for n, draft in spread(partial(profile, world, first.request), sizes).items()
     }
-    header = header_of(estimation.next_step(first, profiles).request)
+    header = header_of(next_step(first, profiles).request)
     SITES.update(spread(partial(encode, world, header), sizes))
-    problem = encoded.problem(header.question, header.encoding)
-    search = nuisance.begin(problem, sizes)
-    after = partial(nuisance.advance, search.request, search.memo, ask(search)[0])
-    with patch.object(relay, "start", lambda *_: None):
+    problem = regressions.problem(header.question, header.encoding)
+    search = rounds.begin(problem, sizes)
+    after = partial(rounds.advance, search.request, search.memo, ask(search)[0])
+    with patch.object(neural_averaging, "start", lambda *_: None):
         plain = finished(after())
     results = spread(
         partial(judge, problem, plain, finished(after())), [list(sizes)[at] for at in (0, -2, -1)]

@@ -18,14 +18,21 @@ from unittest.mock import patch
 
 import numpy as np
 
-from fedeffect import estimation, synth
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort import encoded, selection
-from fedeffect.estimation.nuisance import correction, newton, plan, rounds, summaries
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import Rows
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import header_of
+from fedeffect import synth
+from fedeffect.estimation.messages.nuisance import regressions
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.plan import FIT_ROWS
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.planning.nuisance import rounds, sizing
+from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.cohort import encoded, selection
+from fedeffect.estimation.site.nuisance import correction, map_and_fit, newton
+from fedeffect.estimation.site.nuisance import map_and_fit as site_map_and_fit
+from fedeffect.estimation.site.nuisance.rows import ModelRows
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from fedeffect.synth.scenarios import MERIDIAN, SCENARIOS
@@ -45,13 +52,13 @@ def first_order(*arguments, **options):
 VARIANTS = {
     "chosen": (1, []),
     "full curvature": (1, [(newton, "_ROWS_PER_FEATURE", 10**6)]),
-    "curvature from all sites": (1, [(plan, "_CURVATURE_BYTES", 10**10)]),
+    "curvature from all sites": (1, [(sizing, "_CURVATURE_BYTES", 10**10)]),
     "no round of scores": (0, []),
     "three rounds of scores": (3, []),
-    "no fit before curvature, one round": (1, [(summaries, "fit", no_steps)]),
-    "no fit before curvature, four rounds": (4, [(summaries, "fit", no_steps)]),
+    "no fit before curvature, one round": (1, [(map_and_fit, "fit", no_steps)]),
+    "no fit before curvature, four rounds": (4, [(map_and_fit, "fit", no_steps)]),
     "no correction, three rounds": (3, [(correction, "fit", first_order)]),
-    "no pooling": (0, [(plan, "pooled_width", lambda *_: 0), (rounds, "_HOPEFUL_WIDTH", 0)]),
+    "no pooling": (0, [(sizing, "pooled_width", lambda *_: 0), (rounds, "_HOPEFUL_WIDTH", 0)]),
 }
 SITES, WORK = {}, []
 
@@ -63,7 +70,7 @@ class Site:
         self.all_rows, self.truth, self.rows = rows, truth, len(rows.lots)
 
     def read(self, start, stop):
-        return Rows(*(part[..., start:stop] for part in vars(self.all_rows).values()))
+        return ModelRows(*(part[..., start:stop] for part in vars(self.all_rows).values()))
 
 
 def table_of(world, name):
@@ -75,7 +82,7 @@ def table_of(world, name):
 
 def profile(world, request, name):
     with tempfile.TemporaryDirectory() as folder:
-        return estimation.answer(request, name, table_of(world, name), Limits(), Workspace(Path(folder)))
+        return answers.answer(request, name, table_of(world, name), Limits(), Workspace(Path(folder)))
 
 
 def encode(world, header, name):
@@ -92,12 +99,12 @@ def encode(world, header, name):
 
 def answer(request, name):
     start = time.process_time()
-    return nuisance.answer(request, name, SITES[name], Limits()).summary, time.process_time() - start
+    return site_map_and_fit.answer(request, name, SITES[name], Limits()).summary, time.process_time() - start
 
 
 def judge(request, name):
     site, start = SITES[name], time.process_time()
-    predictor, (*means, propensity) = nuisance.correct(request, site), site.truth
+    predictor, (*means, propensity) = correction.correct(request, site), site.truth
     seconds, fitted = time.process_time() - start, predictor.predict(site.all_rows).means
     chances = np.array([1 - fitted["treatment"], fitted["treatment"]]).clip(5e-4, 1)
     errors, arm = means - fitted["outcome"], np.array([~site.all_rows.treated, site.all_rows.treated])
@@ -125,11 +132,11 @@ def ask(step):
 def pooled(step, repeats):
     """The Score request after so many rounds of scores, with the seconds and bytes that the sites spent."""
     seconds = sent = done = 0
-    while isinstance(step, nuisance.Round):
+    while isinstance(step, NuisanceRound):
         scoring = Design.of(step.request).task == "gradient"
         replies, spent = ask(step) if repeats or not scoring else ({}, 0)
         seconds, sent = seconds + spent, sent + sum(len(reply.encode()) for reply in replies.values())
-        after, done = nuisance.advance(step.request, step.memo, replies), done + scoring
+        after, done = rounds.advance(step.request, step.memo, replies), done + scoring
         again = scoring and done < repeats
         if again:
             design = Design.of(after.message)
@@ -141,14 +148,12 @@ def pooled(step, repeats):
 def main(name, scale, *variants):
     world = replace(SCENARIOS[name], sizes=MERIDIAN).world(float(scale))
     sizes = {site.name: site.rows for site in world.sites}
-    world = replace(world, sites=tuple(replace(s, rows=min(s.rows, plan.FIT_ROWS)) for s in world.sites))
-    first = estimation.first_step(parse_study(world.study.document()).question())
+    world = replace(world, sites=tuple(replace(s, rows=min(s.rows, FIT_ROWS)) for s in world.sites))
+    first = first_step(parse_study(world.study.document()).question())
     profiles = spread(partial(profile, world, first.request), sizes)
-    header = header_of(
-        estimation.next_step(first, {n: draft.summary for n, draft in profiles.items()}).request
-    )
+    header = header_of(next_step(first, {n: draft.summary for n, draft in profiles.items()}).request)
     SITES.update(spread(partial(encode, world, header), sizes))
-    search = nuisance.begin(encoded.problem(header.question, header.encoding), sizes)
+    search = rounds.begin(regressions.problem(header.question, header.encoding), sizes)
     proposals, weights = ask(search)[0], np.array(list(sizes.values()))
     print("| Variant | Bias, SE | SE x 1e4 | Outcome error | Small sites' | Fit, s | MB | Correction, s |")
     for variant in variants or VARIANTS:
@@ -156,7 +161,7 @@ def main(name, scale, *variants):
         patches = [patch.object(*change) for change in changes]
         for change in patches:
             change.start()
-        request, seconds, sent = pooled(nuisance.advance(search.request, search.memo, proposals), repeats)
+        request, seconds, sent = pooled(rounds.advance(search.request, search.memo, proposals), repeats)
         results = np.array(list(spread(partial(judge, request), sizes).values()))
         patch.stopall()
         bias, variance, error, _ = np.average(results, axis=0, weights=weights)

@@ -17,16 +17,21 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks import model_bias
-from fedeffect import estimation, synth
-from fedeffect.estimation.nuisance import correction, plan, pooling, rounds, summaries
-from fedeffect.estimation.nuisance.likelihood import Linear
-from fedeffect.estimation.nuisance.search import grow, offers, screen
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect import synth
+from fedeffect.estimation.messages.nuisance.linear import Linear
+from fedeffect.estimation.messages.nuisance.plan import FIT_ROWS, ROUGH_ROWS
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.planning.nuisance import pooling, rounds, sizing
+from fedeffect.estimation.site.answers import answer
+from fedeffect.estimation.site.nuisance import correction, map_and_fit
+from fedeffect.estimation.site.search import grow, offers, screen
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.parse import parse_study
 
 THOUSANDS = (800, 800, 800, 800, 700, 600, 520, 450, 390, 330, 290, 250, 180, 150, 25, 800, 800)
 JUDGED = (15, 16, 13, 14)
-stepped, fit, largest, arrange = rounds._stepped, correction._fit, plan.curvature_sites, grow.arrange
+stepped, fit, largest, arrange = rounds._stepped, correction._fit, sizing.curvature_sites, grow.arrange
 
 
 def with_midpoint(design, memo, answers):
@@ -55,7 +60,7 @@ def by_best_slope(design, likelihood, fold, like):
 
 def by_hash(made, sizes, width, entries):
     """Curvature from any sites with rows enough for a rough fit, to spread the load."""
-    ranked = plan.ranked_sites(made.problem, sizes, plan.ROUGH_ROWS, "curvature")
+    ranked = sizing.ranked_sites(made.problem, sizes, ROUGH_ROWS, "curvature")
     return tuple(ranked[: len(largest(made, sizes, width, entries))])
 
 
@@ -69,13 +74,13 @@ def fewer_fixed(columns, ladders, learned, by_arm):
 WITH_START = (rounds, "_ROUGH", np.inf)
 VARIANTS = {
     "chosen": [],
-    "whole-first-fit": [(summaries, "ROUGH_ROWS", plan.FIT_ROWS)],
+    "whole-first-fit": [(map_and_fit, "ROUGH_ROWS", FIT_ROWS)],
     "start-offered": [WITH_START],
     "midpoint": [(rounds, "_stepped", with_midpoint)],
     "best-slope": [WITH_START, (correction, "_fit", by_best_slope)],
-    "hashed-sites": [(plan, "curvature_sites", by_hash)],
+    "hashed-sites": [(sizing, "curvature_sites", by_hash)],
     "lenient-step": [(pooling, "_USUAL_IN_STEP", 0.05)],
-    "half-rows": [(plan, "SEARCH_ROWS", 200_000)],
+    "half-rows": [(sizing, "SEARCH_ROWS", 200_000)],
     "one-last-stage": [(grow, "_LEVELS", (*grow._LEVELS[:2], (1.0, 1, 3, 3)))],
     "one-direction-search": [(grow, "_LEVELS", ((0.1, 3, 8, 0), (0.33, 2, 0, 0), (1.0, 3, 0, 3)))],
     "few-parents": [(screen, "_MOST_PARENTS", 50), (offers, "_LEAST_POOL", 200), (offers, "_MOST_POOL", 200)],
@@ -86,17 +91,15 @@ VARIANTS = {
 def run(question, tables, folder):
     """Core-seconds by round; and for each judged site its bias, and its errors in the two models."""
     spaces = {site: Workspace(Path(folder, site)) for site in tables}
-    step, spent = estimation.first_step(question), Counter()
+    step, spent = first_step(question), Counter()
     while not step.final:
         began, task = time.process_time(), step.request.meta.get("nuisance", {}).get("task", "profile")
         answers = {
-            site: estimation.answer(
-                step.request, site, tables[site], Limits(secret=site), spaces[site]
-            ).summary
+            site: answer(step.request, site, tables[site], Limits(secret=site), spaces[site]).summary
             for site in step.asked or list(tables)[:-2]
         }
         spent[task] += round(time.process_time() - began, 1)
-        step = estimation.next_step(step, answers)
+        step = next_step(step, answers)
     found = [model_bias.judged(step.request, tables[f"s{at}"], spaces[f"s{at}"])[2:] for at in JUDGED]
     return dict(spent), np.round(found, 4).tolist()
 

@@ -1,4 +1,7 @@
-"""Error and coverage when rows repeat patients, for journal/misread-sources.md. Run it on each release."""
+"""Error and coverage when rows repeat patients, for journal/misread-sources.md.
+
+To run it on an older release, use this file as of commit b7d131e.
+"""
 
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial

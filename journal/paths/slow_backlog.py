@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import cycle, product
 from unittest import mock
 
-from fedeffect.coordinator import presence
+from fedeffect.coordinator.cluster import presence
 from tests.coordinator import conftest, toy
 from tests.coordinator.test_jams import stay_with
 from tests.simulation.loop import now

@@ -86,7 +86,7 @@ INLINE void atom_values(const Work *work, Size atom, Floats t[DEPTH]) {
     const Tile *source = work->sources + map->source[atom - 1];
     EACH(j, DEPTH) t[j] = (source->part[j] - map->start[atom - 1]) * map->slope[atom - 1];
     const int shape = map->shape[atom - 1];
-    if (shape == WAVE) EACH(j, DEPTH) {
+    if (shape == SINUSOID) EACH(j, DEPTH) {
         Floats f = fraction(t[j]), p = f * (0.5f - magnitude(f));
         t[j] = p * (magnitude(p) * 57.6f + 12.4f);
     } else if (shape == SIGMOID) EACH(j, DEPTH) {

@@ -17,8 +17,8 @@ from collections.abc import Collection, Mapping
 from unittest import mock
 
 from fedeffect.caching import cached_property
-from fedeffect.coordinator import live
-from fedeffect.coordinator.presence import KEPT_FOR_S, Presence
+from fedeffect.coordinator.cluster.presence import KEPT_FOR_S, Presence
+from fedeffect.coordinator.state import active_study
 
 log = logging.getLogger(__name__)
 
@@ -156,4 +156,4 @@ class Pace:
 
 
 def installed():
-    return mock.patch.object(live, "StragglerDetector", Pace)
+    return mock.patch.object(active_study, "StragglerDetector", Pace)

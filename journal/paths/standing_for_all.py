@@ -9,7 +9,7 @@ from itertools import product
 import numpy as np
 from scipy.special import expit, ndtri
 
-from fedeffect.estimation.cohort import registered
+from fedeffect.estimation.planning.cohort import registered
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study

@@ -6,7 +6,7 @@ Run from the repository's root: python journal/paths/subgroup_rules.py
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, floats, total
 
 CELL = Limits().min_cell

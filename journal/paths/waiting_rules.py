@@ -9,7 +9,8 @@ import asyncio
 import statistics
 from unittest import mock
 
-from fedeffect.coordinator import records, rounds
+from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.state import records
 from fedeffect.synth import make_world
 from journal.paths.stacked_patience import Pace, installed
 from tests.coordinator.conftest import Network
@@ -29,9 +30,9 @@ def fixed(limit_s):
     return expects
 
 
-async def fit_roll(mirror, study):
-    stage = records.decode_stage((await mirror.sync()).get(records.stage_key(study, 4)))
-    return await mirror.seats(stage.roll)
+async def fit_roll(ledger_cache, study):
+    stage = records.decode_stage((await ledger_cache.sync()).get(records.stage_key(study, 4)))
+    return await ledger_cache.participants(stage.participant_list)
 
 
 async def week(world, arrivals):
@@ -49,8 +50,8 @@ async def week(world, arrivals):
         while (await analyst.status(id)).state == "pending":
             await asyncio.sleep(1)
         waited_s = now() - began
-        roll = await analyst.call(lambda c: fit_roll(c.parts.mirror, id))
-        return waited_s, sum(ROWS[site] for site in rounds.summaries(roll)) / sum(ROWS.values())
+        participant_list = await analyst.call(lambda c: fit_roll(c.parts.ledger_cache, id))
+        return waited_s, sum(ROWS[site] for site in rounds.summaries(participant_list)) / sum(ROWS.values())
 
     return await asyncio.gather(*(study(number, *each) for number, each in enumerate(arrivals)))
 

@@ -17,8 +17,8 @@ from benchmarks.speed.record import Outcome
 from benchmarks.speed.report import forced_s
 from benchmarks.speed.traffic import NARROW, catalogue, week
 from benchmarks.speed.trouble import Schedule
-from fedeffect.coordinator.records import Seat
-from fedeffect.coordinator.roster import Roster
+from fedeffect.coordinator.state.records import Participant
+from fedeffect.coordinator.state.roster import Roster
 from fedeffect.synth import make_world
 from journal.paths import week_model
 from journal.paths.week_model import WeekCompute, WeekSite
@@ -71,7 +71,7 @@ async def scenario(seed, cost, figures, world):
 
     def bounded(_, question, site):
         table = schedule.rows[site]
-        return Seat(week_model.bound(cohorts[question.seed][site], table), table_rows=table)
+        return Participant(week_model.bound(cohorts[question.seed][site], table), table_rows=table)
 
     toy.install(world)
     world.boot_all()

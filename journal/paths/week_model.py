@@ -5,10 +5,10 @@ import json
 import random
 from contextlib import suppress
 
-from fedeffect.coordinator.compute import Plan
-from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.compute.interface import EncodedStep
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.exact.message import canonical_json
-from fedeffect.site.scheduler import Scheduler
+from fedeffect.site.tasks.scheduler import Scheduler
 from fedeffect.wire import api
 from tests.coordinator.toy import ToyCompute, ToySite, chunks, key_of, summary_of
 from tests.simulation.loop import now
@@ -49,7 +49,9 @@ class WeekCompute(ToyCompute):
         ranked = sorted(sizes, key=lambda s: (-min(sizes[s], enough), sizes[s] > 5 * enough, draws.random()))
         asked = {"map": tuple(ranked[:6]), "curvature": tuple(ranked[:5]), "fit": tuple(ranked)}.get(step)
         final = step == "score"
-        return Plan(step, canonical_json([round.request, summaries]), canonical_json(sizes), asked, final)
+        return EncodedStep(
+            step, canonical_json([round.request, summaries]), canonical_json(sizes), asked, final
+        )
 
 
 class WeekSite(ToySite):

@@ -5,16 +5,16 @@ from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from unittest.mock import patch
 
-from fedeffect.coordinator import driver, rounds, stragglers
-from fedeffect.coordinator.live import Live
-from fedeffect.coordinator.presence import Presence
-from fedeffect.site.scheduler import Job
+from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.scheduling import driver, rounds, stragglers
+from fedeffect.coordinator.state.active_study import ActiveStudy
+from fedeffect.site.tasks.scheduler import Job
 from journal.paths import stacked_patience, week_model
 
 
-def _every_round_waits(rule, round, seats, answers, age_s, decide=rounds.decide):
-    verdict = decide(rule, round, seats, answers, age_s)
-    lacks_some = any(site not in answers for site in rounds.asked(round, seats))
+def _every_round_waits(rule, round, participants, answers, age_s, decide=rounds.decide):
+    verdict = decide(rule, round, participants, answers, age_s)
+    lacks_some = any(site not in answers for site in rounds.asked(round, participants))
     return rounds.WAIT if verdict == rounds.CLOSE and lacks_some and rule.wait_s == math.inf else verdict
 
 
@@ -36,7 +36,7 @@ def _blind_sites():
 
 def _keeping_places():
     return patch.object(
-        Live, "has_place", property(lambda live: not live.published, lambda *_: None), create=True
+        ActiveStudy, "has_place", property(lambda active: not active.published, lambda *_: None), create=True
     )
 
 

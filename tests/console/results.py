@@ -5,7 +5,7 @@ import random
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.estimation.estimate import types as t
+from fedeffect.estimation.combining.estimate import types as t
 from fedeffect.study.parse import parse_study
 from fedeffect.wire.api import Status
 from fedeffect.wire.shown import Publication

@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedeffect.console import charts, pages, wording
-from fedeffect.estimation.estimate import types as t
-from fedeffect.estimation.estimate import warnings
+from fedeffect.estimation.combining.estimate import types as t
+from fedeffect.estimation.combining.estimate import warnings
 from fedeffect.study.model import Coverage
 from fedeffect.wire import api
 from fedeffect.wire.shown import NotPublished, Shown
@@ -214,7 +214,7 @@ def test_warnings_call_things_what_the_page_calls_them():
         names=["north"],
         sums=[SimpleNamespace(rows=90)],
         everyone=SimpleNamespace(rows=90),
-        discord=SimpleNamespace(unlike=[False]),
+        discordance=SimpleNamespace(unlike=[False]),
     )
     omissions = [t.Omission(path, ("north",)) for path in ("modifiers.age", "survival.time_lost")]
     stored = (

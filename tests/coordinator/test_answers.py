@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.coordinator.board import Entry, RoundKey
-from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.records import Answer
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
+from fedeffect.coordinator.state.records import Answer
 from fedeffect.exact.message import sha256
+from fedeffect.identity.pki import Identity
 from fedeffect.wire import api
-from fedeffect.wire.pki import Identity
 from tests.coordinator.toy import ToySite, summary_of
 
 THREE = {name: {"rows": 1000} for name in ("s1", "s2", "s3")}
@@ -66,9 +66,9 @@ def test_of_two_answers_sent_at_once_one_is_accepted_and_it_is_the_one_counted(s
         )
         await asyncio.sleep(1)
         for machine in net.world.machines.values():
-            assert machine.run.coordinator.parts.mirror.live[task.study].answers["s1"].summary == sha256(
-                winner
-            )
+            assert machine.run.coordinator.components.ledger_cache.active[task.study].answers[
+                "s1"
+            ].summary == sha256(winner)
 
 
 def test_an_accepted_summary_outlives_a_restart_of_every_coordinator(simulated):
@@ -127,7 +127,7 @@ def test_an_answer_to_another_request_is_not_counted(simulated):
     async def _(net):
         site, task, summary = await open_round(net)
         assert (await site.send(replace(task, request="0" * 64), summary)).outcome == "closed"
-        remembered = Entry(RoundKey(task.study, task.round, "0" * 64), "s1", Answer(sha256(summary)))
+        remembered = AnswerEntry(RoundKey(task.study, task.round, "0" * 64), "s1", Answer(sha256(summary)))
         for machine in net.world.machines.values():
             machine.crash()
             net.notebooks[machine.name].add(remembered)

@@ -5,8 +5,8 @@ from itertools import cycle
 
 import pytest
 
-from fedeffect.coordinator import presence
-from fedeffect.coordinator.gossip import Ask
+from fedeffect.coordinator.cluster import presence
+from fedeffect.coordinator.cluster.gossip import Ask
 from tests.simulation.loop import now
 
 HASTY = {"min_patient_share": 0.3, "wait_s": 0}
@@ -60,16 +60,16 @@ def test_a_site_whose_poll_a_coordinator_holds_up_is_not_offline(simulated):
         for site, name in zip(net.sites.values(), net.world.machines, strict=True):
             stay_with(site, name)
         await asyncio.sleep(3)
-        desk = net.world.machines[name].run.coordinator.sites
+        service = net.world.machines[name].run.coordinator.sites
 
-        class SlowMirror:
-            sync = staticmethod(behind(asyncio.Semaphore(9), 6, desk._mirror.sync))
+        class SlowLedgerCache:
+            sync = staticmethod(behind(asyncio.Semaphore(9), 6, service._ledger_cache.sync))
             synced_at = 0
 
             def __getattr__(self, name):
-                return getattr(desk._parts.mirror, name)
+                return getattr(service._components.ledger_cache, name)
 
-        desk._mirror = SlowMirror()
+        service._ledger_cache = SlowLedgerCache()
         await assert_nobody_is_dropped(net)
 
 
@@ -131,7 +131,7 @@ def test_sites_whose_calls_queue_before_a_coordinator_sees_them_are_not_offline(
             stay_with(site, names[number % 3])
             if number % 3 == 0:
                 site.call = behind(asyncio.Semaphore(9), 7, site.call)
-        net.world.machines[names[0]].run.coordinator.parts.presence.own_lag_s = lambda: 7.0
+        net.world.machines[names[0]].run.coordinator.components.presence.own_lag_s = lambda: 7.0
         await asyncio.sleep(3)
         await assert_nobody_is_dropped(net)
 
@@ -143,7 +143,7 @@ def test_a_site_whose_poll_waits_for_its_turn_is_not_offline(simulated):
         for site, name in zip(net.sites.values(), net.world.machines, strict=True):
             stay_with(site, name)
         await asyncio.sleep(3)
-        parts = net.world.machines[name].run.coordinator.parts
+        parts = net.world.machines[name].run.coordinator.components
         object.__setattr__(parts, "sites_turn", lambda: asyncio.sleep(6))
         await assert_nobody_is_dropped(net)
 

@@ -3,7 +3,7 @@
 import asyncio
 from itertools import accumulate
 
-from fedeffect.coordinator.rounds import version_gap_s
+from fedeffect.coordinator.scheduling.rounds import version_gap_s
 
 
 def test_a_week_of_late_sites_makes_a_dozen_versions_of_a_large_study():

@@ -9,11 +9,11 @@ from operator import xor
 import pytest
 
 from fedeffect import ledger
-from fedeffect.coordinator import home_record
-from fedeffect.coordinator.home_record import ledger_folder, network_name
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Network, Replica
-from fedeffect.wire.pki import Identity
+from fedeffect.coordinator.cluster import home_record
+from fedeffect.coordinator.cluster.home_record import ledger_folder, network_name
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
 
 
 def network(folder, size=1):

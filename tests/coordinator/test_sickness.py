@@ -17,7 +17,7 @@ def break_arbiter(machine):
 
 
 def set_clock_ahead(machine):
-    machine.run.coordinator.gossip.vitals._calendar = lambda: 1e9 + now() + 400 * 86_400
+    machine.run.coordinator.gossip.health_monitor._calendar = lambda: 1e9 + now() + 400 * 86_400
 
 
 @pytest.mark.parametrize(
@@ -36,7 +36,7 @@ def test_the_others_name_a_sick_coordinator_and_carry_on(simulated, strike, word
         await net.start(SITES)
         victim, *others = net.world.machines.values()
         for machine in net.world.machines.values():
-            machine.run.coordinator.gossip.vitals._calendar = lambda: 1e9 + now()
+            machine.run.coordinator.gossip.health_monitor._calendar = lambda: 1e9 + now()
         strike(victim)
         await asyncio.sleep(5)
         for machine in others:
@@ -44,7 +44,7 @@ def test_the_others_name_a_sick_coordinator_and_carry_on(simulated, strike, word
             assert list(sick) == [victim.name]
             assert words in sick[victim.name]
         if victim.run:
-            assert abs(victim.run.coordinator.parts.calendar() - 1e9 - now()) < 1
+            assert abs(victim.run.coordinator.components.calendar() - 1e9 - now()) < 1
             with pytest.raises(Unavailable, match=words):
                 await victim.run.coordinator.network.health()
         assert (await net.analyst.until(await net.analyst.submit("k"), within_s=10)).state == "published"

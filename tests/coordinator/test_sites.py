@@ -3,7 +3,8 @@
 import asyncio
 
 from fedeffect.console import wording
-from fedeffect.coordinator import delays, receipts
+from fedeffect.coordinator.scheduling import delays
+from fedeffect.coordinator.services import receipts
 from fedeffect.wire import api
 from tests.coordinator.toy import COLUMNS, Analyst
 
@@ -87,6 +88,6 @@ def test_a_slow_study_says_which_sites_it_waits_for_and_why(simulated):
         status = await net.analyst.status(study)
         assert status.progress.delays == {"a": "offline", "b": "held", "c": "computing"}
         assert wording.awaited(status) == ["a (offline)", "b (holding it for approval)", "c (computing)"]
-        (metric,) = delays.SlowStudies(net.driver_of(study).run.coordinator.parts).collect()
+        (metric,) = delays.SlowStudies(net.driver_of(study).run.coordinator.components).collect()
         labels = {"study": study, "round": "1", "step": "profile", "site": "a", "why": "offline"}
         assert (metric.samples[0].labels, len(metric.samples)) == (labels, 3)

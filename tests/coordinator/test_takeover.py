@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from fedeffect.coordinator import records
+from fedeffect.coordinator.state import records
 from tests.simulation.loop import now
 
 THREE = {name: {"rows": 1000, "took_s": 0.5} for name in ("s1", "s2", "s3")}

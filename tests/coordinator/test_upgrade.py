@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
-from fedeffect.coordinator import records, rounds
-from fedeffect.coordinator.records import Counted
+from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.records import Counted
 from fedeffect.wire import api
-from tests.coordinator.test_coverage import FIVE, LENIENT
+from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT
 from tests.simulation.loop import now
 
 OLDER = api.PROTOCOL - 1
@@ -67,7 +68,7 @@ def test_studies_waiting_for_an_older_site_hold_no_place(simulated):
 
 
 def test_a_coordinator_left_behind_stops_at_a_later_stage():
-    later = records.Stage(format=api.PROTOCOL + 1, state="pending", roll="")
+    later = records.Stage(format=api.PROTOCOL + 1, state="pending", participant_list="")
     with pytest.raises(RuntimeError, match="Upgrade this one"):
         records.decode_stage(records.encode(later))
     assert records.decode_stage(b'{"format":1,"state":"pending","roll":""}').format == 1

@@ -1,13 +1,13 @@
 import asyncio
 
-from fedeffect.coordinator.waiting import Turnstile
+from fedeffect.coordinator.waiting import Throttle
 
 
-async def test_a_crowd_passes_a_turnstile_in_order_and_leaves_room_for_others():
-    turnstile, events = Turnstile(4), []
+async def test_a_crowd_passes_a_throttle_in_order_and_leaves_room_for_others():
+    throttle, events = Throttle(4), []
 
     async def call(number):
-        await turnstile()
+        await throttle()
         events.append(number)
 
     async def other():
@@ -15,11 +15,11 @@ async def test_a_crowd_passes_a_turnstile_in_order_and_leaves_room_for_others():
             events.append("other")
             await asyncio.sleep(0)
 
-    bystander = asyncio.create_task(other())
+    non_contributor = asyncio.create_task(other())
     crowd = [asyncio.create_task(call(number)) for number in range(40)]
     await asyncio.sleep(0)
     crowd.pop(20).cancel()
     await asyncio.gather(*crowd)
-    bystander.cancel()
+    non_contributor.cancel()
     assert [each for each in events if each != "other"] == [n for n in range(40) if n != 20]
     assert all("other" in events[start : start + 5] for start in range(len(events) - 4))

@@ -9,12 +9,12 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from fedeffect.coordinator.board import RoundKey
-from fedeffect.coordinator.compute import ComputeError, Plan
-from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
 from fedeffect.coordinator.replica import Coordinator
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
-from fedeffect.estimation.protocol import BadSummary
+from fedeffect.coordinator.state.answer_store import RoundKey
+from fedeffect.estimation.messages.protocol import BadSummary
 from fedeffect.exact.message import canonical_json
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
@@ -42,19 +42,19 @@ class ToyCompute:
         return {site: json.loads(await self._ledger.read_file(d)) for site, d in summaries.items()}
 
     async def first(self, question, registered=None, dry_run=False):
-        return Plan("profile", canonical_json([question]), b"memo", None, False)
+        return EncodedStep("profile", canonical_json([question]), b"memo", None, False)
 
     async def next(self, round, summaries):
         read = await self._read(summaries)
         step = STEPS[round.number]
         asked = tuple(sorted(read, key=lambda site: -read[site]["rows"])[:1]) if step == "map" else None
-        return Plan(step, canonical_json([round.request, summaries]), b"memo", asked, step == "score")
+        return EncodedStep(step, canonical_json([round.request, summaries]), b"memo", asked, step == "score")
 
-    async def combine(self, round, summaries, bystanders):
+    async def combine(self, round, summaries, non_contributors):
         read = await self._read(summaries)
         if any(summary["rows"] == 666 for summary in read.values()):
             raise ComputeError("singular")
-        estimate = {"round": round.request, "summaries": summaries, "bystanders": bystanders}
+        estimate = {"round": round.request, "summaries": summaries, "bystanders": non_contributors}
         if aside := [site for site, summary in read.items() if summary["rows"] == SET_ASIDE_ROWS]:
             estimate["sites"] = [
                 {"site": site, "status": "not_estimable", "reason": "No x."} for site in aside
@@ -76,7 +76,7 @@ class ToyCompute:
             raise BadSummary("it is not a toy summary") from error
 
 
-class ListNotebook:
+class ListAnswerLog:
     def __init__(self):
         self.entries = []
 
@@ -92,7 +92,7 @@ class ListNotebook:
 
 def install(world, **settings):
     """Runs a coordinator, as `run.coordinator`, on every machine that boots. Their calendars disagree."""
-    notebooks = {name: ListNotebook() for name in world.machines}
+    notebooks = {name: ListAnswerLog() for name in world.machines}
 
     def boot(run):
         skew_s = world.random.choice([0, -1e7, 1e7])
@@ -231,7 +231,7 @@ class Analyst(Caller):
     async def result(self, study, version=None):
         async def read(coordinator):
             found = await coordinator.studies.find(study, version)
-            return json.loads(await coordinator.parts.ledger.read_file(found.shown.result))
+            return json.loads(await coordinator.components.ledger.read_file(found.shown.result))
 
         return await self.call(read)
 

@@ -9,7 +9,8 @@ _SCRIPT = """
 import sys
 from pathlib import Path
 from fedeffect.local.head_start import head_start
-from fedeffect.site.tables import snapshots, source
+from fedeffect.site.tables import snapshots
+from fedeffect.sources import source
 
 sites, kept = map(Path, sys.argv[1:])
 with head_start(sites) as ahead:

@@ -13,10 +13,10 @@ import pyarrow.parquet
 import pytest
 
 from fedeffect.client import Client
+from fedeffect.identity.home import Home
 from fedeffect.ledger import find_etcd
 from fedeffect.local.ports import Ports
 from fedeffect.wire import api
-from fedeffect.wire.home import Home
 from tests.end_to_end import hospitals
 from tests.end_to_end.network import COMMAND, PATIENCE_S, eventually
 from tests.end_to_end.test_deploying import enrol, step

@@ -6,8 +6,8 @@ import matplotlib
 import pytest
 
 from fedeffect.client import Client
+from fedeffect.identity.home import Home
 from fedeffect.wire.dial import Dialler
-from fedeffect.wire.home import Home
 from tests.end_to_end.hospitals import STUDY, write_study
 from tests.end_to_end.network import fedeffect, fedeffect_json
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from fedeffect.wire.home import Home
+from fedeffect.identity.home import Home
 from tests.end_to_end.network import COMMAND, PATIENCE_S, Network, eventually, fedeffect
 from tests.machine import descendants, is_running, needs_etcd
 

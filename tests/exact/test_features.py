@@ -27,7 +27,7 @@ def one_atom(shape, start, width, level=NUMBER):
     [
         (Shape.LINE, lambda t: t.clip(-1, 1), 0.51),
         (Shape.RAMP, lambda t: t.clip(0, 1), 0.51),
-        (Shape.WAVE, lambda t: np.sin(2 * np.pi * t), 0.7),
+        (Shape.SINUSOID, lambda t: np.sin(2 * np.pi * t), 0.7),
         (Shape.SIGMOID, lambda t: (1 + np.tanh(t)) / 2, 2.1),
         (Shape.BUMP, lambda t: np.exp(-16.5 * t * t), 2.1),
     ],

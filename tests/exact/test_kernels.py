@@ -13,7 +13,7 @@ from fedeffect.exact import feature_map, linalg, lines, maths, native
 from fedeffect.exact import features as exact
 from fedeffect.exact import whole as products
 from fedeffect.exact.cells import CELLS, cell_sums
-from fedeffect.exact.feature_map import FeatureMap, Gate, atom
+from fedeffect.exact.feature_map import BinaryGate, FeatureMap, atom
 from fedeffect.exact.features import BINS, NUMBER, Shape
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.random import drawn_below
@@ -86,7 +86,7 @@ def map_of(rng, covariates, features):
     columns, directions, atoms = rng.integers(1, 12), rng.integers(0, 6), rng.integers(0, 2 * features + 2)
     weights = whole(rng, (directions, 2 * rng.integers(0, columns // 2 + 1)), np.int16, -1024, 1024)
     table = whole(rng, (atoms, 6), np.int16)
-    table[:, 0] = rng.integers(0, max(Gate) + 1, atoms)
+    table[:, 0] = rng.integers(0, max(BinaryGate) + 1, atoms)
     for row in table[: atoms * rng.integers(2)]:
         width = int(rng.choice([1, 2, 3, 256, 512, 700, 2048, 32767]) * rng.choice([-1, 1]))
         row[:] = atom(
@@ -95,7 +95,7 @@ def map_of(rng, covariates, features):
     factors = (rng.integers(0, atoms + 1, (features, 5)) * (rng.random((features, 5)) < 0.6) - 1).astype(
         np.int32
     )
-    late = np.append(table[:, 0] >= Gate.ABOVE, 2)[factors]
+    late = np.append(table[:, 0] >= BinaryGate.ABOVE, 2)[factors]
     return FeatureMap(
         covariate=rng.integers(0, covariates, columns, np.int32),
         level=rng.choice(np.array([NUMBER, NUMBER, NUMBER, 0, 1, -32768], np.int32), columns),

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedeffect import coordinator
-from fedeffect.coordinator.gossip import Gossip
+from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.ledger.replica import Replica
 
 

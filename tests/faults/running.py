@@ -8,11 +8,11 @@ from contextlib import contextmanager
 import pytest
 
 from fedeffect.client import Client
-from fedeffect.estimation.bundle import audit
+from fedeffect.estimation.combining.bundle import audit
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.home import Home
+from fedeffect.identity.pki import Identity
 from fedeffect.ledger import find_etcd
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Home
-from fedeffect.wire.pki import Identity
 from tests.end_to_end.hospitals import STUDY, write_sites
 from tests.end_to_end.network import PATIENCE_S, Network, eventually
 

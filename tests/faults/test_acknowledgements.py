@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 from fedeffect.client import Client
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
 from fedeffect.wire import api
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.pki import Identity
 from tests.end_to_end.hospitals import STUDY
 from tests.end_to_end.network import PATIENCE_S, eventually
 from tests.faults.running import WITHOUT_NORTH, running

@@ -9,12 +9,12 @@ from pathlib import Path
 import pytest
 
 from fedeffect import coordinator
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.wire import api
-from fedeffect.wire.authority import Authority
 from fedeffect.wire.dial import Dialler
-from fedeffect.wire.home import Network, Replica
-from fedeffect.wire.pki import Identity
 from tests.coordinator.toy import COLUMNS, STUDY
 
 ANY_SUMMARY_WILL_DO = """

@@ -12,9 +12,9 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from fedeffect.identity import pki
 from fedeffect.ledger import Credentials, LedgerConfig, Peer, Unavailable, initialise
 from fedeffect.local.ports import Ports
-from fedeffect.wire import pki
 
 PATIENCE_S = 90
 

@@ -13,7 +13,7 @@ from fedeffect.ledger.arbiter import SoleArbiter
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
-from fedeffect.ledger.rows import SCHEMA, Rows
+from fedeffect.ledger.rows import SCHEMA, Queries
 from fedeffect.ledger.store import Origin, Store
 from tests.simulation.loop import now
 
@@ -59,7 +59,7 @@ class Machine:
         )
 
     def value(self, key):
-        record = Rows(self.db).record(key)
+        record = Queries(self.db).record(key)
         return record and record.value
 
     @property

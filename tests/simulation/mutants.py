@@ -5,16 +5,16 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from unittest.mock import patch
 
-from fedeffect.coordinator import rounds
-from fedeffect.coordinator.mirror import Mirror
-from fedeffect.coordinator.stages import Stages
+from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.scheduling.stages import Stages
+from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.ledger import epoch
 from fedeffect.ledger.arbiter import Supervisor
 from fedeffect.ledger.catch_up import CatchUp
 from fedeffect.ledger.copies import Copies
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
-from fedeffect.ledger.rows import Rows
+from fedeffect.ledger.rows import Queries
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
 from tests.simulation.machine import Files, Run
@@ -87,35 +87,35 @@ async def write_without_summaries(stages, study, after, stage, summaries=None, w
     return await write(stages, study, after, stage)
 
 
-def keep_earlier_answers(seats, answers, dates, close=rounds.close):
-    earlier = {site: seat.answer for site, seat in seats.items() if seat.answer}
-    return close(seats, earlier | dict(answers), dates)
+def keep_earlier_answers(participants, answers, dates, close=rounds.close):
+    earlier = {site: participant.answer for site, participant in participants.items() if participant.answer}
+    return close(participants, earlier | dict(answers), dates)
 
 
-def absences_unlisted(seats, outdated=(), bystanders=rounds.bystanders):
-    return [other for other in bystanders(seats, outdated) if other.status != "absent"]
+def absences_unlisted(participants, outdated=(), non_contributors=rounds.non_contributors):
+    return [other for other in non_contributors(participants, outdated) if other.status != "absent"]
 
 
-async def last_view(mirror, sync=Mirror.sync):
-    if not mirror.loaded:
-        return await sync(mirror)
-    return mirror._view
+async def last_view(ledger_cache, sync=LedgerCache.sync):
+    if not ledger_cache.loaded:
+        return await sync(ledger_cache)
+    return ledger_cache._view
 
 
 MUTANTS = {
     "summaries-not-replicated": Mutant("studies", "1: durable", [(Stages, "write", write_without_summaries)]),
     "earlier-answer-stands-in": Mutant("studies", "2: one round", [(rounds, "close", keep_earlier_answers)]),
-    "absences-unlisted": Mutant("studies", "3: marked", [(rounds, "bystanders", absences_unlisted)]),
+    "absences-unlisted": Mutant("studies", "3: marked", [(rounds, "non_contributors", absences_unlisted)]),
     "coverage-rule-ignored": Mutant("studies", "3: marked", [(rounds, "decide", lambda *_: rounds.CLOSE)]),
-    "readers-see-a-cached-view": Mutant("studies", "4: latest", [(Mirror, "sync", last_view)]),
+    "readers-see-a-cached-view": Mutant("studies", "4: latest", [(LedgerCache, "sync", last_view)]),
     "readers-see-a-cached-study": Mutant(
-        "studies", "4: latest", [(Mirror, "sync_study", lambda mirror, _: last_view(mirror))]
+        "studies", "4: latest", [(LedgerCache, "sync_study", lambda ledger_cache, _: last_view(ledger_cache))]
     ),
     "acknowledge-from-one-disk": Mutant("storm", "durable", [(Term, "put", local_put)]),
     "no-write-back": Mutant("lost-race", "durable", [(Term, "_write_back", nothing)]),
     "files-not-spread": Mutant("storm", "durable", [(Replica, "_spread", nothing)]),
     "files-not-synced": Mutant("storm", "durable", [(Files, "secure", Files.unsound)]),
-    "collect-needed-files": Mutant("storm", "durable", [(Rows, "pinned", lambda *_: False)]),
+    "collect-needed-files": Mutant("storm", "durable", [(Queries, "pinned", lambda *_: False)]),
     "holds-not-honoured": Mutant("storm", "durable", [(Copies, "_secure", nothing)]),
     "no-fence": Mutant(
         "lost-race",

@@ -8,11 +8,11 @@ import json
 from contextlib import suppress
 from itertools import cycle
 
-from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.records import stage_key
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.state.records import stage_key
+from fedeffect.identity.pki import Identity
 from fedeffect.ledger import MissingFile
 from fedeffect.wire import api
-from fedeffect.wire.pki import Identity
 from tests.coordinator.toy import Analyst, ToySite, install, summary_of
 from tests.simulation.loop import now
 from tests.simulation.world import Nemesis
@@ -50,7 +50,7 @@ class Promises:
         self.latest_or_pending(study, before, status, found.shown)
         if found.shown.result:
             with suppress(MissingFile):
-                await coordinator.parts.ledger.read_file(found.shown.result)
+                await coordinator.components.ledger.read_file(found.shown.result)
             self.durable(study, found)
         return status
 
@@ -88,8 +88,12 @@ class Promises:
         for site, content in stored.items():
             expected = summary_of(site, estimate["round"], ROWS[site])
             self.world.check(content == expected, "2: one round", f"{site}'s summary answers another round")
-        seats = json.loads(self.content(stage.roll, "a roll")).get("seats", {})
-        rolled = {site: d for site, seat in seats.items() if (d := seat.get("answer", {}).get("summary"))}
+        participants = json.loads(self.content(stage.participant_list, "a roll")).get("seats", {})
+        rolled = {
+            site: d
+            for site, participant in participants.items()
+            if (d := participant.get("answer", {}).get("summary"))
+        }
         same = rolled == estimate["summaries"] and stage.round.request == estimate["round"]
         self.world.check(same, "2: one round", "the stored inputs would recompute to another estimate")
 

@@ -12,16 +12,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from aiohttp import web
 
-from fedeffect import estimation
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
 from fedeffect.exact.message import Message, sha256
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
+from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.site.policy import open_policy
-from fedeffect.site.tables.source import Source
+from fedeffect.sources.source import Source
 from fedeffect.study.model import Question
 from fedeffect.wire import api
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Network, Replica
-from fedeffect.wire.pki import Identity
 
 SITE = "county"
 PATIENCE_S = 180
@@ -129,7 +129,7 @@ class Script:
 
         Gives each step with the site's answer, which is None if it was not asked.
         """
-        step, rounds, pin = estimation.first_step(asked), [], None
+        step, rounds, pin = first_step(asked), [], None
         while True:
             call = None
             if step.asked is None or SITE in step.asked:
@@ -139,7 +139,7 @@ class Script:
             if step.final or (call and call.refusal):
                 return rounds
             sites = [site for site in (SITE, "twin") if call and site in (step.asked or [site])]
-            step = estimation.next_step(step, {site: Message.decode(call.body) for site in sites})
+            step = next_step(step, {site: Message.decode(call.body) for site in sites})
 
     def _cursor(self):
         return sha256(repr((self.tasks, self.finished)).encode())

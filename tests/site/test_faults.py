@@ -5,13 +5,13 @@ import shutil
 
 import pytest
 
-from fedeffect.estimation import first_step
+from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.site import operator
 from tests.site.harness import Hospital, patients, question, until
 
-KEEPS_COMMON_FILES = "import fedeffect.estimation.cohort.common as common; common.LEAST_ROWS = 0"
+KEEPS_COMMON_FILES = "import fedeffect.estimation.site.table.cache as cache; cache.LEAST_ROWS = 0"
 FULL_WHILE_TOLD = """
-import fedeffect.checked as checked, fedeffect.site.release_log as log
+import fedeffect.checked as checked, fedeffect.site.release.release_log as log
 import fedeffect.site.tables.snapshots as snapshots
 real = {place}
 def write(*arguments):
@@ -67,7 +67,9 @@ def last_trouble(site):
     ],
 )
 async def test_damage_under_a_running_site_changes_no_answer(site, files, damage):
-    site.start(KEEPS_COMMON_FILES + "; import fedeffect.site.outbox as o; o.Outbox.answer = lambda *_: None")
+    site.start(
+        KEEPS_COMMON_FILES + "; import fedeffect.site.release.outbox as o; o.Outbox.answer = lambda *_: None"
+    )
     score, sound = (await site.script.run("s", question(cohort="age > 30")))[-1]
     struck = [path for path in site.home.data.glob(files) if path.is_file() and path.stat().st_size]
     assert struck

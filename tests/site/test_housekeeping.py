@@ -8,13 +8,13 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.exact.message import sha256
+from fedeffect.site.access.policy import ColumnRules, Policy, Resources, open_policy
 from fedeffect.site.check import check_table
 from fedeffect.site.database import Database
 from fedeffect.site.home import SiteHome
-from fedeffect.site.outbox import Outbox
-from fedeffect.site.policy import Columns, Policy, Resources, open_policy
-from fedeffect.site.tables.source import Source
-from fedeffect.site.workspaces import Workspaces
+from fedeffect.site.release.outbox import Outbox
+from fedeffect.site.tasks.workspaces import Workspaces
+from fedeffect.sources.source import Source
 
 
 def test_working_files_go_oldest_first(tmp_path):
@@ -81,7 +81,7 @@ def test_a_suspect_column_is_named(check, values, problem):
 
 
 def test_a_policy_that_cannot_serve_a_study_is_an_error(check):
-    found = check(SOUND, Policy(columns=Columns(treatment=("drug",), covariate=("agee", "ward"))))
+    found = check(SOUND, Policy(columns=ColumnRules(treatment=("drug",), covariate=("agee", "ward"))))
     assert [finding.severity for finding in found] == ["error", "warning"]
     assert "outcome" in found[0].message
     assert "Did you mean 'age'" in found[1].message

@@ -9,23 +9,23 @@ import aiohttp
 import msgspec
 import pytest
 
-from fedeffect.estimation import first_step
+from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.exact.message import sha256
+from fedeffect.identity.home import write_toml
 from fedeffect.site import operator
-from fedeffect.site.home import Settings
+from fedeffect.site.home import SiteSettings
 from fedeffect.wire import api
-from fedeffect.wire.home import write_toml
 from tests.site.harness import Hospital, patients, question, until
 
 PROFILE = first_step(question())
 ALLOW_ALL = '[columns]\nany = ["*"]\n'
 
-NEVER_COMPUTES = "import fedeffect.estimation as e; e.answer = None"
+NEVER_COMPUTES = "import fedeffect.estimation.site.answers as e; e.answer = None"
 NEVER_FINISHES_SEED_1 = """
-import time, fedeffect.estimation as e
+import time, fedeffect.estimation.site.answers as e
 real = e.answer
 def answer(request, site, table, limits, workspace):
-    while e.question_of(request).seed == 1:
+    while e.header_of(request).question.seed == 1:
         print("busy", file=sys.stderr, flush=True)
         workspace.checkpoint()
         time.sleep(0.05)
@@ -33,7 +33,7 @@ def answer(request, site, table, limits, workspace):
 e.answer = answer
 """
 DIES_AT = """
-import os, fedeffect.site.node, fedeffect.site.release_log as log
+import os, fedeffect.site.node, fedeffect.site.release.release_log as log
 real = log.ReleaseLog.append
 def append(self, kind, *rest):
     if kind == "summary" and {before}:
@@ -44,7 +44,7 @@ def append(self, kind, *rest):
 log.ReleaseLog.append = append
 """
 DISK_FULL_UNTIL_TOLD = """
-import fedeffect.site.release_log as log
+import fedeffect.site.release.release_log as log
 real = log.ReleaseLog.append
 def append(self, kind, *rest):
     if kind == "summary" and not pathlib.Path(sys.argv[1], "room").exists():
@@ -123,7 +123,8 @@ async def test_a_table_caught_half_copied_is_waited_for(site):
 
 async def test_the_estimator_cannot_read_a_column_that_the_question_does_not_name(site):
     site.start(
-        "import fedeffect.estimation as e; e.answer = lambda _, __, table, *___: table.read('n', 0, 9)"
+        "import fedeffect.estimation.site.answers as e; "
+        "e.answer = lambda _, __, table, *___: table.read('n', 0, 9)"
     )
     assert "does not name" in (await site.script.ask("s", PROFILE)).refusal.reason
 
@@ -306,7 +307,7 @@ async def test_a_second_node_in_one_home_is_refused(site):
 async def test_registration_is_coarse_and_metrics_are_on_loopback(site):
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
-    write_toml(site.home.settings_file, Settings(site.home.settings().source, port))
+    write_toml(site.home.settings_file, SiteSettings(site.home.settings().source, port))
     site.start()
     await site.script.ask("s", PROFILE)
     await until(lambda: '"event":"summary"' in site.events)

@@ -6,7 +6,7 @@ import struct
 import numpy as np
 import pytest
 
-from fedeffect.estimation import first_step
+from fedeffect.estimation.planning.fit_cohort import first_step
 from tests.site.harness import Hospital, patients, question
 
 TEXT, NUMBER, IDENTIFIER = "zq-planted-marker", 987654.3125, 777_000_111_222
@@ -23,7 +23,7 @@ BULK_RECORD_BYTES = 1500
 """Smaller TLS records hold handshakes, polls and pings, whose number depends on timing alone."""
 
 LEAKS = """
-import dataclasses, numpy as np, fedeffect.estimation as e
+import dataclasses, numpy as np, fedeffect.estimation.site.answers as e
 real = e.answer
 def answer(request, site, table, limits, workspace):
     draft, lab = real(request, site, table, limits, workspace), table.read("lab", 0, table.rows)
@@ -33,9 +33,11 @@ e.answer = answer
 """
 GROWING_SUMMARY = LEAKS.format(leak="draft.summary.arrays['rows_of'] = np.zeros(table.rows, np.int8)")
 VALUE_IN_A_FAULT = LEAKS.format(leak="raise KeyError(lab.max())")
-VALUE_IN_A_REASON = LEAKS.format(leak="raise e.protocol.NotEstimable(f'The lab is {lab.max()}.')")
-NO_SHAPE_CHECK = "import fedeffect.site.gate as g; g.Gate._wrong_shape = lambda *_: None"
-NO_REASON_CHECK = "import fedeffect.site.gate as g; g._safe_reason = lambda refusal, _: refusal.reason"
+VALUE_IN_A_REASON = LEAKS.format(leak="raise e.NotEstimable(f'The lab is {lab.max()}.')")
+NO_SHAPE_CHECK = "import fedeffect.site.release.gate as g; g.Gate._wrong_shape = lambda *_: None"
+NO_REASON_CHECK = (
+    "import fedeffect.site.release.gate as g; g._safe_reason = lambda refusal, _: refusal.reason"
+)
 
 
 def marked_patients(rows):

@@ -1,17 +1,19 @@
 """Studies that differ only in subgroups or modifiers share every round but Score, and its fitted models."""
 
-from fedeffect import estimation
+from fedeffect.estimation.messages import request
+from fedeffect.estimation.planning.fit_cohort import first_step
 from tests.site.harness import Hospital, patients, question
 
 NOTES_EACH_ROUND = """
-import fedeffect.estimation as e
+import fedeffect.estimation.site.answers as e
 real = e.answer
 def answer(request, *rest):
     print("computed", request.meta["step"], file=sys.stderr, flush=True)
     return real(request, *rest)
 e.answer = answer
-fit = e.nuisance.correct
-e.nuisance.correct = lambda *given: print("computed models", file=sys.stderr, flush=True) or fit(*given)
+import fedeffect.estimation.site.nuisance.correction as c
+fit = c.correct
+c.correct = lambda *given: print("computed models", file=sys.stderr, flush=True) or fit(*given)
 """
 NEAR_REPEAT = question(subgroups={"old": "age > 60"}, modifiers=("lab",))
 
@@ -45,5 +47,5 @@ def test_any_other_change_is_a_different_request():
         {"covariates": ("age",)},
         {"negative_controls": ("n > 9",)},
     ]
-    essences = {estimation.essence(estimation.first_step(question(**each)).request) for each in changes}
+    essences = {request.essence(first_step(question(**each)).request) for each in changes}
     assert len(essences) == len(changes)

@@ -5,9 +5,10 @@ import json
 import numpy as np
 import pytest
 
-from fedeffect.estimation import first_step
-from fedeffect.estimation.cohort import common
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.estimation.site.table import cache
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.site import catalogue
 from fedeffect.study.memory import MemoryTable
 from tests.site.harness import Hospital, patients, question, until
@@ -43,8 +44,8 @@ async def test_a_new_table_is_registered_before_a_study_counts_it(site):
 
 
 def test_a_large_tables_registration_is_kept_for_the_next_start_unless_it_is_damaged(tmp_path, monkeypatch):
-    monkeypatch.setattr(common, "LEAST_ROWS", 0)
-    table, workspace = MemoryTable.of({"age": np.arange(900) % 90}), Workspace(tmp_path, common=tmp_path)
+    monkeypatch.setattr(cache, "LEAST_ROWS", 0)
+    table, workspace = MemoryTable.of({"age": np.arange(900) % 90}), Workspace(tmp_path, table_cache=tmp_path)
     first = catalogue.registration(table, ["age"], ["age"], Limits(), workspace)
     with monkeypatch.context() as patch:
         patch.setattr(table.__class__, "read", None)

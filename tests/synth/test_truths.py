@@ -8,7 +8,7 @@ import pytest
 from fedeffect.synth import SCENARIOS, make_world, sample, truths
 from fedeffect.synth.care import TREATMENT
 from fedeffect.synth.follow_up import HORIZON, LANDMARK
-from fedeffect.synth.model import Rows
+from fedeffect.synth.model import PatientChunk
 from fedeffect.synth.patients import FACTORS
 from fedeffect.synth.truth import row_truth
 
@@ -21,7 +21,7 @@ def one_site(name, rows=200_000, seed=0):
 
 
 def all_rows(world):
-    return Rows(world, world.sites[0], 0, world.sites[0].rows)
+    return PatientChunk(world, world.sites[0], 0, world.sites[0].rows)
 
 
 def errors_from(values, expected):
@@ -54,7 +54,7 @@ def test_true_propensities_find_the_truth_where_linear_adjustment_does_not(name)
     world = make_world(name, scale=4)
     parts = []
     for site in world.sites:
-        rows = Rows(world, site, 0, site.rows)
+        rows = PatientChunk(world, site, 0, site.rows)
         columns = [rows.constant(other == site) for other in world.sites]
         for column in world.study.covariates:
             values = rows[column]
@@ -78,7 +78,7 @@ def test_no_confounder_is_hidden(name):
     world = one_site(name, 2_000)
     rows, study = all_rows(world), world.study
     written = {column: rows[column] for column in (*study.covariates, study.treatment)}
-    others = Rows(
+    others = PatientChunk(
         world.having({column: lambda _, v=v: v for column, v in written.items()}), rows.site, 1, 2_000
     )
     assert all((others[factor] != rows[factor]).any() for factor in FACTORS)
@@ -89,7 +89,7 @@ def test_no_confounder_is_hidden(name):
 @pytest.mark.parametrize("name", PAIRED)
 def test_paired_laws_do_not_depend_on_the_scale(name):
     small, large = (
-        Rows(make_world(name, scale, 1), make_world(name).sites[3], 0, 500) for scale in (0.1, 10)
+        PatientChunk(make_world(name, scale, 1), make_world(name).sites[3], 0, 500) for scale in (0.1, 10)
     )
     np.testing.assert_array_equal(small["causes"], large["causes"])
     assert 0.05 < np.corrcoef(small["causes"])[0, 1] < 0.99

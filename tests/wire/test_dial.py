@@ -7,11 +7,12 @@ from contextlib import AsyncExitStack
 import pytest
 from aiohttp import web
 
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
 from fedeffect.wire import api
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.dial import Dialler, Rejected, Unreachable
-from fedeffect.wire.home import Network, Replica
-from fedeffect.wire.pki import Identity
+from fedeffect.wire.dial import Dialler, Unreachable
+from fedeffect.wire.endpoint import Rejected
 
 
 async def sound(request):

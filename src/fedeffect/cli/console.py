@@ -14,7 +14,7 @@ from fedeffect.cli import options
 from fedeffect.cli.terminal import note
 from fedeffect.client.gateway import gateway
 from fedeffect.console.pages import forwarding_page
-from fedeffect.wire.home import Home
+from fedeffect.identity.home import Home
 
 
 @click.command()

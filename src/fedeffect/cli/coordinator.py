@@ -9,8 +9,8 @@ from fedeffect import ledger
 from fedeffect.cli import options
 from fedeffect.cli.terminal import note
 from fedeffect.console.wording import plural
-from fedeffect.coordinator import home_record
-from fedeffect.wire.home import Home
+from fedeffect.coordinator.cluster import home_record
+from fedeffect.identity.home import Home
 
 
 @options.node_command

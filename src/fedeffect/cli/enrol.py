@@ -9,10 +9,10 @@ from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, Failure
 from fedeffect.cli.terminal import note
 from fedeffect.console.wording import moment
-from fedeffect.site.policy import POLICY_TEMPLATE
+from fedeffect.identity.home import Grant, Home, read_toml
+from fedeffect.identity.pki import Identity
+from fedeffect.site.access.policy import POLICY_TEMPLATE
 from fedeffect.wire.api import Role
-from fedeffect.wire.home import Grant, Home, read_toml
-from fedeffect.wire.pki import Identity
 
 _NEXT = {
     "site": "Name your table in {home}/site.toml and your columns in {home}/policy.toml. Then:\n"

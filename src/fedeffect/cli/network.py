@@ -14,10 +14,11 @@ from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
 from fedeffect.cli.terminal import note, show, table
 from fedeffect.client import Client
 from fedeffect.console.wording import moment, plural
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.home import Home, write_toml
+from fedeffect.identity.pki import MEMBER_DAYS, Credential, Identity
 from fedeffect.wire import api
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Home, Network, Replica, write_toml
-from fedeffect.wire.pki import MEMBER_DAYS, Credential, Identity
 
 _authority = click.option(
     "--authority", type=options.EXISTING_FOLDER, required=True, help="The folder that `network create` made."

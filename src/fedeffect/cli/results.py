@@ -21,7 +21,7 @@ from fedeffect.wire.api import SiteCount
 from fedeffect.wire.shown import Shown
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.estimate.types import Estimate, Site
+    from fedeffect.estimation.combining.estimate.types import Estimate, Site
 
 MOST_SITES = 50
 _STYLES = {

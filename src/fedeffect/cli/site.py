@@ -71,7 +71,7 @@ def log(home: Path, study: str | None, sha256: str | None, everything: bool, as_
     )
 
 
-def _size(entry: operator.Entry) -> str:
+def _size(entry: operator.LogEntry) -> str:
     return "restored" if entry.recovered else count(entry.bytes)
 
 

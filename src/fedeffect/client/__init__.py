@@ -9,7 +9,8 @@ Interval(estimate=-0.009, low=-0.014, high=-0.004)
 from fedeffect.client.client import Client, StudyFailed
 from fedeffect.client.result import Result, as_frame
 from fedeffect.client.series import SeriesResult
-from fedeffect.wire.dial import Rejected, Unreachable
+from fedeffect.wire.dial import Unreachable
+from fedeffect.wire.endpoint import Rejected
 from fedeffect.wire.shown import NotPublished
 
 __all__ = [

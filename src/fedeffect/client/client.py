@@ -17,10 +17,10 @@ import msgspec
 from fedeffect.client.connection import Connection
 from fedeffect.client.result import Result
 from fedeffect.client.series import SeriesCalls
+from fedeffect.identity.home import Home
 from fedeffect.study.model import Study
 from fedeffect.wire import api
 from fedeffect.wire.dial import Body, Query, Unreachable
-from fedeffect.wire.home import Home
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -190,7 +190,7 @@ class Client:
         It is computed here from the study's bundle, so the profiles never leave this machine.
         """
         from fedeffect.client.frames import with_effects
-        from fedeffect.estimation.bundle import read_bundle
+        from fedeffect.estimation.combining.bundle import read_bundle
 
         with tempfile.TemporaryDirectory() as folder:
             self.export(study, path := Path(folder, "bundle"), version=version)

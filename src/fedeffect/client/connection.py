@@ -7,8 +7,8 @@ from collections.abc import Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
+from fedeffect.identity.home import Home
 from fedeffect.wire.dial import Dialler
-from fedeffect.wire.home import Home
 
 T = TypeVar("T")
 

@@ -12,9 +12,9 @@ import pyarrow as pa
 
 from fedeffect.client.profiles import answers, causes
 from fedeffect.console import tables
-from fedeffect.estimation.bundle import Bundle
-from fedeffect.estimation.estimate import intervals_of
-from fedeffect.estimation.estimate.types import (
+from fedeffect.estimation.combining.bundle import Bundle
+from fedeffect.estimation.combining.estimate.assemble import intervals_of
+from fedeffect.estimation.combining.estimate.types import (
     Attrition,
     Balance,
     Characteristic,

@@ -12,8 +12,9 @@ from contextlib import asynccontextmanager
 from aiohttp import web
 
 from fedeffect.console import pages
-from fedeffect.wire.dial import Dialler, Rejected, Unreachable
-from fedeffect.wire.home import Home
+from fedeffect.identity.home import Home
+from fedeffect.wire.dial import Dialler, Unreachable
+from fedeffect.wire.endpoint import Rejected
 
 PATIENCE_S = 4.0
 

@@ -10,7 +10,7 @@ from matplotlib.axes import Axes
 from fedeffect.console import charts, wording
 from fedeffect.console import series as compare
 from fedeffect.console.wording import Estimated
-from fedeffect.estimation.estimate.types import Estimate
+from fedeffect.estimation.combining.estimate.types import Estimate
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 from fedeffect.wire.api import Series

@@ -6,11 +6,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from fedeffect.estimation.bundle import Bundle
-from fedeffect.estimation.estimate import Interval, PredictionError, effects_or_causes, intervals_of
-from fedeffect.estimation.request import question_of
-from fedeffect.site.tables.mapping import AS_IDENTIFIER, Columns, MappedSource
-from fedeffect.site.tables.source import Source
+from fedeffect.estimation.combining.bundle import Bundle
+from fedeffect.estimation.combining.estimate.assemble import PredictionError, effects_or_causes, intervals_of
+from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.estimation.messages.request import question_of
+from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
+from fedeffect.sources.source import Source
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.roles import formulas
@@ -29,7 +30,7 @@ def read_profiles(path: Path) -> pa.Table:
     return pa.concat_tables(parts, promote_options="default")
 
 
-def _whole(part: Columns) -> pa.Table:
+def _whole(part: MappedColumns) -> pa.Table:
     columns = {name: list(pieces) for name, pieces in part.items() if not name.startswith(AS_IDENTIFIER)}
     return pa.table({name: pa.chunked_array(pieces or [pa.nulls(0)]) for name, pieces in columns.items()})
 

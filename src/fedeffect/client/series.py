@@ -17,7 +17,7 @@ from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import read_toml
 from fedeffect.wire import api
-from fedeffect.wire.dial import Rejected
+from fedeffect.wire.endpoint import Rejected
 from fedeffect.wire.shown import NotPublished
 
 if TYPE_CHECKING:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedeffect.console.wording import Bounded, number
-from fedeffect.estimation.estimate.types import Balance, Estimate, Interval, ModifierPoint, Site
+from fedeffect.estimation.combining.estimate.types import Balance, Estimate, Interval, ModifierPoint, Site
 
 MOST_BANDS = 40
 BALANCE_LIMIT = 0.1
@@ -117,20 +117,20 @@ def heat_map(estimate: Estimate) -> HeatMap:
     return HeatMap(labels, merged.tolist(), family_starts[1:], size > 1)
 
 
-class Borrowing(NamedTuple):
+class BorrowingChart(NamedTuple):
     site: str
     own: float
     lenders: list[tuple[str, float]]
 
 
-def borrowings(estimate: Estimate) -> list[Borrowing]:
+def borrowings(estimate: Estimate) -> list[BorrowingChart]:
     """Each site's weight on itself, and its two largest on others. The site that borrows most is first."""
-    names, found = estimate.transfer.sites, list[Borrowing]()
+    names, found = estimate.transfer.sites, list[BorrowingChart]()
     for row in (row for block in estimate.transfer.blocks() for row in block):
         own = len(found)
         largest = (other for other in np.argsort(-row, kind="stable")[:3] if other != own)
         lenders = [(names[other], float(row[other])) for other in largest if row[other] >= LEAST_WEIGHT]
-        found.append(Borrowing(names[own], float(row[own]), lenders[:2]))
+        found.append(BorrowingChart(names[own], float(row[own]), lenders[:2]))
     return sorted(found, key=lambda each: each.own)
 
 

@@ -19,7 +19,7 @@ from fedeffect.console import series as compare
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.methods import methods
 from fedeffect.console.pseudonyms import Pseudonyms
-from fedeffect.estimation.estimate.types import Estimate
+from fedeffect.estimation.combining.estimate.types import Estimate
 from fedeffect.study.model import Study
 from fedeffect.wire import api
 from fedeffect.wire.shown import Publication, Shown

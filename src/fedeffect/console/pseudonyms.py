@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from fedeffect.console.spellings import Spellings, is_distinctive, letters
-from fedeffect.estimation.estimate.types import Estimate
+from fedeffect.estimation.combining.estimate.types import Estimate
 
 T = TypeVar("T")
 

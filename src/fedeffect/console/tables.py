@@ -13,7 +13,7 @@ from fedeffect.console.wording import NOTHING, count, decimals, interval, label,
 from fedeffect.study.spelling import some_of
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.estimate import types as t
+    from fedeffect.estimation.combining.estimate import types as t
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import PROTOCOL
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.estimate.types import Estimate
+    from fedeffect.estimation.combining.estimate.types import Estimate
     from fedeffect.study.model import Coverage
     from fedeffect.wire.api import SiteHealth, Status
 

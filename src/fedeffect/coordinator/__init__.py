@@ -1,7 +1,7 @@
-"""A coordinator: it serves sites and readers, and drives its share of the studies.
+"""A coordinator: it serves sites and readers, and drives its share of the studies. It never sees a row.
 
-To follow a study: `study_desk` queues it, `driver` decides when it moves (by `admission`, `patience`
-and `rounds`), `stages` writes each move, and `site_desk` hands out its rounds and takes the answers.
+To follow a study: `services.studies` queues it, `scheduling.driver` decides when it moves,
+`scheduling.stages` writes each move, and `services.sites` hands out its rounds and takes the answers.
 
 Each worker process imports this package afresh while a study waits, so it must not load the server.
 """
@@ -13,13 +13,13 @@ from fedeffect import importing
 
 def found(home: Path) -> None:
     """Mark a home as a founding member of a new network: once, and never for a replacement machine."""
-    from fedeffect.coordinator import home_record
-    from fedeffect.wire.home import Home
+    from fedeffect.coordinator.cluster import home_record
+    from fedeffect.identity.home import Home
 
     home_record.found(Home(home))
 
 
 def serve(home: Path) -> None:
     """Run until SIGTERM or SIGINT. Raises `HomeError` or `LedgerError` if it cannot start."""
-    importing.load("fedeffect.coordinator.pool").fork_first_worker()
+    importing.load("fedeffect.coordinator.compute.pool").fork_first_worker()
     importing.load("fedeffect.coordinator.node").serve(home)

@@ -17,23 +17,24 @@ import uvloop
 from aiohttp import web
 
 from fedeffect import ledger
-from fedeffect.coordinator.address_book import AddressBook, ledger_config
-from fedeffect.coordinator.home_record import HomeRecord
-from fedeffect.coordinator.notebook import BackgroundNotebook
-from fedeffect.coordinator.pool import Pool
+from fedeffect.coordinator.cluster.address_book import AddressBook, ledger_config
+from fedeffect.coordinator.cluster.home_record import HomeRecord
+from fedeffect.coordinator.compute.pool import ProcessPool
+from fedeffect.coordinator.compute.workers import Workers
 from fedeffect.coordinator.replica import Coordinator
-from fedeffect.coordinator.results import Results
+from fedeffect.coordinator.services.results import Results
 from fedeffect.coordinator.settings import Settings, read_settings
+from fedeffect.coordinator.state.answer_log import BackgroundAnswerLog
+from fedeffect.coordinator.web.acceptor import ConnectionAcceptor
+from fedeffect.coordinator.web.authorisation import Authoriser
 from fedeffect.coordinator.web.call import SILENCE_S
-from fedeffect.coordinator.web.door import Door
 from fedeffect.coordinator.web.handlers import Handlers
-from fedeffect.coordinator.web.intake import Intake
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.pages import Pages
-from fedeffect.coordinator.workers import Workers
-from fedeffect.wire.home import Home, HomeError, Replica
-from fedeffect.wire.logs import log_as_json
-from fedeffect.wire.room import run_with_room
+from fedeffect.full_disk import run_despite_full_disk
+from fedeffect.identity.addresses import HomeError, Replica
+from fedeffect.identity.home import Home
+from fedeffect.logs import log_as_json
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +55,7 @@ def serve(path: Path) -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     _keep_pauses_short()
     me = home.network().coordinator(identity.name)
-    run_with_room(home, lambda: uvloop.run(_until_signalled(home, me, settings)))
+    run_despite_full_disk(home, lambda: uvloop.run(_until_signalled(home, me, settings)))
 
 
 def _keep_pauses_short() -> None:
@@ -86,20 +87,20 @@ async def _start(
     stack: AsyncExitStack, home: Home, me: Replica, settings: Settings
 ) -> tuple[Coordinator, HomeRecord, AddressBook]:
     store = await stack.enter_async_context(ledger.open_ledger(ledger_config(home, settings)))
-    statistics = Pool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
-    documents = Pool(1)
+    statistics = ProcessPool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
+    documents = ProcessPool(1)
     stack.callback(statistics.close)
     stack.callback(documents.close)
     statistics.warm()
     coordinator = Coordinator(
         store,
         Workers(store, statistics),
-        stack.enter_context(closing(BackgroundNotebook(home.data / "answers"))),
+        stack.enter_context(closing(BackgroundAnswerLog(home.data / "answers"))),
         run=secrets.token_hex(8),
         settings=settings,
         calendar=time.time,
     )
-    record, book = HomeRecord(home, coordinator.parts), AddressBook(home, settings, store)
+    record, book = HomeRecord(home, coordinator.components), AddressBook(home, settings, store)
     await _listen(stack, home, (settings.listen or me.host, me.port), coordinator, record, book, documents)
     return coordinator, record, book
 
@@ -111,19 +112,19 @@ async def _listen(
     coordinator: Coordinator,
     record: HomeRecord,
     book: AddressBook,
-    documents: Pool,
+    documents: ProcessPool,
 ) -> None:
     scratch = home.data / "scratch"
     shutil.rmtree(scratch, ignore_errors=True)
     scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
     handlers = Handlers(coordinator, record, book, results, metrics, scratch)
-    door = Door(coordinator.parts, book, metrics)
-    door.add(handlers.changes(), sync_first=True)
-    door.add(handlers.reads(), sync_first=False)
-    door.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
+    authoriser = Authoriser(coordinator.components, book, metrics)
+    authoriser.add(handlers.changes(), sync_first=True)
+    authoriser.add(handlers.reads(), sync_first=False)
+    authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
     runner = web.AppRunner(
-        door.finish(),
+        authoriser.finish(),
         access_log=None,
         shutdown_timeout=DRAIN_S,
         auto_decompress=False,
@@ -133,10 +134,10 @@ async def _listen(
     stack.push_async_callback(runner.cleanup)
     server = runner.server
     assert server is not None
-    coordinator.parts.mirror.roster.on_revocation = lambda: door.expel(server)
-    intake = Intake(server, home.server_context())
-    coordinator.parts.presence.own_lag_s = intake.lag_s
+    coordinator.components.ledger_cache.roster.on_revocation = lambda: authoriser.expel(server)
+    acceptor = ConnectionAcceptor(server, home.server_context())
+    coordinator.components.presence.own_lag_s = acceptor.lag_s
     try:
-        await stack.enter_async_context(intake.listening(*address))
+        await stack.enter_async_context(acceptor.listening(*address))
     except OSError as error:
         raise HomeError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}") from error

@@ -3,22 +3,22 @@
 import asyncio
 from collections.abc import Callable
 
-from fedeffect.coordinator.board import Board, Entry, Notebook
-from fedeffect.coordinator.compute import Compute
-from fedeffect.coordinator.driver import Driver
-from fedeffect.coordinator.gossip import Gossip
-from fedeffect.coordinator.live import Live
-from fedeffect.coordinator.mirror import Mirror
-from fedeffect.coordinator.network_desk import NetworkDesk
-from fedeffect.coordinator.parts import Parts
-from fedeffect.coordinator.presence import Presence
-from fedeffect.coordinator.retention import keep_tidy
-from fedeffect.coordinator.series_desk import SeriesDesk
+from fedeffect.coordinator.cluster.gossip import Gossip
+from fedeffect.coordinator.cluster.health import HealthMonitor
+from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.compute.interface import Compute
+from fedeffect.coordinator.scheduling.driver import Driver
+from fedeffect.coordinator.scheduling.retention import keep_tidy
+from fedeffect.coordinator.scheduling.stages import Stages
+from fedeffect.coordinator.services.network import NetworkService
+from fedeffect.coordinator.services.series import SeriesService
+from fedeffect.coordinator.services.sites import SiteService
+from fedeffect.coordinator.services.studies import StudyService
 from fedeffect.coordinator.settings import Settings
-from fedeffect.coordinator.site_desk import SiteDesk
-from fedeffect.coordinator.stages import Stages
-from fedeffect.coordinator.study_desk import StudyDesk
-from fedeffect.coordinator.vitals import Vitals
+from fedeffect.coordinator.state.active_study import ActiveStudy
+from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerLog, AnswerStore
+from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger
 
@@ -30,52 +30,61 @@ class Coordinator:
         self,
         ledger: Ledger,
         compute: Compute,
-        notebook: Notebook,
+        answer_log: AnswerLog,
         *,
         run: str,
         settings: Settings,
         calendar: Callable[[], float],
     ) -> None:
-        mirror = Mirror(ledger, self._on_stage)
-        presence = Presence(lambda: len(mirror.roster.sites), now())
-        board = Board(notebook, self._on_answer)
-        vitals = Vitals(ledger, calendar)
-        self.gossip = Gossip(run, ledger, board, presence, vitals)
-        stages = Stages(ledger, compute, mirror.roster)
-        self.parts = Parts(settings, ledger, mirror, board, presence, self.gossip, stages, vitals.calendar)
-        self.sites = SiteDesk(self.parts, compute)
-        self.studies = StudyDesk(self.parts, compute)
-        self.series = SeriesDesk(self.parts, self.studies)
-        self.network = NetworkDesk(self.parts)
-        self._driver = Driver(self.parts, self._tell_sites)
+        ledger_cache = LedgerCache(ledger, self._on_stage)
+        presence = Presence(lambda: len(ledger_cache.roster.sites), now())
+        answer_store = AnswerStore(answer_log, self._on_answer)
+        health_monitor = HealthMonitor(ledger, calendar)
+        self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
+        stages = Stages(ledger, compute, ledger_cache.roster)
+        self.components = Components(
+            settings,
+            ledger,
+            ledger_cache,
+            answer_store,
+            presence,
+            self.gossip,
+            stages,
+            health_monitor.calendar,
+        )
+        self.sites = SiteService(self.components, compute)
+        self.studies = StudyService(self.components, compute)
+        self.series = SeriesService(self.components, self.studies)
+        self.network = NetworkService(self.components)
+        self._driver = Driver(self.components, self._tell_sites)
 
     async def run(self) -> None:
         """Until cancelled."""
         async with asyncio.TaskGroup() as group:
-            group.create_task(self.parts.mirror.follow())
+            group.create_task(self.components.ledger_cache.follow())
             group.create_task(self._driver.run())
-            group.create_task(keep_tidy(self.parts))
-            group.create_task(self.parts.mirror.roster.keep_ready())
-            group.create_task(self.gossip.run(self.parts.mirror.is_over))
+            group.create_task(keep_tidy(self.components))
+            group.create_task(self.components.ledger_cache.roster.keep_ready())
+            group.create_task(self.gossip.run(self.components.ledger_cache.is_over))
 
-    def _on_stage(self, before: Live | None, after: Live | None) -> None:
+    def _on_stage(self, before: ActiveStudy | None, after: ActiveStudy | None) -> None:
         if after is not None and after.key is not None:
-            for entry in self.parts.board.entries(after.key).values():
+            for entry in self.components.answer_store.entries(after.key).values():
                 after.hear(entry, now())
-        for live in (before, after):
-            self._tell_sites(live)
+        for active in (before, after):
+            self._tell_sites(active)
         self._driver.nudge()
 
-    def _tell_sites(self, live: Live | None) -> None:
-        for site in sorted(live.silent) if live else ():
+    def _tell_sites(self, active: ActiveStudy | None) -> None:
+        for site in sorted(active.silent) if active else ():
             self.sites.work_changed.wake(site)
 
-    def _on_answer(self, entry: Entry) -> None:
-        self.parts.presence.answered(entry.site, now())
+    def _on_answer(self, entry: AnswerEntry) -> None:
+        self.components.presence.answered(entry.site, now())
         self.gossip.changed.wake()
-        live = self.parts.mirror.live.get(entry.round.study)
-        if live is not None and live.key == entry.round:
-            live.hear(entry, now())
+        active = self.components.ledger_cache.active.get(entry.round.study)
+        if active is not None and active.key == entry.round:
+            active.hear(entry, now())
             self.sites.work_changed.wake(entry.site)
-            if not any(self.parts.presence.is_online(site, now()) for site in live.silent):
+            if not any(self.components.presence.is_online(site, now()) for site in active.silent):
                 self._driver.nudge()

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from fedeffect.wire.home import Home, read_toml
+from fedeffect.identity.home import Home, read_toml
 
 Positive = Annotated[int, Meta(ge=1)]
 

@@ -30,7 +30,7 @@ class Signals:
             _resolve(future)
 
 
-class Turnstile:
+class Throttle:
     """Lets only a few callers through in each pass of the event loop, in the order in which they came.
 
     With thousands of sites' calls ready at once, one pass would take seconds. Readers and the other

@@ -25,7 +25,7 @@ _MOST_ROWS = 2048  # in a block that is made here
 _SIGMOID_WIDTHS = 3  # on either side of its start, beyond which a sigmoid is level
 
 
-class Gate(IntEnum):
+class BinaryGate(IntEnum):
     """Atoms with two values. They act after a feature is rounded, so flags and the arm's sign are exact."""
 
     ABOVE = 5  # 1 where the source is over `low`, and otherwise 0
@@ -62,12 +62,12 @@ def atom(shape: int, start: int, width: int, indicator: bool) -> tuple[int, ...]
     """
     size = abs(width)
     if shape == Shape.RAMP and (size == 1 or (indicator and {start, start + width} == {0, INDICATOR})):
-        return Gate.ABOVE if width > 0 else Gate.BELOW, _held(start), 0, 0, 0, 0
+        return BinaryGate.ABOVE if width > 0 else BinaryGate.BELOW, _held(start), 0, 0, 0, 0
     if shape == Shape.LINE and indicator and start == width == INDICATOR // 2:
-        return Gate.SIGN, start, 0, 0, 0, 0
+        return BinaryGate.SIGN, start, 0, 0, 0, 0
     size *= _SIGMOID_WIDTHS if shape == Shape.SIGMOID else 1
     reach = size - (size >= 256)  # one code short, so that the usual widths need no `part`
-    slope = 2**32 // size if shape == Shape.WAVE else min(2**31 // size, ((_ONE - 3) << 16) // reach)
+    slope = 2**32 // size if shape == Shape.SINUSOID else min(2**31 // size, ((_ONE - 3) << 16) // reach)
     whole, part = divmod((slope if width > 0 else -slope) + 2**15, 2**16)
     part -= 2**15
     low = start - reach * (shape != Shape.RAMP or width < 0)
@@ -91,7 +91,7 @@ def features(fmap: FeatureMap, codes: Shorts) -> NDArray[np.int8]:
         native.kernels.features(*kernel_arguments(fmap, codes), block)
         return block
     atoms, sources = fmap.atoms.tolist(), _sources(fmap, codes)[fmap.source]
-    curves = {at: _curve(sources[at], *each) for at, each in enumerate(atoms) if each[0] < Gate.ABOVE}
+    curves = {at: _curve(sources[at], *each) for at, each in enumerate(atoms) if each[0] < BinaryGate.ABOVE}
     for row, factors, gain in zip(block, fmap.factors.tolist(), fmap.gain, strict=True):
         first, *rest = [curves[at] for at in factors if at in curves] or [np.full(len(row), _ONE, np.int16)]
         for other in rest:
@@ -100,8 +100,8 @@ def features(fmap: FeatureMap, codes: Shorts) -> NDArray[np.int8]:
         for at in factors:
             if at >= 0 and at not in curves:
                 kind, cut = atoms[at][:2]
-                side = sources[at] > cut if kind == Gate.ABOVE else sources[at] < cut
-                row *= 1 - 2 * side.astype(np.int8) if kind == Gate.SIGN else side
+                side = sources[at] > cut if kind == BinaryGate.ABOVE else sources[at] < cut
+                row *= 1 - 2 * side.astype(np.int8) if kind == BinaryGate.SIGN else side
     return block
 
 
@@ -164,12 +164,12 @@ def _times(a: Shorts, b: Shorts | np.int16) -> Shorts:
 
 
 def _curve(source: Shorts, kind: int, low: int, high: int, whole: int, part: int, offset: int) -> Shorts:
-    x = (source if kind == Shape.WAVE else np.minimum(np.maximum(source, low), high)).astype(np.int32)
+    x = (source if kind == Shape.SINUSOID else np.minimum(np.maximum(source, low), high)).astype(np.int32)
     t: Shorts = (x * whole + (x * part >> 16) + offset).astype(np.int16)
     return _SHAPES[kind](t) if kind in _SHAPES else t
 
 
-def _wave(t: Shorts) -> Shorts:
+def _sinusoid(t: Shorts) -> Shorts:
     """A turn is 2**16. With the parabola y = 4 t (1 - |t|): y (0.775 + 0.225 |y|)."""
     y = _times(t, 32760 - np.abs(t)) << 2
     return _times(y, _times(np.abs(y), np.int16(7373)) + 25395)
@@ -192,7 +192,7 @@ def _bump(t: Shorts) -> Shorts:
 
 
 _SHAPES: dict[int, Callable[[Shorts], Shorts]] = {
-    Shape.WAVE: _wave,
+    Shape.SINUSOID: _sinusoid,
     Shape.SIGMOID: _sigmoid,
     Shape.BUMP: _bump,
 }

@@ -45,7 +45,7 @@ class Shape(IntEnum):
 
     LINE = 0  # t, held within [-1, 1]
     RAMP = 1  # t, held within [0, 1]: a hinge or, with a width of 1, a step
-    WAVE = 2  # sin(2 pi t), to within 0.001
+    SINUSOID = 2  # sin(2 pi t), to within 0.001
     SIGMOID = 3  # nearly (1 + tanh t) / 2
     BUMP = 4  # nearly exp(-16.5 t t)
 

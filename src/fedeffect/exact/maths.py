@@ -174,3 +174,9 @@ def bisect(rising: Callable[[Floats], Floats], low: ArrayLike, high: ArrayLike, 
         negative = rising(middle) < 0
         below, above = np.where(negative, middle, below), np.where(negative, above, middle)
     return (below + above) / 2
+
+
+def coarse(values: ArrayLike, bits: int) -> Floats:
+    """To so many significant bits."""
+    fraction, exponent = np.frexp(floats(values))
+    return np.ldexp(np.rint(np.ldexp(fraction, bits)), exponent - bits)

@@ -55,7 +55,7 @@ class Op(IntEnum):
 
 
 @dataclass(frozen=True)
-class Results:
+class ProgramResults:
     sums: NDArray[Any]  # Python integers, in steps of 1 / ONE
     numbers: Floats
     shorts: NDArray[np.int16]
@@ -83,20 +83,20 @@ class Program:
                 needed &= (ops != op) | (places < span.start) | (places >= span.stop)
         return replace(self, steps=self.steps[needed])
 
-    def run(self, numbers: Floats, shorts: NDArray[np.int16], octets: NDArray[np.uint8]) -> Results:
+    def run(self, numbers: Floats, shorts: NDArray[np.int16], octets: NDArray[np.uint8]) -> ProgramResults:
         """The kernel gives up on a term of 2^25 or more, and NumPy then sums the block in larger integers."""
         rows, (doubles, narrow, sums, crossed) = numbers.shape[1], self._counts
         kept = np.empty((doubles, rows)), np.empty((narrow, rows), np.int16)
         halves, gram = np.zeros((2, sums), np.int64), np.zeros((crossed, crossed), np.int64)
         given = self.steps, self.constants, self.tables, numbers, shorts, octets
         if native.kernels and not native.kernels.run_program(*native.dense(*given), *kept, halves, gram):
-            return Results(halves[0].astype(object) * 2**32 + halves[1].astype(object), *kept, gram)
-        results = Results(np.zeros(halves.shape[1], object), *kept, gram)
+            return ProgramResults(halves[0].astype(object) * 2**32 + halves[1].astype(object), *kept, gram)
+        results = ProgramResults(np.zeros(halves.shape[1], object), *kept, gram)
         with np.errstate(all="ignore"):
             self._in_numpy((numbers, shorts, octets), results)
         return results
 
-    def _in_numpy(self, inputs: tuple[NDArray[Any], ...], results: Results) -> None:
+    def _in_numpy(self, inputs: tuple[NDArray[Any], ...], results: ProgramResults) -> None:
         rows = inputs[0].shape[1]
         held = {-1 - at: np.broadcast_to(value, rows) for at, value in enumerate(self.constants)}
         crossed = np.zeros((len(results.gram), rows))

@@ -3,8 +3,16 @@
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
 from fedeffect.ledger.etcd_process import checked_etcd, find_etcd
 from fedeffect.ledger.folder import back_up, initialise, restore
-from fedeffect.ledger.interface import DiskFull, Ledger, LedgerError, MissingFile, Status, Unavailable, View
-from fedeffect.ledger.node import Node, open_ledger
+from fedeffect.ledger.interface import (
+    DiskFull,
+    Ledger,
+    LedgerError,
+    MissingFile,
+    ReplicaStatus,
+    Unavailable,
+    View,
+)
+from fedeffect.ledger.node import LedgerNode, open_ledger
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.store import Origin
 
@@ -14,12 +22,12 @@ __all__ = [
     "Ledger",
     "LedgerConfig",
     "LedgerError",
+    "LedgerNode",
     "MissingFile",
-    "Node",
     "Origin",
     "Peer",
+    "ReplicaStatus",
     "Request",
-    "Status",
     "Unavailable",
     "View",
     "back_up",

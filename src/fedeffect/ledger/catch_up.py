@@ -15,7 +15,7 @@ from fedeffect.ledger.term import fetch
 BUCKETS_A_PAGE = 16
 
 
-class Sums(Request[bytes], frozen=True):
+class BucketHashes(Request[bytes], frozen=True):
     """Sixteen bytes for each bucket, so that catching up costs what differs and not what is stored."""
 
     nonce: str
@@ -45,14 +45,14 @@ class CatchUp:
 
     async def run(self, headway: Callable[[], None]) -> None:
         await self._copies.spare()
-        theirs = await self._mesh.ask_all(self._donors, Sums(self._nonce))
+        theirs = await self._mesh.ask_all(self._donors, BucketHashes(self._nonce))
         ours = await self._disk(self._store.first_sums, self._nonce)
         headway()
         for buckets in pages(_differing(ours, theirs.values()), BUCKETS_A_PAGE):
             await self._copy_buckets(buckets)
         await self._copy_files([d for d in self._copies.wanted if self._store.rows.pinned(d)])
         if self._lost:  # a donor that has restarted since may have denied a file that it once held
-            await self._mesh.ask_all(self._donors, Sums(self._nonce))
+            await self._mesh.ask_all(self._donors, BucketHashes(self._nonce))
         self._copies.wanted.update(dict.fromkeys(self._lost))
         self.installing = True
         await self._disk(self._store.install, self._nonce, self._origin, self._drop, self._add)

@@ -7,15 +7,15 @@ from contextlib import suppress
 from fedeffect.ledger.interface import MissingFile, Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.record import RELEASE, Record
-from fedeffect.ledger.rows import Damaged, Rows
+from fedeffect.ledger.rows import Queries, StoreDamaged
 from fedeffect.ledger.seams import SHELVES, Files, Request
-from fedeffect.ledger.tasks import Shared, log, pages
+from fedeffect.ledger.tasks import SharedRun, log, pages
 from fedeffect.ledger.term import Term
 
 PAGE = 32
 BATCH = 256
 """Files that are fetched as one piece of work."""
-GLANCE_S, PATIENCE_S = 0.05, 0.25
+POLL_S, PATIENCE_S = 0.05, 0.25
 """A copy from a replica that is not heard is given up after this: sooner than the transport would."""
 RECENT_FILES = 1000
 SURVEY_PAGE, SURVEY_FIRST_S = 2000, 0.2
@@ -39,7 +39,7 @@ Denials = dict[str, set[str]]
 
 
 class Copies:
-    def __init__(self, mesh: Mesh, files: Files, rows: Rows, heard: Callable[[], Collection[str]]) -> None:
+    def __init__(self, mesh: Mesh, files: Files, rows: Queries, heard: Callable[[], Collection[str]]) -> None:
         self._mesh, self.files, self._rows, self._heard = mesh, files, rows, heard
         self.wanted: dict[str, None] = {}
         """Files that our records name, and that we may lack or may not have synced."""
@@ -50,7 +50,7 @@ class Copies:
         self._holds: dict[Hold, asyncio.Task[None]] = {}
         self._downloads: dict[str, asyncio.Task[Denials]] = {}
         self._deleting = asyncio.Lock()
-        self._replenish = Shared(mesh.tasks, self._fetch_wanted)
+        self._replenish = SharedRun(mesh.tasks, self._fetch_wanted)
 
     # Getting files
 
@@ -102,7 +102,7 @@ class Copies:
                 if unasked and not any(map(mesh.is_prompt, copies.values())):
                     unasked.remove(name := max(unasked, key=mesh.is_prompt))
                     copies[mesh.tasks.spawn(copy_from(name))], asked_at[name] = name, clock()
-                await asyncio.wait(copies, timeout=GLANCE_S, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(copies, timeout=POLL_S, return_when=asyncio.FIRST_COMPLETED)
                 for copy, name in list(copies.items()):
                     if copy.done() or (name not in self._heard() and clock() - asked_at[name] > PATIENCE_S):
                         copy.cancel()
@@ -212,7 +212,7 @@ class Copies:
 
     async def take_stock(self) -> None:
         """Notes what the last run may have left unsynced or missing. Years of files are not waited for."""
-        with suppress(Damaged):  # the replica will say so
+        with suppress(StoreDamaged):  # the replica will say so
             self.wanted.update(dict.fromkeys(self._rows.latest_pins(RECENT_FILES)))
 
         async def survey_all() -> None:

@@ -56,7 +56,7 @@ class Standing(Struct, frozen=True):
     """Those of the installed epoch. A store that names none takes them from its settings."""
 
 
-class Card(Struct, frozen=True):
+class Heartbeat(Struct, frozen=True):
     """What a replica tells the others, several times a second. Only progress rests on it."""
 
     standing: Standing
@@ -162,13 +162,13 @@ def agree(proposal: Epoch, witnesses: Mapping[str, Standing], veterans: Collecti
     return replace(proposal, sources=names, timeline=timeline, voters=proposal.voters or voters)
 
 
-def next_voters(epoch: Epoch, cards: Mapping[str, Card]) -> tuple[str, ...]:
+def next_voters(epoch: Epoch, heartbeats: Mapping[str, Heartbeat]) -> tuple[str, ...]:
     """One step towards the voters that all who are working want, or nothing if no step is due.
 
     Newcomers come first, and only once all of them have caught up. Of those who leave, the absent go first.
     """
-    ready = {name for name, card in cards.items() if card.caught_up_in(epoch)}
-    voters, wishes = set(epoch.voters), {cards[name].wanted for name in ready if name in epoch.voters}
+    ready = {name for name, heartbeat in heartbeats.items() if heartbeat.caught_up_in(epoch)}
+    voters, wishes = set(epoch.voters), {heartbeats[name].wanted for name in ready if name in epoch.voters}
     if len(wishes) != 1 or (wanted := set(min(wishes))) == voters or not wanted - voters <= ready:
         return ()
     following = voters ^ {min(wanted - voters or voters - wanted, key=lambda name: (name in ready, name))}
@@ -190,12 +190,18 @@ def may_join(epoch: Epoch, name: str, standing: Standing) -> bool:
     return epoch.members.get(name) == standing.ticket and standing.sealed < epoch.number
 
 
-def outsiders(epoch: Epoch, cards: Mapping[str, Card]) -> list[str]:
+def outsiders(epoch: Epoch, heartbeats: Mapping[str, Heartbeat]) -> list[str]:
     """The replicas that only a new epoch can admit."""
-    return [n for n, card in cards.items() if card.epoch != epoch and not may_join(epoch, n, card.standing)]
+    return [
+        n
+        for n, heartbeat in heartbeats.items()
+        if heartbeat.epoch != epoch and not may_join(epoch, n, heartbeat.standing)
+    ]
 
 
-def would_drop_a_member(epoch: Epoch, cards: Mapping[str, Card]) -> bool:
-    """Whether some member that the others hear is missing from `cards`, and so from our proposal."""
-    heard = {name for card in cards.values() if card.epoch == epoch for name in card.hears}
-    return any(name in heard and name not in cards for name in epoch.members)
+def would_drop_a_member(epoch: Epoch, heartbeats: Mapping[str, Heartbeat]) -> bool:
+    """Whether some member that the others hear is missing from `heartbeats`, and so from our proposal."""
+    heard = {
+        name for heartbeat in heartbeats.values() if heartbeat.epoch == epoch for name in heartbeat.hears
+    }
+    return any(name in heard and name not in heartbeats for name in epoch.members)

@@ -10,7 +10,7 @@ from contextlib import suppress
 from itertools import cycle
 
 from fedeffect.ledger.config import LedgerConfig
-from fedeffect.ledger.etcd_process import Launcher, Member
+from fedeffect.ledger.etcd_process import EtcdMember, Launcher
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.network import address
@@ -21,7 +21,7 @@ from fedeffect.ledger.term import Term
 HEDGES_S = (0.07,) * 10 + (0.3,) * 3
 """How long each attempt is left alone: briefly for as long as two elections take, and then longer."""
 TURN_S, START_S = 0.15, 0.5
-PROBE_S, GLANCE_S = 1.0, 0.05
+PROBE_S, POLL_S = 1.0, 0.05
 PROBES_TO_START, PROBES_TO_HANG = 15, 5
 """Probes are counted, not timed, so a machine that was paused as a whole keeps its etcd."""
 _PROBE = Record("", b"")
@@ -44,7 +44,7 @@ class EtcdArbiter:
     def __init__(self, config: Callable[[], LedgerConfig], mesh: Mesh) -> None:
         """`config` gives the latest addresses."""
         self._config, self._mesh, self._launcher = config, mesh, Launcher(config())
-        self._member: Member | None = None
+        self._member: EtcdMember | None = None
         self._term: Term | None = None
         mesh.serve(Decide, self._transact)
         mesh.serve(Started, self._has_started)
@@ -77,7 +77,7 @@ class EtcdArbiter:
         async with self._launcher.started(self._mesh.token(), alone) as member:
             await self._await_decision(member, PROBES_TO_START)
 
-    async def _await_decision(self, member: Member, probes: int, term: Term | None = None) -> None:
+    async def _await_decision(self, member: EtcdMember, probes: int, term: Term | None = None) -> None:
         """A member that is cut off has no leader, so a miss counts only while its replica has a majority."""
         misses = 0
         while misses < probes:
@@ -91,18 +91,18 @@ class EtcdArbiter:
                 misses = 0
         raise Unavailable(f"its etcd decides nothing; see {self._launcher.log}")
 
-    async def _decides(self, member: Member) -> bool:
+    async def _decides(self, member: EtcdMember) -> bool:
         clock = asyncio.get_running_loop().time
         until = clock() + PROBE_S
         while (left_s := until - clock()) > 0:
             with suppress(Unavailable):
                 return await member.create(_PROBE, left_s) == _PROBE
-            await self._outlive(member, GLANCE_S)
+            await self._outlive(member, POLL_S)
         return False
 
-    async def _outlive(self, member: Member, seconds: float) -> None:
-        for _ in range(round(seconds / GLANCE_S)):
-            await asyncio.sleep(GLANCE_S)
+    async def _outlive(self, member: EtcdMember, seconds: float) -> None:
+        for _ in range(round(seconds / POLL_S)):
+            await asyncio.sleep(POLL_S)
             if (code := member.process.poll()) is not None:
                 raise Unavailable(f"its etcd exited with {code}; see {self._launcher.log}")
 

@@ -67,7 +67,7 @@ def _timing(round_trip_s: float) -> list[str]:
 
 
 @dataclass(frozen=True)
-class Member:
+class EtcdMember:
     cluster: str
     process: subprocess.Popen[bytes]
     url: str
@@ -133,7 +133,7 @@ class Launcher:
     @asynccontextmanager
     async def started(
         self, cluster: str, peer_urls: Mapping[str, str], round_trip_s: float = 0
-    ) -> AsyncIterator[Member]:
+    ) -> AsyncIterator[EtcdMember]:
         async with self._turn:
             if not self._skip_address_check:
                 await self.check_program()
@@ -145,7 +145,7 @@ class Launcher:
                     self._arguments(cluster, peer_urls, listen_url, url) + _timing(round_trip_s)
                 )
                 try:
-                    yield Member(cluster, process, url, peer_urls[self._config.name], session)
+                    yield EtcdMember(cluster, process, url, peer_urls[self._config.name], session)
                 finally:
                     process.kill()
                     while process.poll() is None:

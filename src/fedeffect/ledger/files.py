@@ -28,7 +28,7 @@ from fedeffect.disk import sync_path
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
-from fedeffect.ledger.tasks import Shared, Tasks, for_each, pages
+from fedeffect.ledger.tasks import SharedRun, Tasks, for_each, pages
 
 S = TypeVar("S")
 T = TypeVar("T")
@@ -110,7 +110,7 @@ class FileFolder:
         self._fresh: LRUCache[str, bytes] = LRUCache(FRESH_BYTES, lambda content: len(content) + 256)
         self._unwritten: dict[str, bytes] = {}
         self._tasks = Tasks()
-        self._write_batch = Shared(self._tasks, self._write_unwritten)
+        self._write_batch = SharedRun(self._tasks, self._write_unwritten)
         self._room_until = 0.0
 
     def close(self) -> None:

@@ -17,7 +17,7 @@ from fedeffect.ledger.files import digest_of, make_shelves, path_of
 from fedeffect.ledger.inspection import EVERY_S, Inspector, inspect, is_damage, sum_records
 from fedeffect.ledger.interface import DiskFull, LedgerError
 from fedeffect.ledger.record import BUCKETS
-from fedeffect.ledger.rows import FORMAT, FROM_FORMAT_1, SCHEMA, Damaged
+from fedeffect.ledger.rows import FORMAT, FROM_FORMAT_1, SCHEMA, StoreDamaged
 from fedeffect.ledger.seams import SHELVES
 from fedeffect.ledger.store import Origin, Store, save_sums
 from fedeffect.ledger.tasks import log
@@ -87,7 +87,7 @@ def open_store(folder: Path, *, replicated: bool) -> Iterator[Store]:
     with ExitStack() as stack:
         try:
             store = stack.enter_context(_store(folder, in_a_hurry=True))
-        except (Damaged, sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        except (StoreDamaged, sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if not is_damage(error):
                 raise LedgerError(f"the records in {folder} cannot be opened: {error}") from error
             if not replicated:
@@ -140,7 +140,7 @@ def back_up(folder: Path, destination: Path, accept: Callable[[Origin], None] | 
                 count = _copy_files(store, folder / FILES, draft / FILES)
             with closing(sqlite3.connect(draft / RECORDS)) as copy:  # so that read-only media can hold it
                 copy.execute("pragma journal_mode = delete")
-        except Damaged as error:
+        except StoreDamaged as error:
             raise LedgerError(f"the records in {folder} are damaged; use another copy") from error
         except (sqlite3.DatabaseError, OSError, DiskFull) as error:
             raise LedgerError(f"{folder} cannot be copied to {destination}: {error}") from error

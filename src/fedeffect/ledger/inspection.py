@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from fedeffect.ledger.record import BUCKETS, bucket_of
-from fedeffect.ledger.rows import Damaged, Rows
+from fedeffect.ledger.rows import Queries, StoreDamaged
 from fedeffect.ledger.tasks import log
 
 EVERY_S, RETRY_S = 6 * 3600.0, 600.0
@@ -29,10 +29,10 @@ def is_damage(error: Exception) -> bool:
 
 def sum_records(db: sqlite3.Connection) -> list[int]:
     """For each bucket, the exclusive or of its fingerprints. Checks every record against its own."""
-    sums, rows = [0] * BUCKETS, Rows(db)
+    sums, rows = [0] * BUCKETS, Queries(db)
     for key, bucket, fingerprint, body in db.execute("select key, bucket, fingerprint, body from record"):
         if rows.decode(fingerprint, body).key != key or bucket != bucket_of(key):
-            raise Damaged
+            raise StoreDamaged
         sums[bucket] ^= int.from_bytes(fingerprint)
     return sums
 
@@ -43,18 +43,18 @@ def stored_sums(db: sqlite3.Connection) -> list[int]:
         for bucket, total in db.execute("select bucket, total from bucket"):
             sums[bucket] = int.from_bytes(total)
     except (IndexError, TypeError) as error:
-        raise Damaged from error
+        raise StoreDamaged from error
     return sums
 
 
 def inspect(db: sqlite3.Connection) -> None:
-    """Raises `Damaged`. `quick_check` would miss an index that hides a record from readers."""
+    """Raises `StoreDamaged`. `quick_check` would miss an index that hides a record from readers."""
     db.execute("begin")
     try:
         if sum_records(db) != stored_sums(db) or db.execute("pragma integrity_check(1)").fetchall() != [
             ("ok",)
         ]:
-            raise Damaged
+            raise StoreDamaged
     finally:
         db.rollback()
 
@@ -64,7 +64,7 @@ def main() -> None:
     try:
         with closing(sqlite3.connect(f"{Path(sys.argv[1]).absolute().as_uri()}?mode=ro", uri=True)) as db:
             inspect(db)
-    except (Damaged, sqlite3.DatabaseError, UnicodeDecodeError) as error:
+    except (StoreDamaged, sqlite3.DatabaseError, UnicodeDecodeError) as error:
         sys.exit(FOUND_DAMAGE if is_damage(error) else 1)
 
 
@@ -74,7 +74,7 @@ class Inspector:
     It uses another process, since a thread would take the interpreter from the event loop at every row.
     """
 
-    def __init__(self, records: Path, rows: Rows, first_s: float) -> None:
+    def __init__(self, records: Path, rows: Queries, first_s: float) -> None:
         self._records, self._rows, self._stop = records, rows, threading.Event()
         self._thread = threading.Thread(target=self._run, args=[first_s], name="ledger-inspector")
         self._thread.start()

@@ -34,7 +34,7 @@ class MissingFile(Exception):
 
 
 @dataclass(frozen=True)
-class Status:
+class ReplicaStatus:
     """One replica's opinion, for health checks and for sharing out work. Never rest safety on it."""
 
     name: str
@@ -142,4 +142,4 @@ class Ledger(Protocol):
     async def ready(self) -> None:
         """Waits, however long it takes, until this replica has caught up and hears a majority."""
 
-    def status(self) -> Status: ...
+    def status(self) -> ReplicaStatus: ...

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from fedeffect.ledger import epoch as rules
-from fedeffect.ledger.epoch import Card, Epoch, Standing
+from fedeffect.ledger.epoch import Epoch, Heartbeat, Standing
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.seams import Disk, Request
@@ -22,7 +22,7 @@ STEP_S = 2.0
 """Each change of voters holds up writes for a moment, so an epoch lasts this long before the next."""
 
 
-class Greet(Request[Card], frozen=True):
+class Greet(Request[Heartbeat], frozen=True):
     instant = True
 
 
@@ -37,7 +37,7 @@ class Seal(Request[Standing], frozen=True):
 
 
 class Begin(Request[None], frozen=True):
-    """The epoch is agreed. Cards say so too; this is only quicker."""
+    """The epoch is agreed. Heartbeats say so too; this is only quicker."""
 
     epoch: Epoch
 
@@ -48,7 +48,7 @@ class Membership:
     ) -> None:
         self._mesh, self._store, self._disk, self._serve = mesh, store, disk, serve
         self._clock = asyncio.get_running_loop().time
-        self.heard: dict[str, Card] = {}
+        self.heard: dict[str, Heartbeat] = {}
         self.epoch: Epoch | None = None
         self.able = False
         self._busy = 0
@@ -65,22 +65,26 @@ class Membership:
         self._mesh.tasks.spawn(self._mesh.with_each(lambda: self._mesh.known, self._listen))
         self._mesh.tasks.spawn(self._watch())
 
-    # Cards
+    # Heartbeats
 
     def alive(self) -> bool:
         if not (self.able and (epoch := self.epoch)):
             return False
-        allies = [name for name, card in self.heard.items() if card.able and card.epoch == epoch]
+        allies = [
+            name for name, heartbeat in self.heard.items() if heartbeat.able and heartbeat.epoch == epoch
+        ]
         return len({self._mesh.name, *allies} & {*epoch.voters}) >= epoch.majority
 
-    def card(self) -> Card:
+    def heartbeat(self) -> Heartbeat:
         standing, position = self._store.standing(), self._store.rows.position()
         busy, wanted = self._busy > 0, self._mesh.wanted
-        return Card(standing, self.epoch, self.able, self.alive(), busy, (*self.heard,), position, wanted)
+        return Heartbeat(
+            standing, self.epoch, self.able, self.alive(), busy, (*self.heard,), position, wanted
+        )
 
-    async def _greet(self, _: Greet) -> Card:
+    async def _greet(self, _: Greet) -> Heartbeat:
         self._store.check_sound()
-        return self.card()
+        return self.heartbeat()
 
     async def _listen(self, name: str) -> None:
         try:
@@ -94,11 +98,11 @@ class Membership:
             asked_at = self._clock()
             self._expected_by[name] = asked_at + 2 * self._mesh.round_trip_s[name] + BEAT_S
             try:
-                self.heard[name] = card = await self._mesh.ask(name, Greet(), SILENCE_S)
+                self.heard[name] = heartbeat = await self._mesh.ask(name, Greet(), SILENCE_S)
                 took_s = self._mesh.round_trip_s[name] = self._clock() - asked_at
                 self._mesh.due_at[name] = self._clock() + 1.5 * BEAT_S + 2 * took_s
-                if card.epoch:
-                    await self._begin(Begin(card.epoch))
+                if heartbeat.epoch:
+                    await self._begin(Begin(heartbeat.epoch))
             except Unavailable:
                 self.heard.pop(name, None)
             del self._expected_by[name]
@@ -106,34 +110,35 @@ class Membership:
 
     # Proposing
 
-    def _wants_epoch(self, cards: dict[str, Card]) -> bool:
+    def _wants_epoch(self, heartbeats: dict[str, Heartbeat]) -> bool:
         """Only a replica that is working may disturb an epoch that works, to admit one or change voters."""
-        idle = {name: card.standing for name, card in cards.items() if not card.busy}
+        idle = {name: heartbeat.standing for name, heartbeat in heartbeats.items() if not heartbeat.busy}
         if self._mesh.name not in idle or not self._enough(idle):
             return False
         if not (self.epoch and self.alive()):
-            return not any(card.alive for card in cards.values())
+            return not any(heartbeat.alive for heartbeat in heartbeats.values())
         due = (
-            self._admitted_at.get(name, -READMIT_S) + READMIT_S for name in rules.outsiders(self.epoch, cards)
+            self._admitted_at.get(name, -READMIT_S) + READMIT_S
+            for name in rules.outsiders(self.epoch, heartbeats)
         )
-        is_due = any(at <= self._clock() for at in due) or bool(self._next_voters(cards))
-        return is_due and not rules.would_drop_a_member(self.epoch, cards)
+        is_due = any(at <= self._clock() for at in due) or bool(self._next_voters(heartbeats))
+        return is_due and not rules.would_drop_a_member(self.epoch, heartbeats)
 
-    def _next_voters(self, cards: dict[str, Card]) -> tuple[str, ...]:
+    def _next_voters(self, heartbeats: dict[str, Heartbeat]) -> tuple[str, ...]:
         if self.epoch and self.alive() and self._clock() > self._begun_at + STEP_S:
-            return rules.next_voters(self.epoch, cards)
+            return rules.next_voters(self.epoch, heartbeats)
         return ()
 
     async def _watch(self) -> None:
         calm_at, was = self._clock(), self._store.standing()
         while True:
             with suppress(Unavailable):
-                cards = {self._mesh.name: await self._greet(Greet()), **self.heard}
-                if not self._wants_epoch(cards) or was != self._store.standing():
+                heartbeats = {self._mesh.name: await self._greet(Greet()), **self.heard}
+                if not self._wants_epoch(heartbeats) or was != self._store.standing():
                     calm_at, was = self._clock(), self._store.standing()
-                elif self._clock() - calm_at >= self._turn(cards) and not self._in_doubt():
+                elif self._clock() - calm_at >= self._turn(heartbeats) and not self._in_doubt():
                     try:
-                        await self._propose(cards)
+                        await self._propose(heartbeats)
                     finally:
                         await asyncio.sleep(TURN_S * self._mesh.random.uniform(1, 2))
                         calm_at = self._clock()
@@ -144,21 +149,21 @@ class Membership:
         late = (name for name, at in self._expected_by.items() if at < self._clock())
         return self.alive() and any(name in self.heard for name in late)
 
-    def _turn(self, cards: dict[str, Card]) -> float:
+    def _turn(self, heartbeats: dict[str, Heartbeat]) -> float:
         """Another's proposal gets a few round trips to finish. After that it is taken to be stuck."""
-        idle = [name for name, card in cards.items() if not card.busy]
-        idle.sort(key=lambda name: (not cards[name].alive, not cards[name].standing.trusted, name))
-        wait_s = TURN_S * (idle.index(self._mesh.name) + 0.6 * (len(cards) > 1))
-        if len(idle) < len(cards):
+        idle = [name for name, heartbeat in heartbeats.items() if not heartbeat.busy]
+        idle.sort(key=lambda name: (not heartbeats[name].alive, not heartbeats[name].standing.trusted, name))
+        wait_s = TURN_S * (idle.index(self._mesh.name) + 0.6 * (len(heartbeats) > 1))
+        if len(idle) < len(heartbeats):
             wait_s += BEAT_S + 4 * min((self._mesh.round_trip_s[name] for name in self.heard), default=0)
         return wait_s
 
-    async def _propose(self, cards: dict[str, Card]) -> None:
+    async def _propose(self, heartbeats: dict[str, Heartbeat]) -> None:
         mesh = self._mesh
-        sealed = max(card.standing.sealed for card in cards.values())
+        sealed = max(heartbeat.standing.sealed for heartbeat in heartbeats.values())
         number = rules.next_number(sealed, mesh.known.index(mesh.name), len(mesh.known))
-        members = {name: cards[name].standing.ticket for name in sorted(cards)}
-        epoch = Epoch(number, mesh.token(), members, voters=self._next_voters(cards))
+        members = {name: heartbeats[name].standing.ticket for name in sorted(heartbeats)}
+        epoch = Epoch(number, mesh.token(), members, voters=self._next_voters(heartbeats))
         seal = Seal(epoch, self.epoch.nonce if self.epoch and epoch.voters else None)
         self._busy += 1
         try:

@@ -53,7 +53,7 @@ def _arbiter(transport: HttpTransport, mesh: Mesh) -> Arbiter:
     return SoleOr(EtcdArbiter(lambda: transport.config, mesh) if is_etcd else PaxosArbiter(mesh))
 
 
-class Node(Replica):
+class LedgerNode(Replica):
     """A replica with real sockets, which can be told of new peers and addresses as it runs."""
 
     def __init__(
@@ -76,7 +76,7 @@ class Node(Replica):
 
 
 @asynccontextmanager
-async def open_ledger(config: LedgerConfig) -> AsyncIterator[Node]:
+async def open_ledger(config: LedgerConfig) -> AsyncIterator[LedgerNode]:
     """Runs this replica until the block ends. With peers, it may not be serving yet: see `ready`."""
     own = _own_address(config)
     overlook_dropped_connections()
@@ -90,7 +90,7 @@ async def open_ledger(config: LedgerConfig) -> AsyncIterator[Node]:
             except DiskFull as error:
                 raise LedgerError(str(error)) from error
         disk = stack.enter_context(closing(Volume(config.folder, store)))
-        replica = Node(stack, await stack.enter_async_context(dial(config, files)), store, disk, files)
+        replica = LedgerNode(stack, await stack.enter_async_context(dial(config, files)), store, disk, files)
         await replica.start()
         await replica.redirect(config)
         if not own:

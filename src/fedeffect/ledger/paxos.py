@@ -25,7 +25,7 @@ class Vote(Struct, frozen=True):
     decided: bool = False
 
 
-class Canvass(Request[Vote], frozen=True):
+class PaxosRequest(Request[Vote], frozen=True):
     """Prepare if there is no record; otherwise accept."""
 
     nonce: str
@@ -39,7 +39,7 @@ class PaxosArbiter:
         self._mesh = mesh
         self._term: Term | None = None
         self._votes: dict[str, Vote] = {}
-        mesh.serve(Canvass, self._vote)
+        mesh.serve(PaxosRequest, self._vote)
 
     async def run(self, term: Term, working: Callable[[], None]) -> None:
         self._term, self._votes = term, {}
@@ -48,7 +48,7 @@ class PaxosArbiter:
     async def rehearse(self) -> None:
         pass
 
-    async def _vote(self, request: Canvass) -> Vote:
+    async def _vote(self, request: PaxosRequest) -> Vote:
         term = self._term
         if term is None or term.nonce != request.nonce:
             raise Unavailable("not voting in this epoch")
@@ -63,17 +63,19 @@ class PaxosArbiter:
         self._votes[request.key] = vote
         return vote
 
-    async def _canvass(self, term: Term, request: Canvass) -> list[Vote]:
+    async def _ask_acceptors(self, term: Term, request: PaxosRequest) -> list[Vote]:
         return await term.quorum(lambda name: self._mesh.ask(name, request))
 
     async def decide(self, term: Term, record: Record) -> Record:
         number = 0
         for attempt in range(ATTEMPTS):
             ballot = (number + 1, self._mesh.token())
-            votes = await self._canvass(term, Canvass(term.nonce, record.key, ballot, None))
+            votes = await self._ask_acceptors(term, PaxosRequest(term.nonce, record.key, ballot, None))
             if all(vote.promised == ballot for vote in votes):
                 proposal = max(votes, key=lambda vote: vote.accepted).record or record
-                votes = await self._canvass(term, Canvass(term.nonce, record.key, ballot, proposal))
+                votes = await self._ask_acceptors(
+                    term, PaxosRequest(term.nonce, record.key, ballot, proposal)
+                )
                 if all(vote.accepted == ballot for vote in votes):
                     return proposal
             for vote in votes:

@@ -8,14 +8,14 @@ from typing import TypeVar
 
 from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.arbiter import Arbiter, Supervisor
-from fedeffect.ledger.catch_up import CatchUp, Index, Sums
+from fedeffect.ledger.catch_up import BucketHashes, CatchUp, Index
 from fedeffect.ledger.copies import Copies, Hold
-from fedeffect.ledger.epoch import Card, Epoch
-from fedeffect.ledger.interface import DiskFull, Status, Unavailable, View
+from fedeffect.ledger.epoch import Epoch, Heartbeat
+from fedeffect.ledger.interface import DiskFull, ReplicaStatus, Unavailable, View
 from fedeffect.ledger.membership import BEAT_S, Membership
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
-from fedeffect.ledger.rows import Snapshot
+from fedeffect.ledger.rows import StoreView
 from fedeffect.ledger.seams import Disk, Files
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.tasks import log
@@ -49,7 +49,7 @@ class Replica:
         self._term: Term | None = None
         self._served_at = -float("inf")
         self._news = asyncio.Event()
-        mesh.serve(Sums, lambda ask: disk(store.first_sums, ask.nonce))
+        mesh.serve(BucketHashes, lambda ask: disk(store.first_sums, ask.nonce))
         mesh.serve(Index, lambda ask: disk(store.first_index, ask.nonce, ask.buckets))
         mesh.serve(Fetch, self._fetch)
         mesh.serve(Tail, self._tail)
@@ -96,7 +96,7 @@ class Replica:
         membership = self.membership
 
         def caught_up() -> list[str]:
-            return [name for name, card in membership.heard.items() if card.caught_up_in(epoch)]
+            return [name for name, heartbeat in membership.heard.items() if heartbeat.caught_up_in(epoch)]
 
         def headway() -> None:
             if membership.epoch is epoch:
@@ -149,8 +149,8 @@ class Replica:
             if self._serving():
                 self._served_at = self._clock()
                 assert self._term is not None
-                for name, card in self._allies(self._term.epoch).items():
-                    if card.position > self._term.cursors[name]:
+                for name, heartbeat in self._allies(self._term.epoch).items():
+                    if heartbeat.position > self._term.cursors[name]:
                         self._term.pull_soon(name)
             await asyncio.sleep(BEAT_S)
 
@@ -166,9 +166,13 @@ class Replica:
                 self._disk_fault = str(error)
             await asyncio.sleep(EXAMINE_S)
 
-    def _allies(self, epoch: Epoch) -> dict[str, Card]:
+    def _allies(self, epoch: Epoch) -> dict[str, Heartbeat]:
         heard = self.membership.heard.items()
-        return {name: card for name, card in heard if name in epoch.voters and card.caught_up_in(epoch)}
+        return {
+            name: heartbeat
+            for name, heartbeat in heard
+            if name in epoch.voters and heartbeat.caught_up_in(epoch)
+        }
 
     def _serving(self) -> tuple[str, ...]:
         epoch = self.membership.epoch
@@ -177,19 +181,19 @@ class Replica:
         allies = self._allies(epoch)
         return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= epoch.majority else ()
 
-    def status(self) -> Status:
+    def status(self) -> ReplicaStatus:
         serving = self._serving()
         write_s = min(self._term.writes_s) if self._term else 0.0
         reason = None if serving else self._trouble()
         fault = self._disk_fault or self._supervisor.fault
         network = "".join(self.store.origin.timeline[:1])
-        return Status(
+        return ReplicaStatus(
             self.mesh.name, self.mesh.voters, serving, self.store.installed, reason, write_s, network, fault
         )
 
     def _trouble(self) -> str:
         mesh = self.mesh
-        standings = {name: card.standing for name, card in self.membership.heard.items()}
+        standings = {name: heartbeat.standing for name, heartbeat in self.membership.heard.items()}
         standings[mesh.name] = own = self.store.standing()
         silent = ", ".join(sorted({*mesh.voters, *mesh.veterans} - standings.keys()))
         try:
@@ -270,7 +274,7 @@ class Replica:
         return await self.view_of("")
 
     async def view_of(self, *prefixes: str) -> View:
-        return Snapshot(self.store.rows, await self._patiently(lambda term: term.settle_only(prefixes)))
+        return StoreView(self.store.rows, await self._patiently(lambda term: term.settle_only(prefixes)))
 
     async def view_after(self, position: int) -> View:
         while True:
@@ -278,7 +282,7 @@ class Replica:
                 self._news.clear()
                 await self._news.wait()
             if (settled := await self._patiently(lambda term: term.settle())) > position:
-                return Snapshot(self.store.rows, settled)
+                return StoreView(self.store.rows, settled)
 
     async def get(self, key: str) -> bytes | None:
         return (await self.view()).get(key)

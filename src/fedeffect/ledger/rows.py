@@ -35,14 +35,14 @@ _FIRST_KEY, _LAST_CHARACTER = " ", "\U0010ffff"
 _IN_RANGE = "from record where key != ? and key >= ? and key < ? and +position <= ?"
 
 
-class Damaged(Unavailable):
+class StoreDamaged(Unavailable):
     """The store holds something other than what was written."""
 
     def __init__(self) -> None:
         super().__init__("this replica's records are damaged; restart it, and it copies the others'")
 
 
-class Rows:
+class Queries:
     """Queries on one connection. Every record is checked against its fingerprint."""
 
     def __init__(self, db: sqlite3.Connection) -> None:
@@ -58,7 +58,7 @@ class Rows:
             raise Unavailable(f"the store cannot be read: {error}") from error
         except sqlite3.DatabaseError as error:
             self.damaged = True
-            raise Damaged from error
+            raise StoreDamaged from error
 
     def decode(self, fingerprint: bytes, body: bytes) -> Record:
         try:
@@ -67,7 +67,7 @@ class Rows:
         except (DecodeError, TypeError, UnicodeDecodeError):
             pass
         self.damaged = True
-        raise Damaged
+        raise StoreDamaged
 
     def records(self, clause: str, *arguments: object) -> list[Record]:
         return [self.decode(*row) for row in self.select(f"select fingerprint, body {clause}", *arguments)]
@@ -122,10 +122,10 @@ class Rows:
 
 
 @dataclass(frozen=True)
-class Snapshot:
+class StoreView:
     """The records up to a position. All are durable, so no later epoch removes or moves them."""
 
-    rows: Rows
+    rows: Queries
     position: int
 
     def get(self, key: str) -> bytes | None:

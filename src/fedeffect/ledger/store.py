@@ -12,7 +12,7 @@ from fedeffect.ledger.epoch import Standing, Timeline
 from fedeffect.ledger.inspection import stored_sums
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import RELEASE, Record, bucket_of, fingerprint_of
-from fedeffect.ledger.rows import Damaged, Rows
+from fedeffect.ledger.rows import Queries, StoreDamaged
 
 
 class Origin(Struct, frozen=True):
@@ -32,7 +32,7 @@ class Store:
     """
 
     def __init__(self, writer: sqlite3.Connection, reader: sqlite3.Connection, ticket: str) -> None:
-        self._db, self._own, self.rows = writer, Rows(writer), Rows(reader)
+        self._db, self._own, self.rows = writer, Queries(writer), Queries(reader)
         self.ticket = ticket
         self.presumed: tuple[str, ...] = ()
         """The voters by this replica's settings."""
@@ -47,7 +47,7 @@ class Store:
         self._sums = stored_sums(writer)
         """For each bucket, the exclusive or of its fingerprints."""
         if _checksum(self._sums, self.sealed, self.installed, origin) != checksum:
-            raise Damaged
+            raise StoreDamaged
         self._base_sums = self._sums
         self.origin = msgpack.decode(origin, type=Origin) if origin else Origin()
 
@@ -68,7 +68,7 @@ class Store:
 
     def check_sound(self) -> None:
         if self.damaged:
-            raise Damaged
+            raise StoreDamaged
         if self.gone:
             raise Unavailable("its data folder has gone; put it back, or restart the coordinator without it")
 
@@ -97,7 +97,7 @@ class Store:
             raise DiskFull(f"the store cannot be written: {error}") from error
         except sqlite3.DatabaseError as error:
             self._own.damaged = True
-            raise Damaged from error
+            raise StoreDamaged from error
         self._sums, self.origin = sums, origin
         self.rows.resting_at = self._own.position()
 
@@ -139,7 +139,7 @@ class Store:
         sums = self._base_sums if is_installed else self._sums
         if reduce(xor, [*map(int.from_bytes, index.values()), *(sums[bucket] for bucket in buckets)], 0):
             self._own.damaged = True
-            raise Damaged
+            raise StoreDamaged
         return index
 
     def stage(self, records: Collection[Record]) -> None:

@@ -43,7 +43,7 @@ class Tasks:
         await asyncio.gather(*self._running, return_exceptions=True)
 
 
-class Shared(Generic[T]):
+class SharedRun(Generic[T]):
     """Lets many callers share one run of some work. Each gets a run that began after it called."""
 
     def __init__(self, tasks: Tasks, work: Callable[[], Awaitable[T]], at_once: int = 1) -> None:

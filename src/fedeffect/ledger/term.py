@@ -12,7 +12,7 @@ from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Disk, Request
 from fedeffect.ledger.store import Store
-from fedeffect.ledger.tasks import Shared
+from fedeffect.ledger.tasks import SharedRun
 
 T = TypeVar("T")
 
@@ -62,15 +62,15 @@ class Term:
         self._waiting: dict[asyncio.Future[Any], None] = {}
         self._unwritten: list[Record] = []
         self.writes_s = deque([0.0], maxlen=3)
-        self._commit = Shared(mesh.tasks, self._write)
-        self._pulls = {name: Shared(mesh.tasks, partial(self._pull, name)) for name in self.members}
+        self._commit = SharedRun(mesh.tasks, self._write)
+        self._pulls = {name: SharedRun(mesh.tasks, partial(self._pull, name)) for name in self.members}
         self.cursors = dict.fromkeys(self.members, 0)
         """We hold all that each member stored up to this position of its own."""
         self._holders: defaultdict[str, set[str]] = defaultdict(lambda: {mesh.name})
         self._settled = store.base
-        self.settle = Shared(mesh.tasks, self._settle)
+        self.settle = SharedRun(mesh.tasks, self._settle)
         """Gives a position up to which our records are all durable, and include all acknowledged ones."""
-        self._survey = Shared(mesh.tasks, self._unsettled, SURVEYS_AT_ONCE)
+        self._survey = SharedRun(mesh.tasks, self._unsettled, SURVEYS_AT_ONCE)
 
     def check(self) -> None:
         self.store.check_installed(self.nonce)

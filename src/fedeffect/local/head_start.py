@@ -15,8 +15,9 @@ from typing import NoReturn
 
 from fedeffect import importing
 from fedeffect.local.scratch import scratch_home
-from fedeffect.site import memory, without_pandas
-from fedeffect.site.tables.source import Source, TableError, find_sources
+from fedeffect.site import without_pandas
+from fedeffect.site.tasks import memory
+from fedeffect.sources.source import Source, TableError, find_sources
 
 _FOLDER = "head-start"
 _THREADS = 2  # as a site's usual policy allows

@@ -7,16 +7,22 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from fedeffect import estimation
 from fedeffect.caching import cached_property
-from fedeffect.estimation.cohort.bound import bounding_columns
-from fedeffect.estimation.cohort.registered import Registered, Standing
-from fedeffect.estimation.cohort.standing import descriptions, standing_profile
-from fedeffect.estimation.estimate import Estimate, Interval, combine, predict
-from fedeffect.estimation.protocol import Bystander, Limits, NotEstimable, Step, Workspace
+from fedeffect.estimation.combining.estimate.assemble import combine, predict
+from fedeffect.estimation.combining.estimate.types import Estimate, Interval
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits, NonContributor, NotEstimable
+from fedeffect.estimation.messages.summaries import check_summary
+from fedeffect.estimation.planning.cohort.bound import bounding_columns
+from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.planning.step import Step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.profile.tallying import descriptions, standing_profile
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
-from fedeffect.site.gate import broken_limit
-from fedeffect.site.policy import Release
+from fedeffect.site.access.policy import Release
+from fedeffect.site.release.gate import broken_limit
 from fedeffect.study.model import Question, Study
 from fedeffect.study.roles import uses
 from fedeffect.study.table import Table
@@ -30,11 +36,11 @@ class Run:
 
     request: Message
     summaries: dict[str, Message]
-    bystanders: tuple[Bystander, ...]
+    non_contributors: tuple[NonContributor, ...]
 
     @cached_property
     def estimate(self) -> Estimate:
-        return combine(self.request, self.summaries, self.bystanders)
+        return combine(self.request, self.summaries, self.non_contributors)
 
     def predict(self, profiles: Table, site: str | None = None) -> list[Interval | None]:
         return predict(self.request, self.summaries, profiles, site)
@@ -58,9 +64,9 @@ def run_study(
     tables = {site: table for site, table in tables.items() if question.includes(site)}
     unshared = Workspace(Path())
     standing = {site: standing_of(table, question, limits, unshared) for site, table in tables.items()}
-    step = estimation.first_step(question, Registered(standing))
-    bystanders = {
-        site: Bystander(site=site, status="absent", reason="It did not answer.", rows=rows)
+    step = first_step(question, RegisteredSites(standing))
+    non_contributors = {
+        site: NonContributor(site=site, status="absent", reason="It did not answer.", rows=rows)
         for site, rows in (absent or {}).items()
         if question.includes(site)
     }
@@ -70,7 +76,7 @@ def run_study(
             sites = [
                 site
                 for site in _asked(step, tables)
-                if site not in bystanders and (step.final or site not in sleeping)
+                if site not in non_contributors and (step.final or site not in sleeping)
             ]
             ask = partial(_answer, step.request.encode(), limits)
             spaces = [
@@ -82,20 +88,22 @@ def run_study(
             replies = dict(
                 zip(sites, mapper(ask, sites, [tables[site] for site in sites], spaces), strict=True)
             )
-            bystanders |= {site: reply for site, reply in replies.items() if isinstance(reply, Bystander)}
+            non_contributors |= {
+                site: reply for site, reply in replies.items() if isinstance(reply, NonContributor)
+            }
             summaries = {
                 site: Message.decode(reply) for site, reply in replies.items() if isinstance(reply, bytes)
             }
             if step.final:
-                return Run(Message.decode(step.request.encode()), summaries, tuple(bystanders.values()))
-            step = estimation.next_step(step, summaries)
+                return Run(Message.decode(step.request.encode()), summaries, tuple(non_contributors.values()))
+            step = next_step(step, summaries)
 
 
-def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> Standing:
+def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> RegisteredSite:
     """As much as this question needs of what the table's site would register."""
     tallied = standing_profile(table, bounding_columns(question) & {*table.kinds}, limits, workspace)
     described = descriptions(table, {column for _, column in uses(question)}, limits)
-    return Standing(table.rows - table.rows % limits.min_cell, table.kinds, described.get, tallied.get)
+    return RegisteredSite(table.rows - table.rows % limits.min_cell, table.kinds, described.get, tallied.get)
 
 
 def _carry_on() -> None:
@@ -109,14 +117,14 @@ def _asked(step: Step, tables: Mapping[str, Table]) -> list[str]:
 
 def _answer(
     encoded: bytes, limits: Limits, site: str, table: Table, workspace: Workspace
-) -> bytes | Bystander:
+) -> bytes | NonContributor:
     request = Message.decode(encoded)
     try:
-        draft = estimation.answer(request, site, table, limits, workspace)
+        draft = answers.answer(request, site, table, limits, workspace)
     except NotEstimable as refusal:
-        return Bystander(site=site, status="not_estimable", reason=str(refusal), rows=table.rows)
+        return NonContributor(site=site, status="not_estimable", reason=str(refusal), rows=table.rows)
     if reason := broken_limit(draft, Release(limits.min_cell, limits.rows_per_entry)):
-        return Bystander(site=site, status="declined", reason=reason, rows=table.rows)
-    summary = estimation.protect(request, site, draft.summary, limits).summary
-    estimation.check_summary(request, site, summary)
+        return NonContributor(site=site, status="declined", reason=reason, rows=table.rows)
+    summary = protect(request, site, draft.summary, limits).summary
+    check_summary(request, site, summary)
     return summary.encode()

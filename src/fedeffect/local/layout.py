@@ -13,16 +13,17 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fedeffect import coordinator, site
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.home import Home, write_toml
+from fedeffect.identity.pki import Identity
 from fedeffect.ledger import find_etcd
 from fedeffect.local.ports import LOOPBACK, Ports
-from fedeffect.local.processes import Node
-from fedeffect.site.home import Settings, SiteHome
-from fedeffect.site.policy import open_policy, read_policy, write_policy
-from fedeffect.site.tables.source import Source
+from fedeffect.local.processes import NodeProcess
+from fedeffect.site.access.policy import open_policy, read_policy, write_policy
+from fedeffect.site.home import SiteHome, SiteSettings
+from fedeffect.sources.source import Source
 from fedeffect.wire.api import Role
-from fedeffect.wire.authority import Authority
-from fedeffect.wire.home import Home, Network, Replica, write_toml
-from fedeffect.wire.pki import Identity
 
 NAME = "local"
 RENEW_WITHIN_S = 90 * 86_400
@@ -39,7 +40,7 @@ def lay_out(
     replicas: int | None,
     policy: Path | None,
     enrolled: Callable[[int], object],
-) -> list[Node]:
+) -> list[NodeProcess]:
     """Make whatever `home` lacks, and keep whatever it has: keys, data, and each site's policy."""
     identities = [Identity("site", name) for name in sources]
     if policy:
@@ -55,7 +56,7 @@ def lay_out(
         _enrol(authority, folder, Identity("coordinator", replica.name))
         nodes.append(_node(replica.name, "coordinator", folder, coordinator.serve))
 
-    def add_site(identity: Identity) -> Node:
+    def add_site(identity: Identity) -> NodeProcess:
         folder = home / "nodes" / "sites" / identity.name
         _enrol(authority, folder, identity)
         _configure_site(folder, sources[identity.name], policy)
@@ -115,12 +116,12 @@ def _enrol(authority: Authority, folder: Path, identity: Identity) -> None:
 
 def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:
     home = SiteHome(folder)
-    write_toml(home.settings_file, Settings(source))
+    write_toml(home.settings_file, SiteSettings(source))
     if policy:
         home.policy_file.write_bytes(policy.read_bytes())
     elif not home.policy_file.exists():
         write_policy(home.policy_file, open_policy())
 
 
-def _node(name: str, role: Role, folder: Path, serve: Callable[[Path], object]) -> Node:
-    return Node(name, role, folder, Home(folder).data, folder / "node.log", serve)
+def _node(name: str, role: Role, folder: Path, serve: Callable[[Path], object]) -> NodeProcess:
+    return NodeProcess(name, role, folder, Home(folder).data, folder / "node.log", serve)

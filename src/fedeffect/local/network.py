@@ -14,14 +14,14 @@ from pathlib import Path
 from fedeffect import importing
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
+from fedeffect.identity.home import write_file
 from fedeffect.local.head_start import HeadStart
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
-from fedeffect.local.processes import GRACE_S, Death, Node, Processes
+from fedeffect.local.processes import GRACE_S, Death, NodeProcess, Processes
 from fedeffect.site.home import SiteHome
-from fedeffect.site.tables.source import find_sources
+from fedeffect.sources.source import find_sources
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.home import write_file
 
 SITES_PER_CORE = 8
 FORMING_S = 120.0
@@ -42,7 +42,7 @@ class NodeDied(Exception):
 class LocalNetwork:
     home: Path
     client: Client
-    nodes: Sequence[Node]
+    nodes: Sequence[NodeProcess]
     processes: Processes
 
     @property
@@ -92,7 +92,7 @@ def local_network(
         yield network
 
 
-def _after(ahead: HeadStart, site: Node) -> Node:
+def _after(ahead: HeadStart, site: NodeProcess) -> NodeProcess:
     def serve(home: Path) -> None:
         ahead.hand_over(SiteHome(home).snapshots_folder)
         site.serve(home)
@@ -128,7 +128,7 @@ def _cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def _start(nodes: Sequence[Node], processes: Processes, steps: Steps) -> Iterator[dict[str, object]]:
+def _start(nodes: Sequence[NodeProcess], processes: Processes, steps: Steps) -> Iterator[dict[str, object]]:
     """Deployed coordinators have their own cores. Here a crowd of sites would starve them, so it yields."""
     crowding = 2 * len(nodes) / _cores()  # a site has two busy threads
     niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25

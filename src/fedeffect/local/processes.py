@@ -25,7 +25,7 @@ _BAD_INPUT = 2
 
 
 @dataclass(frozen=True)
-class Node:
+class NodeProcess:
     """One coordinator or site. `serve(home)` is what `argv` runs too."""
 
     name: str
@@ -44,7 +44,7 @@ class Node:
 class Death:
     """A node that has ended. A negative `code` is the signal that ended it."""
 
-    node: Node
+    node: NodeProcess
     code: int
 
     @property
@@ -66,12 +66,12 @@ class Processes:
     """The nodes that we started and have not yet seen end. Use it from the main thread, before any other."""
 
     def __init__(self) -> None:
-        self.running: dict[int, Node] = {}
+        self.running: dict[int, NodeProcess] = {}
         # Only we hold the writing end, so it closes even if we are killed, and the nodes then stop.
         self._lifeline, self._held_end = os.pipe()
         self._turns, self._turns_end = os.pipe()
 
-    def start(self, node: Node, *, waits_its_turn: bool = False, niceness: int = 0) -> int:
+    def start(self, node: NodeProcess, *, waits_its_turn: bool = False, niceness: int = 0) -> int:
         node.log.parent.mkdir(parents=True, exist_ok=True)
         sys.stdout.flush()
         sys.stderr.flush()
@@ -116,7 +116,7 @@ class Processes:
         for pid in self.running:
             os.kill(pid, number)
 
-    def _become(self, node: Node, waits_its_turn: bool, niceness: int) -> NoReturn:
+    def _become(self, node: NodeProcess, waits_its_turn: bool, niceness: int) -> NoReturn:
         code = 1
         try:
             os.close(self._held_end)

@@ -1,6 +1,7 @@
 """A hospital's node: it keeps the table, computes summaries, and lets out only what its policy allows.
 
-A task's path is `node` (the network), `scheduler`, `responder` (the rows), then `gate` (the only way out).
+A task's path is `node` (the network), `tasks.scheduler`, `tasks.responder` (the rows), and then
+`release.gate` (the only way out).
 """
 
 from pathlib import Path

@@ -10,11 +10,14 @@ import numpy as np
 from msgspec.structs import asdict
 
 from fedeffect import checked
-from fedeffect.estimation.cohort.common import Common
-from fedeffect.estimation.cohort.pairs import Pairs, count_pairs
-from fedeffect.estimation.cohort.selection import first_rows
-from fedeffect.estimation.cohort.standing import ColumnProfile, standing_profile
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.cohort.pairs import Pairs
+from fedeffect.estimation.messages.cohort.standing import ColumnProfile
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.cohort.selection import first_rows
+from fedeffect.estimation.site.profile.pair_counts import count_pairs
+from fedeffect.estimation.site.profile.tallying import standing_profile
+from fedeffect.estimation.site.table.cache import TableCache
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.check import Offer
 from fedeffect.study.table import Labels, Table, spans
 from fedeffect.wire import api
@@ -30,8 +33,8 @@ def registration(
     table: Table, allowed: Sequence[str], selecting: Sequence[str], limits: Limits, workspace: Workspace
 ) -> api.Registration:
     """Of the `allowed` columns, with pairs for those `selecting`. A large table's is kept for a restart."""
-    common, found = Common.of(table, workspace), None
-    if path := common and common.path("registration", [api.PROTOCOL, allowed, selecting, limits]):
+    table_cache, found = TableCache.of(table, workspace), None
+    if path := table_cache and table_cache.path("registration", [api.PROTOCOL, allowed, selecting, limits]):
         with suppress(checked.Damaged, msgspec.DecodeError):
             found = msgspec.json.decode(checked.read(path).data, type=_Kept)
     if found is None:

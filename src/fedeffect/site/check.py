@@ -12,16 +12,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fedeffect.estimation.cohort.selection import first_rows
+from fedeffect.estimation.site.cohort.selection import first_rows
+from fedeffect.identity.addresses import HomeError
+from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.home import SiteHome
-from fedeffect.site.policy import Policy, PolicyError
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.site.tables.source import TableError
-from fedeffect.site.workspaces import threads
+from fedeffect.site.tasks.workspaces import threads
+from fedeffect.sources.source import TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Labels, Table, spans
-from fedeffect.wire.home import HomeError
 
 SAMPLE_ROWS = 200_000
 """Any prefix of a table is a uniform sample of it."""

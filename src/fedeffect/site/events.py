@@ -6,7 +6,7 @@ from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, start_http_server
 
-from fedeffect.site.tables.source import TableError
+from fedeffect.sources.source import TableError
 
 _log = logging.getLogger(__name__)
 _WARNINGS = ("trouble", "retrying", "fault", "damaged", "record_lost")

@@ -8,15 +8,16 @@ from typing import Annotated
 import msgspec
 
 from fedeffect.disk import sync_path
-from fedeffect.site.policy import Policy, read_policy, write_policy
-from fedeffect.site.tables.source import Source
+from fedeffect.identity.addresses import HomeError
+from fedeffect.identity.home import Home, write_file, write_toml
+from fedeffect.site.access.policy import Policy, read_policy, write_policy
+from fedeffect.sources.source import Source
 from fedeffect.study.strict import read_settings
-from fedeffect.wire.home import Home, HomeError, write_file, write_toml
 
 _SAVING_S = 1.0
 
 
-class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """`site.toml`. Metrics are served on loopback, and only if a port is given."""
 
     source: Source
@@ -73,8 +74,8 @@ class SiteHome(Home):
             self.record_folder.mkdir(mode=0o700, exist_ok=True)
             sync_path(self.path)
 
-    def settings(self) -> Settings:
-        return read_settings(self.settings_file, Settings, HomeError)
+    def settings(self) -> SiteSettings:
+        return read_settings(self.settings_file, SiteSettings, HomeError)
 
     def source(self) -> Source:
         """A relative path starts from the home, wherever the node was started."""
@@ -89,7 +90,7 @@ class SiteHome(Home):
         return abs(time.time() - self.policy_file.stat().st_mtime) < _SAVING_S
 
     def configure(self, source: Source, policy: Policy) -> None:
-        write_toml(self.settings_file, Settings(source))
+        write_toml(self.settings_file, SiteSettings(source))
         write_policy(self.policy_file, policy)
 
     def withdraw(self) -> None:

@@ -13,22 +13,23 @@ import uvloop
 from msgspec.structs import replace
 
 from fedeffect.checked import Damaged
-from fedeffect.site import memory
-from fedeffect.site.catch_up import CatchUp
+from fedeffect.full_disk import run_despite_full_disk
+from fedeffect.logs import log_as_json
+from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.events import Events, cause
-from fedeffect.site.gate import Gate, Parcel, Withdrawal
 from fedeffect.site.home import RecordLost, SiteHome
-from fedeffect.site.link import Link, open_gate
-from fedeffect.site.policy import Policy
-from fedeffect.site.responder import Responder
-from fedeffect.site.scheduler import Scheduler
+from fedeffect.site.release.catch_up import LogCatchUp
+from fedeffect.site.release.gate import Envelope, Gate, Withdrawal
+from fedeffect.site.release.link import Link, open_gate
+from fedeffect.site.tasks import memory
+from fedeffect.site.tasks.responder import Responder
+from fedeffect.site.tasks.scheduler import Scheduler
+from fedeffect.site.tasks.worker import Worker
 from fedeffect.site.troubles import PASSING_FAULTS, TROUBLE, trouble_of
-from fedeffect.site.worker import Worker
 from fedeffect.wire import api
-from fedeffect.wire.dial import Dialler, Rejected
-from fedeffect.wire.logs import log_as_json
-from fedeffect.wire.room import run_with_room
+from fedeffect.wire.dial import Dialler
+from fedeffect.wire.endpoint import Rejected
 
 TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
@@ -46,7 +47,7 @@ def serve(path: Path) -> None:
     events = Events()
     if port := home.settings().metrics_port:
         events.serve_metrics(port)
-    run_with_room(home, lambda: _run_node(home, events))
+    run_despite_full_disk(home, lambda: _run_node(home, events))
 
 
 def _run_node(home: SiteHome, events: Events) -> None:
@@ -54,7 +55,7 @@ def _run_node(home: SiteHome, events: Events) -> None:
     while True:
         try:
             with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
-                uvloop.run(Node(home, gate, database, events).run_until_signalled())
+                uvloop.run(SiteNode(home, gate, database, events).run_until_signalled())
             break
         except* DatabaseDamaged:
             events.log("damaged", file=str(home.database_file))
@@ -63,12 +64,12 @@ def _run_node(home: SiteHome, events: Events) -> None:
             events.log("damaged", file=str(home.log_file))
 
 
-class Node:
+class SiteNode:
     def __init__(self, home: SiteHome, gate: Gate, database: Database, events: Events) -> None:
         site = home.credential().identity.name
         self._home, self._gate, self._events = home, gate, events
         self._responder, self._scheduler = Responder(home, site, database, events), Scheduler()
-        self._dialler, self._catch_up = Dialler(home), CatchUp(gate, database)
+        self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
         self._link = Link(site, self._dialler, events)
         self._worker = Worker(
             home,
@@ -86,8 +87,8 @@ class Node:
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
         self._is_behind = asyncio.Event()
-        self._last: tuple[object, Parcel] | None = None
-        self._distress: Parcel | None = None
+        self._last: tuple[object, Envelope] | None = None
+        self._distress: Envelope | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
 

@@ -8,23 +8,23 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedeffect.site.approvals import Approvals, Decision, HeldStudy
+from fedeffect.identity.addresses import HomeError
+from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.check import Finding, check_table
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events
-from fedeffect.site.gate import Withdrawal
 from fedeffect.site.home import SiteHome
-from fedeffect.site.link import AlreadyRunning, Link, open_gate
-from fedeffect.site.outbox import Outbox
-from fedeffect.site.release_log import Entry, LogBroken, read_log
+from fedeffect.site.release.gate import Withdrawal
+from fedeffect.site.release.link import AlreadyRunning, Link, open_gate
+from fedeffect.site.release.outbox import Outbox
+from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
 from fedeffect.wire.dial import Dialler
-from fedeffect.wire.home import HomeError
 
 __all__ = [
-    "Entry",
     "Finding",
     "HeldStudy",
     "LogBroken",
+    "LogEntry",
     "NotFound",
     "approve",
     "check_table",
@@ -41,7 +41,7 @@ class NotFound(ValueError):
     """The site has no such study or message."""
 
 
-def release_log(home: Path) -> list[Entry]:
+def release_log(home: Path) -> list[LogEntry]:
     """Everything that has left the site, oldest first. Raises `LogBroken` if the log was edited."""
     return list(read_log(_site(home).log_file))
 

@@ -5,10 +5,11 @@ import sqlite3
 
 import msgspec
 
-from fedeffect.site.policy import PolicyError
-from fedeffect.site.tables.source import TableError
+from fedeffect.site.access.policy import PolicyError
+from fedeffect.sources.source import TableError
 from fedeffect.wire import api
-from fedeffect.wire.dial import Rejected, Unreachable
+from fedeffect.wire.dial import Unreachable
+from fedeffect.wire.endpoint import Rejected
 
 PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
 """A full disk, or a table that is out of reach or half copied. However long it lasts, it is no refusal."""

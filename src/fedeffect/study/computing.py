@@ -14,7 +14,7 @@ from fedeffect.exact.maths import Floats, log
 from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import COMPARISONS, ColumnMismatch, Condition
 from fedeffect.study.dates import TEMPORAL
-from fedeffect.study.formulas import Column, Formula, Operation, names, spelt
+from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, spelt
 from fedeffect.study.table import Kind, Labels, Listed, Table, Values, is_blank, read_columns, to_precision
 
 _TICKS = 86_400_000  # to a day. Differences of dates are rounded to these, so that whole days stay whole
@@ -53,7 +53,7 @@ class Typed(NamedTuple):
 def typed(formula: Formula, kind_of: Callable[[str], Kind]) -> Typed:
     """Raises ColumnMismatch for an operation that its columns' kinds do not allow."""
     match formula:
-        case Column(name):
+        case ColumnReference(name):
             read = _as_written if kind_of(name) == "number" else lambda values: values
             return Typed(kind_of(name), lambda table, start, stop: read(table.read(name, start, stop)))
         case Condition():

@@ -13,7 +13,7 @@ _PLAIN_NAME = re.compile(r"[^\W\d][\w.]*")
 
 
 @dataclass(frozen=True)
-class Column:
+class ColumnReference:
     name: str
 
 
@@ -25,7 +25,7 @@ class Operation:
     operands: tuple["Formula", ...]
 
 
-Formula = Column | Operation | Condition | Constant
+Formula = ColumnReference | Operation | Condition | Constant
 """A condition counts as 1 where it holds, as 0 where it fails, and as a blank where it is unknown."""
 
 
@@ -54,7 +54,7 @@ def names(formula: Formula) -> list[str]:
     """The columns that it reads directly, any of which may be derived."""
     if isinstance(formula, Condition):
         return [test.column for test in formula.tests()]
-    if isinstance(formula, Column):
+    if isinstance(formula, ColumnReference):
         return [formula.name]
     return [name for part in parts(formula) for name in names(part)]
 
@@ -62,7 +62,7 @@ def names(formula: Formula) -> list[str]:
 def spelt(formula: Formula) -> str:
     """Text that no other formula has."""
     match formula:
-        case Column(name):
+        case ColumnReference(name):
             return name if _PLAIN_NAME.fullmatch(name) else _quoted(name, '"')
         case Operation(operator, operands) if operator in FUNCTIONS:
             return f"{operator}({', '.join(map(spelt, operands))})"
@@ -73,7 +73,7 @@ def spelt(formula: Formula) -> str:
         case Not(operand):
             return f"(NOT {spelt(operand)})"
         case Test(column, operator, constants):
-            subject = column if isinstance(formula, Computed) else spelt(Column(column))
+            subject = column if isinstance(formula, Computed) else spelt(ColumnReference(column))
             return f"({subject} {' '.join([operator, *map(spelt, constants)])})"
         case str():
             return _quoted(formula, "'")

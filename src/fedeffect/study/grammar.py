@@ -9,7 +9,7 @@ from typing import Any
 from lark import Lark, Token, Transformer, UnexpectedInput, v_args
 
 from fedeffect.study.conditions import All, Condition, Constant, Not, Test
-from fedeffect.study.formulas import FUNCTIONS, Column, Computed, Formula, Operation, parts, spelt
+from fedeffect.study.formulas import FUNCTIONS, ColumnReference, Computed, Formula, Operation, parts, spelt
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
@@ -77,7 +77,7 @@ def _finite(number: float, written: str) -> float:
 
 
 def _test(subject: Formula, operator: str, constants: tuple[Constant, ...] = ()) -> Test:
-    if isinstance(subject, Column):
+    if isinstance(subject, ColumnReference):
         return Test(subject.name, operator, constants)
     if isinstance(subject, Constant):
         raise StudyError(f"A condition tests a column, and {spelt(subject)} is not one.")
@@ -90,7 +90,7 @@ def _condition(formula: Formula) -> Condition:
 
 
 def _comparison(left: Formula, sign: str, right: Formula) -> Condition:
-    if Column("null") == right:
+    if ColumnReference("null") == right:
         raise StudyError("Nothing compares with NULL. Write IS NULL or IS NOT NULL.")
     if isinstance(right, Constant):
         return _test(left, sign, (right,))
@@ -102,7 +102,7 @@ def _comparison(left: Formula, sign: str, right: Formula) -> Condition:
 @v_args(inline=True)
 class _Builder(Transformer[Token, Any]):
     def column(self, token: Token) -> Formula:
-        return Column(_unquote(token) if token.type == "QUOTED_NAME" else fold(token))
+        return ColumnReference(_unquote(token) if token.type == "QUOTED_NAME" else fold(token))
 
     def constant(self, token: Token) -> Constant:
         if token.type == "TEXT":
@@ -143,7 +143,7 @@ class _Builder(Transformer[Token, Any]):
         return _negated_if(negated, All((_comparison(subject, ">=", low), _comparison(subject, "<=", high))))
 
     def like(self, subject: Formula, negated: Token | None, token: Token) -> Condition:
-        if not isinstance(subject, Column):
+        if not isinstance(subject, ColumnReference):
             raise StudyError("LIKE tests a column of codes, and not a formula.")
         if not {"%", "_"} & set(text := _unquote(token)):
             return _negated_if(negated, Test(subject.name, "=", (text,)))

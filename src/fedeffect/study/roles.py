@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedeffect.study.conditions import Condition, Test
 from fedeffect.study.derived import Formulas, behind, gather, written_out
-from fedeffect.study.formulas import Column, names, nodes
+from fedeffect.study.formulas import ColumnReference, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 
@@ -108,7 +108,7 @@ def every_test(question: Question) -> Iterator[tuple[Role, Test]]:
 def operands(question: Question) -> list[tuple[Role, str]]:
     """The table's columns whose values enter arithmetic, or a comparison with another column."""
     derived = formulas(question)
-    found = ((role, column.name) for role, column in _within_formulas(question, Column))
+    found = ((role, column.name) for role, column in _within_formulas(question, ColumnReference))
     return [(role, name) for role, name in dict.fromkeys(found) if name not in derived]
 
 

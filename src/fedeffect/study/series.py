@@ -37,7 +37,7 @@ class _Edits(Struct, frozen=True):
 
 
 @dataclass(frozen=True)
-class Member:
+class SeriesMember:
     name: str
     study: Study
     changes: tuple[str, ...]
@@ -52,7 +52,7 @@ def is_series(document: Document) -> bool:
     return any(section in document for section in SECTIONS)
 
 
-def parse_series(document: Document) -> list[Member]:
+def parse_series(document: Document) -> list[SeriesMember]:
     """The main study comes first. An error in any of them names that one."""
     base = {key: value for key, value in document.items() if key not in SECTIONS}
     if strays := [key for key in base if key in _Edits.__struct_fields__]:
@@ -62,7 +62,7 @@ def parse_series(document: Document) -> list[Member]:
     variants = _section(document, "variants", (*Study.__struct_fields__, *_Edits.__struct_fields__))
     if (count := (1 + len(outcomes)) * (1 + len(variants))) > MAX_MEMBERS:
         raise StudyError(f"The file makes {count:,} studies, but a series may have at most {MAX_MEMBERS}.")
-    members: dict[str, Member] = {}
+    members: dict[str, SeriesMember] = {}
     for outcome, of_outcome in {"": {}, **outcomes}.items():
         for variant, of_variant in {"": {}, **variants}.items():
             name = ", ".join(filter(None, (outcome, variant))) or MAIN
@@ -83,7 +83,7 @@ def parse_series(document: Document) -> list[Member]:
             title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
             differences = tuple(_differences(parent.study if parent else main, study))
-            members[fold(name)] = Member(name, study, differences, _measure(study, parent), shares)
+            members[fold(name)] = SeriesMember(name, study, differences, _measure(study, parent), shares)
     return list(members.values())
 
 
@@ -137,7 +137,7 @@ def _as_criterion(condition: str) -> str:
     return f"({text})" if "OR" in text else text
 
 
-def _measure(study: Study, parent: Member | None) -> str:
+def _measure(study: Study, parent: SeriesMember | None) -> str:
     """A variant that only redefines its outcome's event stays on that outcome's plot."""
     if study.outcome_type == "continuous":
         return f"Mean difference in {study.outcome}"

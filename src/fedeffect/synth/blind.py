@@ -17,13 +17,13 @@ from fedeffect.synth.causes import (
     odds_ratio,
     whole_chart,
 )
-from fedeffect.synth.model import Array, Rows, Twist, combination, expit
+from fedeffect.synth.model import Array, PatientChunk, Twist, combination, expit
 from fedeffect.synth.patients import CORE_MEASURES, MEASURES, is_level
 from fedeffect.synth.shapes import filled
 from fedeffect.synth.twists import continuous
 
 
-def _gaussian_processes(rows: Rows) -> Array:
+def _gaussian_processes(rows: PatientChunk) -> Array:
     """Five Matern 5/2 draws of two or three measures each, by 16 random cosines with Student frequencies."""
     random, total = rows.shared("processes"), np.zeros((2, rows.size), np.float32)
     for index in range(5):
@@ -35,7 +35,7 @@ def _gaussian_processes(rows: Rows) -> Array:
     return total
 
 
-def _forest(rows: Rows) -> Array:
+def _forest(rows: PatientChunk) -> Array:
     """Fifteen trees of depth 2 to 5 on 16 of the columns. Leaves agree in part, and sites reweigh trees."""
     random, columns = rows.shared("forest"), numbers(rows)
     active = [columns[index] for index in random.choice(len(columns), 16, replace=False)]
@@ -48,7 +48,7 @@ def _forest(rows: Rows) -> Array:
     return total
 
 
-def _phenotypes(rows: Rows) -> Array:
+def _phenotypes(rows: PatientChunk) -> Array:
     """Eight soft clusters in six columns, each with its own level and its own slope on another column."""
     random = rows.shared("phenotypes")
     chosen = random.choice(ASSAYS, 9, replace=False).tolist()
@@ -62,7 +62,7 @@ def _phenotypes(rows: Rows) -> Array:
     return _product(levels, membership) + _product(slopes, membership * others)
 
 
-def _stroke_and_bleeding(rows: Rows) -> tuple[Array, Array]:
+def _stroke_and_bleeding(rows: PatientChunk) -> tuple[Array, Array]:
     """Points for stroke less points for bleeding, at each site's thresholds, against a smooth risk."""
     age, women = rows["age"], is_level(rows, "sex", "female")
     stroke = combination(
@@ -88,7 +88,7 @@ def _stroke_and_bleeding(rows: Rows) -> tuple[Array, Array]:
     return indication, risk + 0.9 * rows["cancer"] * expit((70 - age) / 8)
 
 
-def _ratios(rows: Rows) -> tuple[Array, Array]:
+def _ratios(rows: PatientChunk) -> tuple[Array, Array]:
     """After Kang and Schafer: both laws are linear, but in exponentials, ratios and powers of the columns."""
     chosen = rows.shared("ratios").permutation(CORE_MEASURES)
     a, b, c, d, e, f, g, h = (np.clip(rows[f"z.{name}"], -3, 3) for name in chosen)
@@ -99,7 +99,7 @@ def _ratios(rows: Rows) -> tuple[Array, Array]:
     return indication, 0.5 * growth - ratio + 2 * power + 1.2 * square + 1.2 * spread + 0.5 * gap
 
 
-def _weak_pairs(rows: Rows) -> Array:
+def _weak_pairs(rows: PatientChunk) -> Array:
     """No term is large: 120 products among the 22 measures and 8 flags, and a square of every measure."""
     random = rows.shared("weak pairs")
     columns = [np.clip(column, -3, 3) for column in numbers(rows)[:30]]
@@ -110,7 +110,7 @@ def _weak_pairs(rows: Rows) -> Array:
     return total
 
 
-def _ridges(rows: Rows) -> Array:
+def _ridges(rows: PatientChunk) -> Array:
     """Bends along sparse directions and a sine of a product, which each hospital weighs in its own way."""
     random = rows.shared("ridges")
     names = ["z.age", "z.creatinine", "z.systolic_bp", "z.bmi", *random.choice(ASSAYS, 10, replace=False)]

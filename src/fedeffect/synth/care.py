@@ -6,7 +6,17 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedeffect.synth.model import Array, Formula, Rows, Site, Variables, World, combination, expit, logit
+from fedeffect.synth.model import (
+    Array,
+    Formula,
+    PatientChunk,
+    Site,
+    Variables,
+    World,
+    combination,
+    expit,
+    logit,
+)
 from fedeffect.synth.patients import CORE_COVARIATES, LEVELS, PATIENTS
 from fedeffect.synth.study import Condition, Study
 
@@ -41,7 +51,7 @@ STUDY = Study(
 )
 
 
-def smooth_effect(rows: Rows) -> Array:
+def smooth_effect(rows: PatientChunk) -> Array:
     """A risk difference from -0.075 to 0.015: the old gain most, and failing kidneys undo the gain."""
     return -0.03 - 0.025 * np.tanh(0.7 * rows["z.age"]) + 0.02 * np.tanh(0.7 * rows["z.creatinine"])
 
@@ -53,7 +63,7 @@ def treatment(name: str, share: float, confounding: float, variety: float) -> Va
     other covariates sway them. Nobody's propensity is within 0.02 of certainty.
     """
 
-    def preference(rows: Rows) -> Array:
+    def preference(rows: PatientChunk) -> Array:
         habits = ("z.age", "z.creatinine", "z.haemoglobin", "diabetes")
         sway = combination(rows, {habit: 0.3 * variety * rows.trait(f"{name} {habit}") for habit in habits})
         heed = confounding * (1 + 0.35 * variety * rows.trait(f"{name} heed"))
@@ -78,18 +88,18 @@ def amount(name: str, mean: Formula, spread: float) -> Variables:
     }
 
 
-def _prognosis(rows: Rows) -> Array:
+def _prognosis(rows: PatientChunk) -> Array:
     """Severity as this hospital's patients suffer it, with causes that no prescriber heeds."""
     local = {"severity": 0.9 + 0.1 * rows.trait("gradient"), "z.age": 0.15, "z.bmi": 0.1 * rows.trait("diet")}
     return combination(rows, local) + 0.25 * rows.trait("quality")
 
 
-def _readmission_risk(rows: Rows) -> Array:
+def _readmission_risk(rows: PatientChunk) -> Array:
     """The effect adds to the risk, so that it depends on the modifiers alone and profiles have a truth."""
     return 0.08 + 0.7 * expit(rows["prognosis"] - 1.6) + rows[TREATMENT] * rows["effect"]
 
 
-def _recovery(rows: Rows) -> Array:
+def _recovery(rows: PatientChunk) -> Array:
     return 60 - 4 * rows["prognosis"] + POINTS_PER_RISK * rows[TREATMENT] * rows["effect"]
 
 

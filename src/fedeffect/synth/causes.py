@@ -13,10 +13,10 @@ from functools import cache, partial
 import numpy as np
 
 from fedeffect.synth.care import READMITTED, TREATMENT, event
-from fedeffect.synth.model import Array, Rows, Site, World, expit
+from fedeffect.synth.model import Array, PatientChunk, Site, World, expit
 from fedeffect.synth.patients import ALL_COVARIATES, CORE_COVARIATES
 
-Pair = Callable[[Rows], Sequence[Array] | Array]
+Pair = Callable[[PatientChunk], Sequence[Array] | Array]
 
 ASSAYS = tuple(f"assay_{i + 1:02}" for i in range(len(ALL_COVARIATES) - len(CORE_COVARIATES)))
 REFERENCE = tuple(Site("reference", rank, 1_000) for rank in range(12))
@@ -36,7 +36,7 @@ def confounded_by(pair: Pair, world: World, *, weight: float = 0.85) -> World:
         mean, spread = np.round([values.mean(axis=1), values.std(axis=1)], 3).astype(np.float32)
         return mean[:, None], spread[:, None]
 
-    def causes(rows: Rows) -> Array:
+    def causes(rows: PatientChunk) -> Array:
         mean, spread = moments()
         standard = (np.asarray(pair(rows), np.float32) - mean) / spread
         return weight * standard + (1 - weight**2) ** 0.5 * plain(rows)
@@ -53,7 +53,7 @@ def whole_chart(world: World) -> World:
 def assays(world: World) -> World:
     """Unrounded normal columns bring the covariates to 50. Each leans on the last, and shifts by site."""
 
-    def assay(name: str, last: str, rows: Rows) -> Array:
+    def assay(name: str, last: str, rows: PatientChunk) -> Array:
         return 0.35 * rows[last] + 0.88 * rows.normal(name) + 0.3 * rows.trait(name)
 
     chain = zip(ASSAYS, ("acuity", *ASSAYS), strict=False)
@@ -74,7 +74,7 @@ def odds_ratio(world: World) -> World:
     return replace(world.having(law), study=replace(world.study, profiles=()))
 
 
-def numbers(rows: Rows) -> list[Array]:
+def numbers(rows: PatientChunk) -> list[Array]:
     """Each numeric covariate of the study on a standard scale, with flags at -0.5 and 1.5."""
 
     def standard(name: str) -> Array:

@@ -17,7 +17,7 @@ from functools import partial
 import numpy as np
 
 from fedeffect.synth.care import READMITTED, RECOVERY, TREATMENT
-from fedeffect.synth.model import Array, Formula, Rows, World, combination
+from fedeffect.synth.model import Array, Formula, PatientChunk, World, combination
 
 HORIZON = 90
 LAST_DAY = 180
@@ -31,18 +31,18 @@ _HAZARDS = {
 }
 
 
-def _hazard(cause: str, rows: Rows) -> Array:
+def _hazard(cause: str, rows: PatientChunk) -> Array:
     typical, weights = _HAZARDS[cause]
     return typical * np.exp(np.clip(combination(rows, weights), -3, 1.6))
 
 
-def _ratio(cause: str, rows: Rows) -> Array:
+def _ratio(cause: str, rows: PatientChunk) -> Array:
     if cause == "readmission":
         return np.exp(rows[TREATMENT] * 9 * rows["effect"])
     return np.exp(rows[TREATMENT] * np.float32(-0.15 if cause == "death" else 0.6))
 
 
-def _day(cause: str, landmark: int, rows: Rows) -> Array:
+def _day(cause: str, landmark: int, rows: PatientChunk) -> Array:
     """When this cause would strike if no other did."""
     untreated = rows.random(cause).standard_exponential(rows.size) / rows[f"{cause}.hazard"]
     return np.where(
@@ -53,10 +53,10 @@ def _day(cause: str, landmark: int, rows: Rows) -> Array:
 def _truths(landmark: int) -> dict[str, Formula]:
     days = HORIZON - landmark
 
-    def rate(rows: Rows, cause: str) -> Array:
+    def rate(rows: PatientChunk, cause: str) -> Array:
         return rows[f"{cause}.hazard"].astype(np.float64) * rows[f"{cause}.ratio"]
 
-    def event_day(rows: Rows) -> Array:
+    def event_day(rows: PatientChunk) -> Array:
         return np.minimum(np.minimum(rows["readmission.day"], rows["death.day"]), HORIZON)
 
     return {
@@ -73,10 +73,10 @@ def _truths(landmark: int) -> dict[str, Formula]:
 
 
 def censoring(world: World, landmark: int = 0) -> World:
-    def last_day(rows: Rows) -> Array:
+    def last_day(rows: PatientChunk) -> Array:
         return np.minimum(np.min([rows[f"{cause}.day"] for cause in _HAZARDS], axis=0), LAST_DAY)
 
-    def ended_by(cause: str, rows: Rows) -> Array:
+    def ended_by(cause: str, rows: PatientChunk) -> Array:
         return (rows[f"{cause}.day"] == rows["last_day"]).astype(np.int8)
 
     variables: dict[str, Formula] = {
@@ -101,14 +101,14 @@ def censoring(world: World, landmark: int = 0) -> World:
 def delayed_treatment(world: World) -> World:
     """Treatment starts in the first week. A tenth of controls get it later, when it no longer helps."""
 
-    def treatment_day(rows: Rows) -> Array:
+    def treatment_day(rows: PatientChunk) -> Array:
         late = np.where(
             rows.chance("treated late", 0.1), LANDMARK + 1 + 30 * rows.uniform("late day"), np.inf
         )
         day = np.round(np.where(rows[TREATMENT], LANDMARK * rows.uniform("treatment day"), late), 2)
         return np.where(day < rows["last_day"], day, np.nan)
 
-    def ever_treated(rows: Rows) -> Array:
+    def ever_treated(rows: PatientChunk) -> Array:
         return np.isfinite(rows["treatment_day"]).astype(np.int8)
 
     world = censoring(world, LANDMARK)

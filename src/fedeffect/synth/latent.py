@@ -15,7 +15,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedeffect.synth.care import POINTS_PER_RISK, RECOVERY, TREATMENT
-from fedeffect.synth.model import Array, Formula, Rows, World, expit
+from fedeffect.synth.model import Array, Formula, PatientChunk, World, expit
 from fedeffect.synth.severity import bedside
 from fedeffect.synth.twists import continuous
 
@@ -23,7 +23,7 @@ PROXY_NOISE = 0.7
 
 
 def _treatment_side(bend: float) -> dict[str, Formula]:
-    def bridge(rows: Rows) -> Array:
+    def bridge(rows: PatientChunk) -> Array:
         sign, pull = 2 * rows[TREATMENT] - 1, rows["hidden.pull"]
         odds = rows["hidden.odds"] + pull * (rows["triage_score"] - rows["triage_score.shift"])
         return 1 + np.exp(-sign * odds - (pull * PROXY_NOISE) ** 2 / 2)
@@ -40,15 +40,15 @@ def _treatment_side(bend: float) -> dict[str, Formula]:
 
 
 def _outcome_side(bend: float) -> dict[str, Formula]:
-    def outcome(rows: Rows, hidden: Array, square: Array, sine: Array) -> Array:
+    def outcome(rows: PatientChunk, hidden: Array, square: Array, sine: Array) -> Array:
         curved = 2 * bedside(rows) + 0.6 * square + 2 * sine + np.tanh(rows["z.creatinine"]) * hidden
         gain = POINTS_PER_RISK * rows[TREATMENT] * rows["effect"]
         return 60 - 4 * rows["prognosis"] - 3 * hidden - bend * curved + gain
 
-    def mean(rows: Rows) -> Array:
+    def mean(rows: PatientChunk) -> Array:
         return outcome(rows, rows["hidden"], rows["hidden"] ** 2, np.sin(rows["hidden"]))
 
-    def bridge(rows: Rows) -> Array:
+    def bridge(rows: PatientChunk) -> Array:
         seen = rows["grip_loss"] - rows["grip_loss.shift"]
         return outcome(rows, seen, seen**2 - PROXY_NOISE**2, np.sin(seen) * np.exp(PROXY_NOISE**2 / 2))
 
@@ -63,7 +63,7 @@ def _proxy(name: str) -> Formula:
     return lambda rows: np.round(rows["hidden"] + rows[f"{name}.shift"] + PROXY_NOISE * rows.normal(name), 2)
 
 
-def _proximal_score(rows: Rows) -> Array:
+def _proximal_score(rows: PatientChunk) -> Array:
     """h(1) - h(0) + t q (Y - h(A)), with the true bridges."""
     weighted = (
         (2 * rows[TREATMENT] - 1) * rows["treatment_bridge"] * (rows[RECOVERY] - rows["outcome_bridge"])

@@ -7,7 +7,7 @@ from functools import partial
 from itertools import product
 
 from fedeffect.synth.care import READMITTED, RECOVERY, SUBGROUPS, TREATMENT, event, treatment
-from fedeffect.synth.model import Array, Formula, Rows, World, combination, expit, logit
+from fedeffect.synth.model import Array, Formula, PatientChunk, World, combination, expit, logit
 from fedeffect.synth.patients import ALL_COVARIATES
 from fedeffect.synth.study import Condition
 
@@ -56,7 +56,7 @@ MORE_SUBGROUPS: dict[str, Condition] = {
 }
 
 
-def _risk(name: str, typical: float, weights: dict[str, float], rows: Rows) -> Array:
+def _risk(name: str, typical: float, weights: dict[str, float], rows: PatientChunk) -> Array:
     return expit(logit(typical) + 0.2 * rows.trait(name) + combination(rows, weights))
 
 

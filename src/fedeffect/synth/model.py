@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from fedeffect.synth.study import Study
 
 Array = NDArray[Any]
-Formula = Callable[["Rows"], Array]
+Formula = Callable[["PatientChunk"], Array]
 Twist = Callable[["World"], "World"]
 Variables = Mapping[str, Formula]
 
@@ -66,12 +66,12 @@ class World:
             f"No site is named {name!r}: they are {self.sites[0].name} to {self.sites[-1].name}."
         )
 
-    def chunks(self, site: Site) -> Iterator[Rows]:
+    def chunks(self, site: Site) -> Iterator[PatientChunk]:
         for start in range(0, site.rows, CHUNK_ROWS):
-            yield Rows(self, site, start, min(CHUNK_ROWS, site.rows - start))
+            yield PatientChunk(self, site, start, min(CHUNK_ROWS, site.rows - start))
 
 
-class Rows:
+class PatientChunk:
     """One chunk of one site's patients. A variable is computed when it is first read.
 
     Each random draw is keyed by a name, so a column's values do not depend on which others were read, and
@@ -92,9 +92,9 @@ class Rows:
         self._reading[-1] |= self._ancestors[name]
         return self._values[name]
 
-    def given(self, values: Mapping[str, Any]) -> Rows:
+    def given(self, values: Mapping[str, Any]) -> PatientChunk:
         """The same patients, had these variables been set to these values."""
-        other = Rows(self.world, self.site, self.start, self.size)
+        other = PatientChunk(self.world, self.site, self.start, self.size)
         for name, ancestors in self._ancestors.items():
             if ancestors.isdisjoint(values):
                 other._values[name], other._ancestors[name] = self._values[name], ancestors
@@ -142,7 +142,7 @@ def logit(p: float) -> float:
     return float(np.log(p / (1 - p)))
 
 
-def combination(rows: Rows, weights: Mapping[str, float]) -> Array:
+def combination(rows: PatientChunk, weights: Mapping[str, float]) -> Array:
     """A weighted sum of variables."""
     total = rows.constant(0)
     for name, weight in weights.items():

@@ -13,7 +13,7 @@ from functools import partial
 
 import numpy as np
 
-from fedeffect.synth.model import Array, Formula, Rows, combination, expit, logit
+from fedeffect.synth.model import Array, Formula, PatientChunk, combination, expit, logit
 
 FACTORS = ("frailty", "acuity", "renal", "metabolic", "poverty")
 
@@ -34,7 +34,7 @@ class Measure:
     skewed: bool = False
     blank: float = 0.0
 
-    def draw(self, name: str, rows: Rows) -> Array:
+    def draw(self, name: str, rows: PatientChunk) -> Array:
         unexplained = (1 - sum(weight**2 for weight in self.loadings.values())) ** 0.5
         z = combination(rows, self.loadings) + unexplained * rows.normal(name) + 0.15 * rows.trait(name)
         value = self.centre * np.exp(self.spread * z) if self.skewed else self.centre + self.spread * z
@@ -44,7 +44,7 @@ class Measure:
             value[rows.uniform(f"{name} blank") < expit(odds)] = np.nan
         return value
 
-    def standard(self, name: str, rows: Rows) -> Array:
+    def standard(self, name: str, rows: PatientChunk) -> Array:
         distance = np.log(rows[name] / self.centre) if self.skewed else rows[name] - self.centre
         return np.where(np.isnan(distance), 0, distance / self.spread)
 
@@ -132,20 +132,20 @@ CORE_MEASURES = ("age", "creatinine", "systolic_bp", "heart_rate", "haemoglobin"
 CORE_COVARIATES = (*CORE_MEASURES, "diabetes", "heart_failure", "sex", "admission")
 
 
-def factor(name: str, rows: Rows) -> Array:
+def factor(name: str, rows: PatientChunk) -> Array:
     """Hospitals' means differ by half a standard deviation, so their patient mixes differ sharply."""
     return 0.5 * rows.trait(name) + 0.87 * rows.normal(name)
 
 
-def is_level(rows: Rows, column: str, level: str) -> Array:
+def is_level(rows: PatientChunk, column: str, level: str) -> Array:
     return (rows[column] == LEVELS[column].index(level)).astype(np.float32)
 
 
-def flag(name: str, prevalence: float, loadings: Mapping[str, float], rows: Rows) -> Array:
+def flag(name: str, prevalence: float, loadings: Mapping[str, float], rows: PatientChunk) -> Array:
     return rows.chance(name, expit(logit(prevalence) + 0.25 * rows.trait(name) + combination(rows, loadings)))
 
 
-def _text(name: str, rows: Rows) -> Array:
+def _text(name: str, rows: PatientChunk) -> Array:
     leans_on, levels = TEXTS[name]
     below, edges = rows.constant(0), []
     for level, (share, lean) in levels.items():
@@ -157,7 +157,7 @@ def _text(name: str, rows: Rows) -> Array:
     return np.where(codes < len(LEVELS[name]), codes, -1)
 
 
-def _lactate(rows: Rows) -> Array:
+def _lactate(rows: PatientChunk) -> Array:
     if rows.site.rank == RANK_WITHOUT_LACTATE:
         return rows.constant(np.nan)
     return MEASURES["lactate"].draw("lactate", rows)

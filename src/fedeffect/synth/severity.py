@@ -8,17 +8,17 @@ from __future__ import annotations
 
 import numpy as np
 
-from fedeffect.synth.model import Array, Rows, combination
+from fedeffect.synth.model import Array, PatientChunk, combination
 from fedeffect.synth.patients import CORE_MEASURES, is_level
 
 
-def linear(rows: Rows) -> Array:
+def linear(rows: PatientChunk) -> Array:
     weights = {"z.age": 0.5, "z.creatinine": 0.35, "z.heart_rate": 0.25, "z.systolic_bp": -0.2}
     weights |= {"z.haemoglobin": -0.2, "diabetes": 0.3, "heart_failure": 0.5}
     return combination(rows, weights) + 0.3 * is_level(rows, "admission", "emergency") - 0.35
 
 
-def bedside(rows: Rows) -> Array:
+def bedside(rows: PatientChunk) -> Array:
     """What clinicians react to: U-shaped risks, a shock index, thresholds, and whether a test was sent."""
     shock = np.tanh(4 * (rows["heart_rate"] / rows["systolic_bp"] - 0.8))
     u_shapes = np.minimum(rows["z.sodium"] ** 2, 6) + np.minimum(rows["z.bmi"] ** 2, 6)
@@ -30,7 +30,7 @@ def bedside(rows: Rows) -> Array:
     return 0.4 * linear(rows) + bends + tested - 0.35
 
 
-def full_chart(rows: Rows) -> Array:
+def full_chart(rows: PatientChunk) -> Array:
     """The bedside picture, with many weak causes and a few interactions from the rest of the chart."""
     weights = {"z.albumin": -0.12, "z.urea": 0.08, "z.crp": 0.06, "z.prior_admissions": 0.15}
     weights |= {"z.oxygen_saturation": -0.08, "z.medications": 0.07, "z.deprivation_decile": 0.06}
@@ -43,7 +43,7 @@ def full_chart(rows: Rows) -> Array:
     return 0.75 * bedside(rows) + combination(rows, weights) + joint - 0.35
 
 
-def steps(rows: Rows) -> Array:
+def steps(rows: PatientChunk) -> Array:
     """Protocols: twelve rules, each firing when two or three measures pass their thresholds."""
     random, measures = rows.shared("steps"), _measures(rows)
     total = rows.constant(0)
@@ -57,13 +57,13 @@ def steps(rows: Rows) -> Array:
     return 0.55 * (total - 3.2) + 0.3 * linear(rows)
 
 
-def waves(rows: Rows) -> Array:
+def waves(rows: PatientChunk) -> Array:
     """Smooth, and far from monotone: four sinusoids, each along its own oblique direction."""
     phases = rows.shared("phases").uniform(0, 2 * np.pi, (4, 1)).astype(np.float32)
     return 0.65 * np.sin(1.6 * _projections(rows, "waves", 4) + phases).sum(axis=0) + 0.3 * linear(rows)
 
 
-def products(rows: Rows) -> Array:
+def products(rows: PatientChunk) -> Array:
     """Interactions of two and three covariates, most with no main effect to point at them."""
     random, measures = rows.shared("products"), np.clip(_measures(rows), -2.5, 2.5)
     a, b, c, d, e, f, g, h = measures[random.permutation(len(measures))]
@@ -72,14 +72,14 @@ def products(rows: Rows) -> Array:
     return 0.45 * terms + 0.3 * linear(rows)
 
 
-def layers(rows: Rows) -> Array:
+def layers(rows: PatientChunk) -> Array:
     """A random network of two hidden layers: dense, with creases in no axis's direction."""
     first = np.abs(_projections(rows, "first layer", 12)) - 0.75
     weights = rows.shared("second layer").normal(0, 0.7, (6, 12)).astype(np.float32)
     return 0.5 * np.tanh(np.einsum("ij,jn->in", weights, first)).sum(axis=0) + 0.3 * linear(rows)
 
 
-def pockets(rows: Rows) -> Array:
+def pockets(rows: PatientChunk) -> Array:
     """Syndromes: ten pockets of high severity, each a small region of three measures."""
     random, measures = rows.shared("pockets"), _measures(rows)
     total = rows.constant(0)
@@ -89,18 +89,18 @@ def pockets(rows: Rows) -> Array:
     return 1.3 * (total - 1.2) + 0.3 * linear(rows)
 
 
-def warning_score(rows: Rows) -> Array:
+def warning_score(rows: PatientChunk) -> Array:
     """An early-warning score: points for each measure out of its band, and escalation at two totals."""
     points = np.digitize(np.abs(_measures(rows)[1:]), [0.8, 1.4, 2.0]).sum(axis=0).astype(np.float32)
     escalations = np.digitize(points, [4, 7]).astype(np.float32)
     return 0.15 * points + 0.7 * escalations - 1.1 + 0.3 * linear(rows)
 
 
-def _measures(rows: Rows) -> Array:
+def _measures(rows: PatientChunk) -> Array:
     return np.stack([rows[f"z.{name}"] for name in CORE_MEASURES])
 
 
-def _projections(rows: Rows, name: str, count: int) -> Array:
+def _projections(rows: PatientChunk, name: str, count: int) -> Array:
     directions = rows.shared(name).standard_normal((count, len(CORE_MEASURES)), np.float32)
     directions /= np.linalg.norm(directions, axis=1, keepdims=True)
     return np.einsum("ij,jn->in", directions, _measures(rows))

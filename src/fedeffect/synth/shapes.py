@@ -7,7 +7,7 @@ from collections.abc import Callable
 import numpy as np
 
 from fedeffect.synth.causes import ASSAYS, correlated, leaf, numbers
-from fedeffect.synth.model import Array, Rows, expit
+from fedeffect.synth.model import Array, PatientChunk, expit
 from fedeffect.synth.patients import MEASURES, is_level
 
 _BENDS: tuple[Callable[[Array, float], Array], ...] = (
@@ -19,7 +19,7 @@ _BENDS: tuple[Callable[[Array, float], Array], ...] = (
 )
 
 
-def mixed_terms(rows: Rows) -> Array:
+def mixed_terms(rows: PatientChunk) -> Array:
     """As in the ACIC 2016 challenge: polynomials, steps and hinges, alone and in products of two or three.
 
     Of 36 terms, half are in both laws, and a quarter in each alone.
@@ -37,7 +37,7 @@ def mixed_terms(rows: Rows) -> Array:
     return total
 
 
-def friedman(rows: Rows) -> tuple[Array, Array]:
+def friedman(rows: PatientChunk) -> tuple[Array, Array]:
     """Friedman's first function of five columns for the severity. The indication shares two of its bends."""
     chosen = rows.shared("friedman").choice(ASSAYS, 7, replace=False).tolist()
     a, b, c, d, e, f, g = (expit(1.7 * rows[name]) for name in chosen)
@@ -46,7 +46,7 @@ def friedman(rows: Rows) -> tuple[Array, Array]:
     return indication, 10 * ridge + 20 * (c - 0.5) ** 2 + 10 * d + 5 * e
 
 
-def organs(rows: Rows) -> tuple[Array, Array]:
+def organs(rows: PatientChunk) -> tuple[Array, Array]:
     """Prescribers act on the worst of six organ scores, while risk grows with their sum and their pairs."""
     women = is_level(rows, "sex", "female")
     clearance = (140 - rows["age"]) * (1 - 0.15 * women) / rows["creatinine"]
@@ -64,7 +64,7 @@ def organs(rows: Rows) -> tuple[Array, Array]:
     return scores.max(axis=0), total + 0.15 * (total**2 - np.square(scores).sum(axis=0))
 
 
-def protocols(rows: Rows) -> Array:
+def protocols(rows: PatientChunk) -> Array:
     """Eight decision trees that hold everywhere, and four of each hospital's own, with correlated leaves."""
     columns, total = numbers(rows), np.zeros((2, rows.size), np.float32)
     for name, trees in (("guidelines", 8), (f"protocols {rows.site.rank}", 4)):
@@ -75,6 +75,6 @@ def protocols(rows: Rows) -> Array:
     return total
 
 
-def filled(rows: Rows, name: str) -> Array:
+def filled(rows: PatientChunk, name: str) -> Array:
     """A measure, with a blank taken as normal, as clinical scores do."""
     return np.where(np.isnan(rows[name]), np.float32(MEASURES[name].centre), rows[name])

@@ -11,7 +11,7 @@ import numpy as np
 import tomli_w
 
 if TYPE_CHECKING:
-    from fedeffect.synth.model import Array, Rows
+    from fedeffect.synth.model import Array, PatientChunk
 
 _COMPARISONS = {"=": operator.eq, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 
@@ -23,7 +23,7 @@ def condition_text(condition: Condition) -> str:
     return " AND ".join(f"{column} {comparison} {literal!r}" for column, comparison, literal in condition)
 
 
-def holds(condition: Condition, rows: Rows) -> Array:
+def holds(condition: Condition, rows: PatientChunk) -> Array:
     """Which rows meet a condition. A blank meets none."""
     met = np.ones(rows.size, bool)
     for column, comparison, literal in condition:

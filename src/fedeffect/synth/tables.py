@@ -17,7 +17,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedeffect.synth.model import Rows, Site, World
+from fedeffect.synth.model import PatientChunk, Site, World
 from fedeffect.synth.study import Study
 from fedeffect.synth.truth import RowTruth, SiteTruth, Truth, chunk_truths, row_truth
 
@@ -91,7 +91,7 @@ def truths(
 ) -> list[Truth]:
     """The truth of any studies on this world's tables, in one pass that writes nothing."""
 
-    def of_site(site: Site, chunks: Iterator[Rows]) -> list[SiteTruth]:
+    def of_site(site: Site, chunks: Iterator[PatientChunk]) -> list[SiteTruth]:
         pieces = (list(chunk_truths(rows, studies)) for rows in chunks)
         return reduce(lambda so_far, chunk: list(map(operator.add, so_far, chunk)), pieces)
 
@@ -104,12 +104,15 @@ def _chosen(world: World, names: Iterable[str] | None) -> Sequence[Site]:
 
 
 def _each_site(
-    world: World, sites: Sequence[Site], workers: int | None, work: Callable[[Site, Iterator[Rows]], T]
+    world: World,
+    sites: Sequence[Site],
+    workers: int | None,
+    work: Callable[[Site, Iterator[PatientChunk]], T],
 ) -> dict[str, T]:
     """Threads suffice, as NumPy and Arrow release the lock. Ctrl-C or a failure stops all within a chunk."""
     over = threading.Event()
 
-    def chunks(site: Site) -> Iterator[Rows]:
+    def chunks(site: Site) -> Iterator[PatientChunk]:
         for rows in world.chunks(site):
             if over.is_set():
                 raise CancelledError
@@ -130,14 +133,14 @@ def _total(truths: Iterable[SiteTruth]) -> SiteTruth:
 
 
 def _write_site(
-    world: World, site: Site, chunks: Iterator[Rows], folder: Path, progress: Callable[[int], object]
+    world: World, site: Site, chunks: Iterator[PatientChunk], folder: Path, progress: Callable[[int], object]
 ) -> SiteTruth:
     """The table takes its name only when whole, so an interrupted run leaves no short one."""
     partial = folder / f".{site.name}.partial"
     truths: list[SiteTruth] = []
     with pq.ParquetWriter(
         partial,
-        _table(Rows(world, site, 0, 1)).schema,
+        _table(PatientChunk(world, site, 0, 1)).schema,
         compression="zstd",
         use_dictionary=[name for name in world.columns if name != "patient_id"],
         column_encoding={"patient_id": "DELTA_BINARY_PACKED"},
@@ -150,11 +153,11 @@ def _write_site(
     return _total(truths)
 
 
-def _table(rows: Rows) -> pa.Table:
+def _table(rows: PatientChunk) -> pa.Table:
     return pa.table({name: _column(rows, name) for name in rows.world.columns})
 
 
-def _column(rows: Rows, name: str) -> pa.Array:
+def _column(rows: PatientChunk, name: str) -> pa.Array:
     values = rows.recorded(name)
     if name in rows.world.levels:
         return pa.array(rows.world.levels[name]).take(pa.array(values, mask=values < 0))

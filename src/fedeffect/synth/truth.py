@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from fedeffect.synth.model import Array, Rows, Site, World
+from fedeffect.synth.model import Array, PatientChunk, Site, World
 from fedeffect.synth.study import Condition, Study, holds
 
 FORMAT_VERSION = 1
@@ -137,7 +137,7 @@ class RowTruth:
     score: Array
 
 
-def arm_means(rows: Rows, study: Study) -> tuple[Array, Array]:
+def arm_means(rows: PatientChunk, study: Study) -> tuple[Array, Array]:
     """Each row's expected outcome under control and under treatment."""
     mean = f"{study.outcome}.mean"
     rows[mean]  # Computed once here, whatever the treatment does not affect is shared by both arms.
@@ -145,7 +145,7 @@ def arm_means(rows: Rows, study: Study) -> tuple[Array, Array]:
     return control, treated
 
 
-def row_truth(rows: Rows, study: Study) -> RowTruth:
+def row_truth(rows: PatientChunk, study: Study) -> RowTruth:
     """The score is mu1 - mu0 + (A - e) (Y - mu_A) / (e (1 - e)), unless the world has its own."""
     control, treated = arm_means(rows, study)
     propensity = rows[f"{study.treatment}.propensity"].astype(np.float64)
@@ -157,7 +157,7 @@ def row_truth(rows: Rows, study: Study) -> RowTruth:
     return RowTruth(_in_cohort(rows, study), propensity, control, treated, score)
 
 
-def chunk_truths(rows: Rows, studies: Iterable[Study]) -> Iterator[SiteTruth]:
+def chunk_truths(rows: PatientChunk, studies: Iterable[Study]) -> Iterator[SiteTruth]:
     """Studies of one treatment and outcome share their terms, and those of one cohort their groups."""
     terms: dict[tuple[str, str], Array] = {}
     groups: dict[tuple[Condition, ...], Array] = {}
@@ -176,11 +176,11 @@ def chunk_truths(rows: Rows, studies: Iterable[Study]) -> Iterator[SiteTruth]:
         yield SiteTruth(whole, subgroups, _profile_effects(rows.world, rows.site, study))
 
 
-def _in_cohort(rows: Rows, study: Study) -> Array:
+def _in_cohort(rows: PatientChunk, study: Study) -> Array:
     return holds(study.cohort, rows) & rows["eligible"]
 
 
-def _terms(rows: Rows, study: Study) -> Array:
+def _terms(rows: PatientChunk, study: Study) -> Array:
     """What each row adds to each field of `Sums`, in the fields' order."""
     truth = row_truth(rows, study)
     arm, gain = rows[study.treatment], truth.treated - truth.control
@@ -193,5 +193,5 @@ def _profile_effects(world: World, site: Site, study: Study) -> tuple[float, ...
     if not study.profiles:
         return ()
     values = {name: [profile[name] for profile in study.profiles] for name in study.modifiers}
-    control, treated = arm_means(Rows(world, site, 0, len(study.profiles)).given(values), study)
+    control, treated = arm_means(PatientChunk(world, site, 0, len(study.profiles)).given(values), study)
     return tuple((treated - control).tolist())

@@ -9,7 +9,7 @@ from functools import partial
 import numpy as np
 
 from fedeffect.synth.care import POINTS_PER_RISK, READMITTED, RECOVERY, TREATMENT, event
-from fedeffect.synth.model import Array, Formula, Rows, Site, World, combination, expit, logit
+from fedeffect.synth.model import Array, Formula, PatientChunk, Site, World, combination, expit, logit
 from fedeffect.synth.patients import FACTORS
 
 # The standard deviation of hospitals' departures from the common effect, in recovery points.
@@ -37,7 +37,7 @@ def _marking(world: World, mark: str, sites: tuple[Site, ...]) -> World:
 
 def departure(world: World, site: Site) -> float:
     """How far ``sites_vary`` moves this site's effect from the common function, in recovery points."""
-    return SITE_SPREAD * Rows(world, site, 0, 0).trait("departure")
+    return SITE_SPREAD * PatientChunk(world, site, 0, 0).trait("departure")
 
 
 def sites_vary(world: World) -> World:
@@ -50,7 +50,7 @@ def small_family(world: World) -> World:
     """In the smallest third of hospitals the treatment does harm, and most to the old."""
     family, common = world.sites[-(len(world.sites) // 3) :], world.variables["effect"]
 
-    def effect(rows: Rows) -> Array:
+    def effect(rows: PatientChunk) -> Array:
         return 0.02 + 0.015 * np.tanh(0.7 * rows["z.age"]) if rows.site in family else common(rows)
 
     return _marking(continuous(world.having({"effect": effect})), "family", family)
@@ -63,7 +63,7 @@ def small_strays(world: World) -> World:
     """
     strays, common = world.sites[-(len(world.sites) // 3) :], world.variables["effect"]
 
-    def effect(rows: Rows) -> Array:
+    def effect(rows: PatientChunk) -> Array:
         points = (rows.site in strays) * (-1) ** rows.site.rank * 2.2 * _SCORE_SD / math.sqrt(rows.site.rows)
         return common(rows) + points / POINTS_PER_RISK
 
@@ -73,7 +73,7 @@ def small_strays(world: World) -> World:
 def jagged_effect(world: World) -> World:
     """An effect that no smooth basis holds: jumps at two ages, and a narrow pocket of harm."""
 
-    def effect(rows: Rows) -> Array:
+    def effect(rows: PatientChunk) -> Array:
         band = (rows["age"] >= 58) & (rows["age"] < 75)
         pocket = np.exp(-(((rows["age"] - 85) / 6) ** 2) - ((rows["z.creatinine"] - 1.3) / 0.5) ** 2)
         return 0.07 * pocket - 0.05 * band - 0.015 * np.sign(np.sin(4 * rows["z.creatinine"])) - 0.01
@@ -83,14 +83,14 @@ def jagged_effect(world: World) -> World:
 
 def corrupt(world: World) -> World:
     """The largest hospital and a tenth of the rest get their extracts wrong, each in one of three ways."""
-    others = Rows(world, world.sites[0], 0, 0).shared("corrupt").permutation(len(world.sites) - 1) + 1
+    others = PatientChunk(world, world.sites[0], 0, 0).shared("corrupt").permutation(len(world.sites) - 1) + 1
     ranks = [0, *sorted(others[: round(len(others) / 10)].tolist())]
     faults = {rank: ("swapped", "invented", "lost")[(world.seed + i) % 3] for i, rank in enumerate(ranks)}
 
-    def arm(rows: Rows) -> Array:
+    def arm(rows: PatientChunk) -> Array:
         return 1 - rows[TREATMENT] if faults.get(rows.site.rank) == "swapped" else rows[TREATMENT]
 
-    def outcome(rows: Rows) -> Array:
+    def outcome(rows: PatientChunk) -> Array:
         if faults.get(rows.site.rank) == "invented":
             return rows[READMITTED] | (rows[TREATMENT] & rows.chance("invented", 0.15))
         if faults.get(rows.site.rank) == "lost":
@@ -104,7 +104,7 @@ def corrupt(world: World) -> World:
 def other_units(world: World) -> World:
     """The largest hospital sends creatinine in micromoles a litre, not milligrams a decilitre."""
 
-    def creatinine(rows: Rows) -> Array:
+    def creatinine(rows: PatientChunk) -> Array:
         return np.round(88.4 * rows["creatinine"]) if rows.site.rank == 0 else rows["creatinine"]
 
     miscoded = replace(world, recorded={**world.recorded, "creatinine": creatinine})
@@ -125,10 +125,10 @@ def rare_and_null(world: World) -> World:
 def heavy_tails(world: World) -> World:
     """Costs, with log-normal noise of log scale 1.3: the dearest 1% of stays make a sixth of the bill."""
 
-    def mean(rows: Rows) -> Array:
+    def mean(rows: PatientChunk) -> Array:
         return 4_000 + 6_000 * np.exp(0.4 * rows["prognosis"]) + 40_000 * rows["effect"] * rows[TREATMENT]
 
-    def cost(rows: Rows) -> Array:
+    def cost(rows: PatientChunk) -> Array:
         return np.round(rows["cost.mean"] * np.exp(1.3 * rows.normal("cost") - 1.3**2 / 2))
 
     return _studying(world.having({"cost.mean": mean, "cost": cost}), "cost", "continuous", "cost")
@@ -149,7 +149,7 @@ def missing_outcomes(world: World) -> World:
     """Outcomes are missing at random given arm and covariates: most among treated patients who gain most."""
     name = world.study.outcome
 
-    def outcome(rows: Rows) -> Array:
+    def outcome(rows: PatientChunk) -> Array:
         odds = combination(rows, {"severity": 0.5, "z.age": 0.7, TREATMENT: 0.7}) + 0.4 * rows.trait("loss")
         return np.where(rows.chance("loss", 0.8 * expit(odds - 1.3)), np.float32("nan"), rows[name])
 
@@ -162,13 +162,13 @@ def repeated_admissions(world: World) -> World:
     Each admission keeps its own probabilities, so the truth is unchanged and only the variance grows.
     """
 
-    def first_admission(rows: Rows) -> Array:
+    def first_admission(rows: PatientChunk) -> Array:
         return np.maximum.accumulate(np.arange(rows.size) * rows.chance("new patient", 1 / 3))
 
-    def lasting(formula: Formula, rows: Rows) -> Array:
+    def lasting(formula: Formula, rows: PatientChunk) -> Array:
         return formula(rows)[rows["first_admission"]]
 
-    def habitual(name: str, probability: str, rows: Rows) -> Array:
+    def habitual(name: str, probability: str, rows: PatientChunk) -> Array:
         luck = rows.uniform(name)
         luck = np.where(rows.chance(f"{name} again", 0.8), luck[rows["first_admission"]], luck)
         return (luck < rows[probability]).astype(np.int8)
@@ -190,7 +190,7 @@ def rare_flags(world: World) -> World:
     prevalence = {f"code_{i:03}": share for i, share in enumerate(np.geomspace(0.03, 0.0003, count).tolist())}
     causes, usual = dict.fromkeys(list(prevalence)[::20], 0.9), world.variables["severity"]
 
-    def code(name: str, rows: Rows) -> Array:
+    def code(name: str, rows: PatientChunk) -> Array:
         return rows.chance(name, prevalence[name] * rows["coding"])
 
     variables: dict[str, Formula] = {

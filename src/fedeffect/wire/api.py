@@ -9,7 +9,7 @@ from urllib.parse import quote
 import msgspec
 from msgspec import Meta
 
-from fedeffect.wire.addresses import Network, Replica
+from fedeffect.identity.addresses import Network, Replica
 
 Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]

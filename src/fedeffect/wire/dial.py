@@ -16,11 +16,11 @@ from typing import Any, Generic, Self, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.addresses import HomeError, Network
+from fedeffect.identity.addresses import HomeError, Network
+from fedeffect.identity.home import Home
 from fedeffect.wire.api import BEAT_S, NETWORK, PING, Route
 from fedeffect.wire.dropped import overlook_dropped_connections
-from fedeffect.wire.home import Home
-from fedeffect.wire.line import IDLE_S, LAST_LOOK_S, Failed, Line, Reader, Rejected
+from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected
 
 __all__ = ["Body", "Dialler", "Query", "Rejected", "Unreachable"]
 
@@ -72,7 +72,7 @@ class Dialler:
         overlook_dropped_connections()
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=IDLE_S)
         self._session = aiohttp.ClientSession(connector=connector)
-        self._opened: dict[str, Line] = {}
+        self._opened: dict[str, Endpoint] = {}
         self._open_lines(self._first_beat_s)
         return self
 
@@ -81,10 +81,10 @@ class Dialler:
         random.shuffle(self._urls)  # so that a dead coordinator's callers spread over the others
 
     def _open_lines(self, beat_s: float) -> None:
-        self._opened = {url: Line(url, self._session, beat_s) for url in self._urls} | self._opened
+        self._opened = {url: Endpoint(url, self._session, beat_s) for url in self._urls} | self._opened
         self._lines, self._preferred = [self._opened[url] for url in self._urls], 0
 
-    async def _learn_addresses(self, line: Line) -> None:
+    async def _learn_addresses(self, line: Endpoint) -> None:
         """If this fails, a later call tries again. A home that cannot be written is told in every run."""
         self._is_learning = True
         try:
@@ -218,15 +218,15 @@ class _Race(Generic[T]):
     """One call, with at most one attempt on each line."""
 
     def __init__(
-        self, attempt: Callable[[Line], Coroutine[Any, Any, T]], *, is_large: bool, ping_every_s: float
+        self, attempt: Callable[[Endpoint], Coroutine[Any, Any, T]], *, is_large: bool, ping_every_s: float
     ) -> None:
         self._attempt, self._is_large, self._ping_every_s = attempt, is_large, ping_every_s
-        self._running: dict[Line, tuple[asyncio.Task[T], int]] = {}
+        self._running: dict[Endpoint, tuple[asyncio.Task[T], int]] = {}
         self._causes: dict[str, str] = {}
 
     async def run(
-        self, lines: list[Line], index: int, patience_s: float, due_at: Due
-    ) -> tuple[Line, "asyncio.Task[T]"]:
+        self, lines: list[Endpoint], index: int, patience_s: float, due_at: Due
+    ) -> tuple[Endpoint, "asyncio.Task[T]"]:
         """The first attempt to be answered, with a yes or a no."""
         clock = asyncio.get_running_loop().time
         began, rest_s = clock(), RETRY_AFTER_S
@@ -254,7 +254,7 @@ class _Race(Generic[T]):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def _try(self, line: Line, due_at: Due) -> None:
+    async def _try(self, line: Endpoint, due_at: Due) -> None:
         """Returns when any attempt ends, this line falls silent, or its answer is overdue."""
         task, cuts = self._running.get(line, (None, line.cuts))
         if task is not None and line.cuts > cuts and not self._is_large and task.cancel():

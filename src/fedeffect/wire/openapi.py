@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from fedeffect.estimation.estimate.types import Estimate
+from fedeffect.estimation.combining.estimate.types import Estimate
 from fedeffect.study.model import Study
 from fedeffect.wire import api
 from fedeffect.wire.shown import Publication

@@ -10,7 +10,7 @@ from fedeffect.caching import cached_property
 from fedeffect.wire.api import State, Status, Wire
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.estimate.types import Estimate, Totals
+    from fedeffect.estimation.combining.estimate.types import Estimate, Totals
 
 _FACTORED = b'"transfer":{"factors":'  # no text can hold this, since its quotes would be escaped
 
@@ -58,7 +58,7 @@ class Shown:
     @cached_property
     def estimate(self) -> "Estimate":
         # Here, so that passing an answer on as JSON does not load NumPy.
-        from fedeffect.estimation.estimate.types import Estimate
+        from fedeffect.estimation.combining.estimate.types import Estimate
 
         self._require_estimate()
         return Estimate.decode(self.json)
@@ -68,7 +68,7 @@ class Shown:
         """Of a finished dry run. One of release 0.2.0 or earlier has none."""
         if self.status.totals is None:
             return None
-        from fedeffect.estimation.estimate.types import Totals
+        from fedeffect.estimation.combining.estimate.types import Totals
 
         return msgspec.convert(self.status.totals, Totals)
 

@@ -4,15 +4,15 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.methods import METHOD
-from fedeffect.estimation.transfer.evidence import Sums
+from fedeffect.estimation.combining.transfer.evidence import EvidenceSums
+from fedeffect.estimation.messages.methods import METHOD
 
 NAMED = 3
 
 
 def basis(x):
-    waves = [np.cos(1.2 * x[:, j] + phase) for j in (0, 1) for phase in (0, np.pi / 2)]
-    return np.column_stack([np.ones(len(x)), x, *waves])
+    sinusoids = [np.cos(1.2 * x[:, j] + phase) for j in (0, 1) for phase in (0, np.pi / 2)]
+    return np.column_stack([np.ones(len(x)), x, *sinusoids])
 
 
 def common_effect(x):
@@ -21,7 +21,7 @@ def common_effect(x):
 
 @dataclass
 class Draw:
-    sums: Sums
+    sums: EvidenceSums
     truth: np.ndarray
 
     def error(self, estimates, sites=slice(None)):
@@ -40,7 +40,7 @@ def draw(seed, sites=24, shifts=0.0, bias=0.0, largest=8000):
         score = effect + slip + rng.normal(size=n)
         parts.append((score.mean(), score.var() / n, psi.sum(0), psi.T @ psi, psi.T @ score, effect.mean()))
     *sums, truth = map(np.array, zip(*parts, strict=True))
-    return Draw(Sums(rows, *sums, NAMED, METHOD), truth)
+    return Draw(EvidenceSums(rows, *sums, NAMED, METHOD), truth)
 
 
 def summed(seed, rows, shifts=0.0, bias=0.0, sign=1.0):
@@ -57,4 +57,4 @@ def summed(seed, rows, shifts=0.0, bias=0.0, sign=1.0):
         pull = psi.T @ (flip * effect + slip) * n / 1000 + np.linalg.cholesky(gram) @ rng.normal(size=7)
         parts.append((pull[0] / n, 1 / n, gram[0], gram, pull, effect.mean()))
     *sums, truth = map(np.array, zip(*parts, strict=True))
-    return Draw(Sums(rows, *sums, NAMED, METHOD), truth)
+    return Draw(EvidenceSums(rows, *sums, NAMED, METHOD), truth)

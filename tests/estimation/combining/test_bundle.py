@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.bundle import SEAL_BYTES, AuditError, audit, pack_bundle, read_bundle
-from fedeffect.estimation.estimate import METHOD
+from fedeffect.estimation.combining.bundle import SEAL_BYTES, AuditError, audit, pack_bundle, read_bundle
+from fedeffect.estimation.messages.methods import METHOD
 from fedeffect.exact.message import Message, sha256
 from tests.estimation.combining.studies import binary
 

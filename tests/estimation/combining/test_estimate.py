@@ -6,8 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.estimate import Estimate, PredictionError, combine
-from fedeffect.estimation.protocol import Bystander
+from fedeffect.estimation.combining.estimate.assemble import PredictionError, combine
+from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.estimation.messages.protocol import NonContributor
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.combining.studies import binary, hospitals, patients, run, sound, true_effect
 
@@ -69,9 +70,11 @@ def test_a_sites_borrowed_interval_lies_within_the_one_that_is_valid_for_it():
 
 def test_the_order_of_arrival_changes_no_byte():
     study = binary()
-    bystanders = [Bystander(site=name, status="absent", reason="It is down.", rows=100) for name in "ab"]
+    non_contributors = [
+        NonContributor(site=name, status="absent", reason="It is down.", rows=100) for name in "ab"
+    ]
     digests = {
-        combine(study.request, dict(order), bystanders[::step]).digest()
+        combine(study.request, dict(order), non_contributors[::step]).digest()
         for order, step in zip(itertools.permutations(study.summaries.items()), itertools.cycle([1, -1]))
     }
     assert len(digests) == 1
@@ -135,8 +138,8 @@ def test_a_site_with_most_of_the_patients_is_never_overruled():
 def test_absent_sites_are_listed_and_widen_only_the_whole_network():
     present = dict(list(sound().summaries.items())[2:])
     gone = [
-        Bystander(site="site_00", status="absent", reason="It did not answer.", rows=1500),
-        Bystander(site="site_01", status="declined", reason="Its policy says no.", rows=1254),
+        NonContributor(site="site_00", status="absent", reason="It did not answer.", rows=1500),
+        NonContributor(site="site_01", status="declined", reason="Its policy says no.", rows=1254),
     ]
     estimate = combine(sound().request, present, gone)
     assert [(site.status, site.own, site.summary) for site in estimate.sites[:2]] == [

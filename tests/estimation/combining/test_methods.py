@@ -3,8 +3,9 @@
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.bundle import AuditError, audit, read_bundle, write_bundle
-from fedeffect.estimation.estimate import METHOD, combine
+from fedeffect.estimation.combining.bundle import AuditError, audit, read_bundle, write_bundle
+from fedeffect.estimation.combining.estimate.assemble import combine
+from fedeffect.estimation.messages.methods import METHOD
 from fedeffect.exact.message import Message
 from tests.estimation.combining.studies import sound
 from tests.fixtures.make_bundles import FOLDER

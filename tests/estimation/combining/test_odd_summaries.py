@@ -5,9 +5,10 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from fedeffect.estimation import check_summary, planner
-from fedeffect.estimation.estimate import combine
-from fedeffect.estimation.protocol import BadSummary
+from fedeffect.estimation.combining.estimate.assemble import combine
+from fedeffect.estimation.messages.protocol import BadSummary
+from fedeffect.estimation.messages.summaries import check_summary
+from fedeffect.estimation.planning import planner
 from fedeffect.exact.message import Message
 from tests.estimation.combining.studies import binary, hospitals, run, sound
 

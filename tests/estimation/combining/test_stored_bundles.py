@@ -8,8 +8,8 @@ import sys
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
-from fedeffect.estimation.bundle import audit
-from fedeffect.estimation.estimate import METHOD
+from fedeffect.estimation.combining.bundle import audit
+from fedeffect.estimation.messages.methods import METHOD
 from tests.fixtures.make_bundles import FOLDER, KINDS, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
@@ -32,7 +32,7 @@ def test_a_stored_bundle_predicts_what_it_first_did(path):
 def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():
     plain = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
     script = (
-        "import sys, pathlib; from fedeffect.estimation.bundle import audit\n"
+        "import sys, pathlib; from fedeffect.estimation.combining.bundle import audit\n"
         "print(len([audit(pathlib.Path(name)) for name in sys.argv[1:]]))"
     )
     done = subprocess.run(

@@ -3,12 +3,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.methods import METHOD
-from fedeffect.estimation.transfer.curve import Pooled, fill_unknown, pooled_curve, variation
-from fedeffect.estimation.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_evidence
-from fedeffect.estimation.transfer.families import FIRST_RIDGE, fit_families, forecast
-from fedeffect.estimation.transfer.kinship import family_priors
-from fedeffect.estimation.transfer.posterior import borrow
+from fedeffect.estimation.combining.transfer.curve import Pooled, fill_unknown, pooled_curve, variation
+from fedeffect.estimation.combining.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_evidence
+from fedeffect.estimation.combining.transfer.families import FIRST_RIDGE, fit_families, forecast
+from fedeffect.estimation.combining.transfer.family_prior import family_priors
+from fedeffect.estimation.combining.transfer.posterior import borrow
+from fedeffect.estimation.messages.methods import METHOD
 from tests.estimation.combining import sums as network
 from tests.estimation.combining.sums import basis, common_effect, draw, summed
 

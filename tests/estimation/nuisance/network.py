@@ -6,9 +6,14 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance.inputs import CODE_UNIT, LOTS, Covariate, Model, Problem, Rows
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.nuisance import fit_summary
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.nuisance.rounds import SharedModels, advance, begin
+from fedeffect.estimation.site.nuisance import correction, map_and_fit
+from fedeffect.estimation.site.nuisance.bias import remaining_bias
+from fedeffect.estimation.site.nuisance.rows import LOTS, ModelRows
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 
 ONE_THREAD = Workspace(Path())
@@ -17,7 +22,7 @@ COVARIATES = (*[Covariate()] * 6, Covariate(2), Covariate(2), Covariate(4))
 
 @dataclass(frozen=True)
 class Site:
-    all_rows: Rows
+    all_rows: ModelRows
     propensity: np.ndarray
     means: np.ndarray
     workspace: Workspace = ONE_THREAD
@@ -27,7 +32,7 @@ class Site:
         return len(self.propensity)
 
     def read(self, start, stop):
-        return Rows(*(part[..., start:stop] for part in vars(self.all_rows).values()))
+        return ModelRows(*(part[..., start:stop] for part in vars(self.all_rows).values()))
 
     def changed(self, **parts):
         return replace(self, all_rows=replace(self.all_rows, **parts))
@@ -58,7 +63,9 @@ def make_site(rows, seed, severity=linear, link="logistic"):
     codes, labels = np.vstack([numbers, levels]).astype(np.int16), np.array([treated, outcome], float)
     lots = rng.integers(0, LOTS, rows).astype(np.uint8)
     return Site(
-        Rows(codes, treated, labels, np.ones((2, rows), bool), lots, np.ones(rows, bool)), propensity, means
+        ModelRows(codes, treated, labels, np.ones((2, rows), bool), lots, np.ones(rows, bool)),
+        propensity,
+        means,
     )
 
 
@@ -68,15 +75,17 @@ def make_sites(sizes, severity=linear, link="logistic"):
 
 def problem(link="logistic", features=None):
     models = Model("treatment", "logistic", guides=True), Model("outcome", link, by_arm=True, guides=True)
-    return Problem(COVARIATES, models, features, 0)
+    return NuisanceProblem(COVARIATES, models, features, 0)
 
 
 def checked_answer(request, name, site, limits=None):
     limits = limits or Limits()
-    draft = nuisance.answer(request, name, site, limits)
+    draft = map_and_fit.answer(request, name, site, limits)
     summary = Message.decode(draft.summary.encode())
-    assert {k: (a.dtype.name, a.shape) for k, a in summary.arrays.items()} == nuisance.shapes(request, name)
-    nuisance.check(request, name, summary)
+    assert {k: (a.dtype.name, a.shape) for k, a in summary.arrays.items()} == fit_summary.shapes(
+        request, name
+    )
+    fit_summary.check(request, name, summary)
     assert all(np.all(np.asarray(cells) >= limits.min_cell) for cells in draft.cells.values())
     assert all(part.entries * limits.rows_per_entry <= part.behind for part in draft.parts)
     return summary
@@ -84,16 +93,14 @@ def checked_answer(request, name, site, limits=None):
 
 def rounds(study, sites, silent=lambda number, name: False, limits=None):
     """Each round in turn, and then the shared models."""
-    step = nuisance.begin(study, {name: site.rows for name, site in sites.items()})
+    step = begin(study, {name: site.rows for name, site in sites.items()})
     for number in range(10):
         yield step
-        if isinstance(step, nuisance.Shared):
+        if isinstance(step, SharedModels):
             return
         request, memo = Message.decode(step.request.encode()), Message.decode(step.memo.encode())
         asked = [name for name in step.asked if not silent(number, name)]
-        step = nuisance.advance(
-            request, memo, {n: checked_answer(request, n, sites[n], limits) for n in asked}
-        )
+        step = advance(request, memo, {n: checked_answer(request, n, sites[n], limits) for n in asked})
     raise AssertionError("the rounds did not end")
 
 
@@ -102,11 +109,11 @@ def share(study, sites, **options):
 
 
 def predictions(shared, site):
-    return nuisance.correct(shared.message, site).predict(site.all_rows)
+    return correction.correct(shared.message, site).predict(site.all_rows)
 
 
 def allowance(request, site):
-    return max(nuisance.remaining_bias(site, nuisance.correct(request, site))[:2], key=abs)
+    return max(remaining_bias(site, correction.correct(request, site))[:2], key=abs)
 
 
 def outcome_error(shared, site):

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.nuisance import bends
-from fedeffect.estimation.nuisance.constant import or_constant
-from fedeffect.estimation.nuisance.likelihood import Likelihood
-from fedeffect.estimation.nuisance.sample import Sample
-from fedeffect.estimation.nuisance.terms import Columns
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns
+from fedeffect.estimation.site.nuisance import bends
+from fedeffect.estimation.site.nuisance.constant import or_constant
+from fedeffect.estimation.site.nuisance.fit_sample import FitSample
+from fedeffect.estimation.site.nuisance.likelihood import Likelihood
 from tests.estimation.nuisance.network import COVARIATES, make_site, problem
 
 
@@ -25,9 +25,9 @@ def test_a_bend_keeps_the_order_and_the_fit_of_calibrated_clusters(seed):
 
 
 def test_a_model_that_loses_to_a_constant_is_replaced_by_it_and_a_sound_one_is_kept():
-    site, columns = make_site(3000, 0), Columns(COVARIATES)
+    site, columns = make_site(3000, 0), DesignColumns(COVARIATES)
     fmap = columns.compile([(), (columns.linear(0),)])
-    likelihood = Likelihood(Sample(site, (0, 1), 3000, 2, 0), problem().models, fmap)
+    likelihood = Likelihood(FitSample(site, (0, 1), 3000, 2, 0), problem().models, fmap)
     given = np.array([[0.0, 1.0], [-0.5, -4.0]])
     kept, _ = or_constant(likelihood, given, [None, None])
     assert (kept[0] == given[0]).all()

@@ -6,18 +6,24 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance import plan
-from fedeffect.estimation.nuisance.merging import for_rows, pruned
+from fedeffect.estimation.messages.nuisance import plan
+from fedeffect.estimation.planning.nuisance import sizing
+from fedeffect.estimation.site.nuisance import correction
+from fedeffect.estimation.site.nuisance.merging import for_rows, pruned
 from tests.estimation.nuisance import network
+
+
+def limit_fitted_rows(monkeypatch, rows):
+    for module in (plan, sizing):
+        monkeypatch.setattr(module, "FIT_ROWS", rows)
 
 
 @pytest.mark.parametrize("link", ["logistic", "identity"])
 def test_the_merged_models_are_shorter_and_no_worse_on_later_rows(monkeypatch, link):
-    monkeypatch.setattr(plan, "FIT_ROWS", 16_384)
+    limit_fitted_rows(monkeypatch, 16_384)
     sites = network.make_sites([40_000, 9000, 9000], network.rule, link)
     site = sites["site 0"]
-    predictor = nuisance.correct(network.share(network.problem(link), sites).message, site)
+    predictor = correction.correct(network.share(network.problem(link), sites).message, site)
     (first, _), (second, short) = predictor.merged
     assert first == 16_384 and len(short.fmap) < 0.8 * len(predictor.fmap)
     rows, truth = site.all_rows, np.vstack([site.propensity, site.means])
@@ -31,9 +37,9 @@ def test_the_merged_models_are_shorter_and_no_worse_on_later_rows(monkeypatch, l
 
 
 def test_dropped_terms_stay_in_the_outcome_on_average_and_never_enlarge_a_weight(monkeypatch):
-    monkeypatch.setattr(plan, "FIT_ROWS", 8192)
+    limit_fitted_rows(monkeypatch, 8192)
     sites = network.make_sites([16_192, 9000], network.rule)
-    predictor = nuisance.correct(network.share(network.problem(), sites).message, sites["site 0"])
+    predictor = correction.correct(network.share(network.problem(), sites).message, sites["site 0"])
     (first, long), (second, short) = predictor.merged
     assert for_rows(predictor, 8192 + 800).merged[1][0] == 8192 + 100
     dropped = ~long.coefficients[0].astype(bool)
@@ -44,12 +50,12 @@ def test_dropped_terms_stay_in_the_outcome_on_average_and_never_enlarge_a_weight
 
 
 def test_survival_models_are_averaged_but_lose_no_term(monkeypatch):
-    monkeypatch.setattr(plan, "FIT_ROWS", 4096)
+    limit_fitted_rows(monkeypatch, 4096)
     site, problem = network.make_site(8000, 0), network.problem()
     problem = structs.replace(
         problem, models=(problem.models[0], structs.replace(problem.models[1], name="censored"))
     )
-    predictor = nuisance.correct(network.share(problem, {"a": site}).message, site)
+    predictor = correction.correct(network.share(problem, {"a": site}).message, site)
     ((first, merged),) = predictor.merged
     assert first == 4096
     assert merged.coefficients == pytest.approx(

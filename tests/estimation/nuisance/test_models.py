@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.nuisance import newton
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import CODE_UNIT
-from fedeffect.estimation.nuisance.terms import directions_of
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
+from fedeffect.estimation.messages.nuisance.quadratic import Prior, Quadratic
+from fedeffect.estimation.messages.nuisance.terms import directions_of
+from fedeffect.estimation.messages.protocol import Limits
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
     allowance,
@@ -47,7 +47,7 @@ def test_a_threshold_on_a_points_score_is_learned_by_the_second_layer(monkeypatc
     sites = make_sites([60_000], score, "identity")
     shared = share(problem("identity"), sites)
     assert shared.message.arrays["nuisance.units"].any()
-    monkeypatch.setattr("fedeffect.estimation.nuisance.search.scores._LEAST_UNITS", 999)
+    monkeypatch.setattr("fedeffect.estimation.site.search.points_scores._LEAST_UNITS", 999)
     shallow = share(problem("identity"), sites)
     assert outcome_error(shared, sites["site 0"]) < 0.7 * outcome_error(shallow, sites["site 0"])
 
@@ -138,7 +138,7 @@ def test_the_number_of_features_asked_for_is_used(features):
     shared = share(problem(features=features), {"only": site})
     design = Design.of(shared.message)
     assert shared.features == features
-    assert len(design.waves.terms if design.waves else design.ladders + design.learned) == features
+    assert len(design.fourier.terms if design.fourier else design.ladders + design.learned) == features
     assert outcome_error(shared, site) < 0.13
 
 
@@ -166,11 +166,11 @@ def test_degenerate_rows_give_finite_predictions(link, rows):
 def test_a_factor_moved_to_another_centre_is_the_one_that_it_would_have_had():
     rng = np.random.default_rng(0)
     features, variance = rng.normal(size=(200, 30)), rng.uniform(0.01, 1, 31)
-    prior = newton.Prior(np.zeros(31, int), variance)
+    prior = Prior(np.zeros(31, int), variance)
 
     def posterior(centre):
         joint = np.column_stack([features, features @ centre])
-        quadratic = newton.Quadratic(np.zeros(31), 0.0, np.zeros(31), joint.T @ joint, None)
+        quadratic = Quadratic(np.zeros(31), 0.0, np.zeros(31), joint.T @ joint, None)
         return quadratic.posterior(prior, variance, 2.0, 0)
 
     first, second = rng.normal(size=(2, 30))

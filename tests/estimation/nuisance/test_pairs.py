@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.nuisance import triangle
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.pairs import Crossing, safe_factor
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.nuisance import packed_curvature
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.nuisance.small_overlaps import Crossing, safe_factor
 from tests.estimation.nuisance.network import checked_answer, make_site, make_sites, problem, rounds
 
 ROWS = 4000
@@ -27,8 +27,8 @@ def sums(request, first, second, limits=None):
     codes[6], codes[7], labels[0] = first, second, ROW % 2
     site = site.changed(codes=codes, labels=labels, treated=ROW % 2 == 1)
     arrays = checked_answer(request, "a", site, limits or UNTHINNED).arrays
-    start = triangle.entries(len(design.pooled[0]))
-    curvature = triangle.square(arrays["factor"][start:], arrays["steps"][design.parts[1]])
+    start = packed_curvature.entries(len(design.pooled[0]))
+    curvature = packed_curvature.square(arrays["factor"][start:], arrays["steps"][design.parts[1]])
     terms, columns = [design.terms[at] for at in design.pooled[1]], design.columns
     places = [terms.index((atom,)) for atom in (columns.linear(6), columns.linear(7), columns.arm)]
     return curvature[np.ix_(places, places)] * ROWS / arrays["weight"][1]

@@ -5,7 +5,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.estimation.nuisance import plan
+from fedeffect.estimation.messages.nuisance.plan import SEARCH_ROWS
+from fedeffect.estimation.planning.nuisance import sizing
 from fedeffect.synth.scenarios import MERIDIAN, ORDINARY, THOUSAND
 from tests.estimation.nuisance.network import problem
 
@@ -13,11 +14,11 @@ from tests.estimation.nuisance.network import problem
 def asked(network, scale=1.0):
     """The sizes of the sites that search, that send curvature and that send the gradient; and of all."""
     sizes = {f"site {at}": rows for at, rows in enumerate(network.rows(scale))}
-    made = plan.make_plan(problem(), sizes)
+    made = sizing.make_plan(problem(), sizes)
     rounds = (
-        plan.searching_sites(problem(), sizes),
-        plan.curvature_sites(made, sizes, 100, 300_000),
-        plan.fitting_sites(made, sizes, 100),
+        sizing.searching_sites(problem(), sizes),
+        sizing.curvature_sites(made, sizes, 100, 300_000),
+        sizing.fitting_sites(made, sizes, 100),
         sizes,
     )
     return [[sizes[site] for site in sites] for sites in rounds]
@@ -27,14 +28,14 @@ def test_the_sites_that_limit_the_last_round_do_none_of_the_planning():
     searching, curving, stepping, every = asked(MERIDIAN)
     assert max(curving + stepping) < max(every) / 4
     assert max(searching) < 0.6 * max(every)
-    assert min(searching) >= plan.SEARCH_ROWS
+    assert min(searching) >= SEARCH_ROWS
     assert min(stepping) > min(every)
 
 
 def test_the_search_is_spread_over_many_sites():
     sizes = {f"site {at}": int(0.6 * rows) for at, rows in enumerate(MERIDIAN.rows(1.0))}
     studies = [replace(problem(), seed=seed) for seed in range(200)]
-    turns = Counter(site for study in studies for site in plan.searching_sites(study, sizes))
+    turns = Counter(site for study in studies for site in sizing.searching_sites(study, sizes))
     assert max(turns.values()) < 0.55 * len(studies)
 
 

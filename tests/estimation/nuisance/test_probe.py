@@ -8,16 +8,23 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance import probe
-from fedeffect.estimation.nuisance.bias import SIZES
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Model
-from fedeffect.estimation.nuisance.reading import read
-from fedeffect.estimation.protocol import Workspace
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Model
+from fedeffect.estimation.messages.score.bias_evidence import SIZES
+from fedeffect.estimation.site.nuisance import correction, probe
+from fedeffect.estimation.site.nuisance.bias import remaining_bias
+from fedeffect.estimation.site.nuisance.linearisation import linearise
+from fedeffect.estimation.site.nuisance.predictor import Predictions
+from fedeffect.estimation.site.workspace import Workspace
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import make_site, make_sites, problem, share
-from tests.estimation.nuisance.test_deep import after_search, faint_terms, finish, layered, shortened
+from tests.estimation.nuisance.test_neural_network import (
+    after_search,
+    faint_terms,
+    finish,
+    layered,
+    shortened,
+)
 from tests.exact.test_kernels import assert_twins
 
 ROWS = 100_000
@@ -50,7 +57,7 @@ class Planted:
         start -= 0.8 * severity(np.r_[first[:6] / CODE_UNIT, first[6:]])
         propensity = expit(start + 0.8 * (sick - self.treatment * edge(x)))
         risks = expit(sick - self.outcome * edge(x) - [[1], [1.3]])
-        return nuisance.Predictions({"treatment": propensity, "outcome": risks})
+        return Predictions({"treatment": propensity, "outcome": risks})
 
 
 @pytest.fixture(scope="module")
@@ -61,7 +68,7 @@ def design():
 def measured(site, predictor):
     rows = site.read(0, 8192)
     found = probe.measured_bias(
-        site, predictor, rows, read(predictor.models, predictor.predict(rows).means, rows)
+        site, predictor, rows, linearise(predictor.models, predictor.predict(rows).means, rows)
     )
     return found, network.remainder(predictor.predict(site.all_rows).means, site)
 
@@ -105,17 +112,17 @@ def trained():
 
 def test_every_path_and_number_of_threads_gives_the_same_bits(trained):
     site = make_site(80_000, 8, layered)
-    predictor = nuisance.correct(trained, site)
+    predictor = correction.correct(trained, site)
     threaded = replace(site, workspace=Workspace(Path(), threads=3))
-    signs = nuisance.remaining_bias(site, predictor)
+    signs = remaining_bias(site, predictor)
     assert all(signs[:SIZES])
-    assert signs == nuisance.remaining_bias(threaded, predictor)
-    assert_twins(lambda: np.array(nuisance.remaining_bias(site, predictor)))
+    assert signs == remaining_bias(threaded, predictor)
+    assert_twins(lambda: np.array(remaining_bias(site, predictor)))
 
 
 def test_it_sees_a_networks_errors_along_the_networks_own_units(trained):
     site = make_site(2 * ROWS, 9, layered)
-    predictor = nuisance.correct(trained, site)
+    predictor = correction.correct(trained, site)
     blind = replace(predictor, design=replace(predictor.design, deep=None))
     (found, true), (without, _) = measured(site, predictor), measured(site, blind)
     assert true > 1 / np.sqrt(site.rows)
@@ -130,9 +137,7 @@ def test_it_measures_a_bias_that_comes_of_mismodelling_who_is_lost(design):
     known = np.random.default_rng(0).random(site.rows) < 0.6 + 0.38 * edge(x) * (2 * rows.treated - 1)
 
     def predict(rows):
-        return nuisance.Predictions(
-            planted.predict(rows).means | {"observed": np.full((2, len(rows.lots)), 0.6)}
-        )
+        return Predictions(planted.predict(rows).means | {"observed": np.full((2, len(rows.lots)), 0.6)})
 
     predictor = SimpleNamespace(design=design, models=design.models, predict=predict)
     found, _ = measured(site.changed(known=np.array([rows.known[0], known])), predictor)
@@ -147,7 +152,7 @@ def test_a_small_site_or_one_with_few_events_has_none(design):
 
     def rare(rows):
         means = Planted(design, large, 0.0, 0.0).predict(rows).means
-        return nuisance.Predictions(means | {"outcome": 0.05 * means["outcome"]})
+        return Predictions(means | {"outcome": 0.05 * means["outcome"]})
 
     assert measured(large, SimpleNamespace(design=design, models=design.models, predict=rare))[0] == 0
 
@@ -160,4 +165,4 @@ def test_degenerate_rows_give_a_finite_probe(link):
     unlabelled = site.changed(known=site.all_rows.known & [[True], [False]])
     wild = site.changed(labels=site.all_rows.labels * [[1], [1 if link == "logistic" else 1e15]])
     for odd in (flat, unlabelled, wild):
-        assert np.isfinite(measured(odd, nuisance.correct(shared.message, odd))[0])
+        assert np.isfinite(measured(odd, correction.correct(shared.message, odd))[0])

@@ -3,11 +3,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance.cells import WITHHELD, view
-from fedeffect.estimation.nuisance.sample import Sample
-from fedeffect.estimation.nuisance.terms import REACH, Atom, Columns, column, opposite, product
-from fedeffect.estimation.protocol import BadSummary, Limits
+from fedeffect.estimation.messages.nuisance import fit_summary
+from fedeffect.estimation.messages.nuisance.terms import REACH, Atom, DesignColumns, column, opposite, product
+from fedeffect.estimation.messages.protocol import BadSummary, Limits
+from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, advance
+from fedeffect.estimation.site.nuisance.fit_sample import FitSample
+from fedeffect.estimation.site.nuisance.small_cells import WITHHELD, view
 from fedeffect.exact.features import Shape
 from tests.estimation.nuisance.network import (
     COVARIATES,
@@ -18,7 +19,7 @@ from tests.estimation.nuisance.network import (
     rounds,
 )
 
-COLUMNS = Columns(COVARIATES)
+COLUMNS = DesignColumns(COVARIATES)
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +28,7 @@ def requests():
 
 
 def stand_ins(site, *terms):
-    allowed = view([Sample(site, (0, 1), site.rows)], COLUMNS, [(), (COLUMNS.arm,), *terms], 11)
+    allowed = view([FitSample(site, (0, 1), site.rows)], COLUMNS, [(), (COLUMNS.arm,), *terms], 11)
     return allowed.stand_in[2:].tolist()
 
 
@@ -106,7 +107,7 @@ def test_values_out_of_range_are_refused(requests, number, name, value):
     summary = checked_answer(requests[number], "a", make_site(40, 0))
     bad = replace(summary, arrays={**summary.arrays, name: np.full_like(summary.arrays[name], value)})
     with pytest.raises(BadSummary):
-        nuisance.check(requests[number], "a", bad)
+        fit_summary.check(requests[number], "a", bad)
 
 
 def test_wild_values_within_range_cannot_stop_the_rounds():
@@ -119,8 +120,8 @@ def test_wild_values_within_range_cannot_stop_the_rounds():
             arrays["factor"] = rng.integers(-32768, 32768, arrays["factor"].shape).astype(np.int16)
             arrays["steps"] = np.ones_like(arrays["steps"])
         wild = replace(summaries["site 0"], arrays=arrays)
-        nuisance.check(step.request, "site 0", wild)
+        fit_summary.check(step.request, "site 0", wild)
         for answers in ({"site 0": wild}, summaries | {"site 0": wild}):
-            after = nuisance.advance(step.request, step.memo, answers)
-            request = after.request if isinstance(after, nuisance.Round) else after.message
+            after = advance(step.request, step.memo, answers)
+            request = after.request if isinstance(after, NuisanceRound) else after.message
             assert np.isfinite(request.arrays["nuisance.candidates"]).all()

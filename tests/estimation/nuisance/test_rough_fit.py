@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from fedeffect.estimation.nuisance import summaries, triangle
-from fedeffect.estimation.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance import packed_curvature
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.site.nuisance import map_and_fit
 from tests.estimation.nuisance.network import make_sites, problem, rule, share
 
 
@@ -13,16 +14,18 @@ def test_a_large_factor_in_eight_bits_gives_nearly_the_same_newton_step():
         size=4000
     )
     curvature, step = terms @ terms.T, random.normal(size=400)
-    sent = triangle.narrow(np.linalg.cholesky(curvature), triangle.kind(triangle.entries(400)))
+    sent = packed_curvature.narrow(
+        np.linalg.cholesky(curvature), packed_curvature.kind(packed_curvature.entries(400))
+    )
     assert sent[0].itemsize == 1
-    error = np.linalg.solve(triangle.square(*sent), curvature @ step) - step
+    error = np.linalg.solve(packed_curvature.square(*sent), curvature @ step) - step
     assert error @ curvature @ error < 0.02 * step @ curvature @ step
 
 
 def test_the_step_makes_up_for_the_rows_that_the_first_fit_left_out(monkeypatch):
     sites = make_sites([60_000] * 3, rule)
     whole = Design.of(share(problem(features=20), sites).message)
-    monkeypatch.setattr(summaries, "ROUGH_ROWS", 16_384)
+    monkeypatch.setattr(map_and_fit, "ROUGH_ROWS", 16_384)
     rough = Design.of(share(problem(features=20), sites).message)
     assert (len(whole.candidates), len(rough.candidates)) == (2, 1)
     mended, between_folds = rough.candidates[0] - whole.candidates[0], np.diff(whole.candidates[0], axis=0)

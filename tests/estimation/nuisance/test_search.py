@@ -7,20 +7,30 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.nuisance.basis import ladder_terms
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import CODE_UNIT, Covariate
-from fedeffect.estimation.nuisance.proposals import seconded
-from fedeffect.estimation.nuisance.sample import Sample
-from fedeffect.estimation.nuisance.search import local
-from fedeffect.estimation.nuisance.search.choose import renew
-from fedeffect.estimation.nuisance.search.cross_tables import residual_sums
-from fedeffect.estimation.nuisance.search.grow import additive, by_relevance, grow
-from fedeffect.estimation.nuisance.search.narrowing import narrowed
-from fedeffect.estimation.nuisance.search.offers import Scope
-from fedeffect.estimation.nuisance.terms import Atom, Columns, Room, column, line, pack, product, unpack
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.fixed_terms import ladder_terms
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate
+from fedeffect.estimation.messages.nuisance.terms import (
+    Atom,
+    DesignColumns,
+    MapCapacity,
+    column,
+    line,
+    pack,
+    product,
+    unpack,
+)
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.nuisance.proposals import seconded
+from fedeffect.estimation.site.nuisance import correction
+from fedeffect.estimation.site.nuisance.fit_sample import FitSample
+from fedeffect.estimation.site.search import local
+from fedeffect.estimation.site.search.choose import renew
+from fedeffect.estimation.site.search.cross_tables import residual_sums
+from fedeffect.estimation.site.search.grow import additive, by_relevance, grow
+from fedeffect.estimation.site.search.narrowing import narrowed
+from fedeffect.estimation.site.search.offers import Scope
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.features import Shape
 from fedeffect.exact.random import Stream
 from tests.estimation.nuisance.network import (
@@ -45,8 +55,8 @@ def protocol(x):
 def test_idle_candidates_gain_only_what_chance_gives():
     """The treatment's score on the arm once leaked into every candidate, and gave gains in the hundreds."""
     study, site = problem(), make_site(100_000, 0, linear)
-    columns = Columns(study.covariates)
-    state = additive(Sample(site, (0, 1), site.rows), study.models, columns, ladder_terms(columns, 18))
+    columns = DesignColumns(study.covariates)
+    state = additive(FitSample(site, (0, 1), site.rows), study.models, columns, ladder_terms(columns, 18))
     scope = Scope.of(state, range(columns.treatment), site.rows)
     assert 0 < renew(*scope.offers(state, [], mixed=False), 100, guesses=40).gain < 25
 
@@ -64,7 +74,7 @@ def test_a_pocket_is_found_as_a_product_of_bumps():
             for a in Design.of(shared.message).learned[0]
         ]
 
-    # A wave or a sigmoid can stand in for a bump, so the exact form is found in some draws only.
+    # A sinusoid or a sigmoid can stand in for a bump, so the exact form is found in some draws only.
     exact = [(j, Shape.BUMP, centre) for j, centre in ((2, 0.5), (3, -0.4), (4, 0))]
     assert sum(best_term(seed) == exact for seed in range(8)) >= 2
 
@@ -101,7 +111,7 @@ def test_a_rule_that_moves_only_the_treatment_is_left_out(shared):
     rng = np.random.default_rng(0)
     labels[1] = rng.random(plain.rows) < np.where(swayed.all_rows.treated, plain.means[1], plain.means[0])
     site = plain.changed(treated=swayed.all_rows.treated, labels=labels)
-    sizes = [len(nuisance.correct(shared.message, each).fmap) for each in (plain, site, swayed)]
+    sizes = [len(correction.correct(shared.message, each).fmap) for each in (plain, site, swayed)]
     assert sizes[0] == sizes[1] < sizes[2]
 
 
@@ -114,12 +124,12 @@ def test_a_tree_four_cuts_deep_is_followed_by_long_rules(monkeypatch):
 
     site = make_site(60_000, 0, tree, "identity")
     long = outcome_error(share(problem("identity"), {"site": site}), site)
-    monkeypatch.setattr("fedeffect.estimation.nuisance.plan.LONGEST_RULE", 3)
+    monkeypatch.setattr("fedeffect.estimation.messages.nuisance.plan.LONGEST_RULE", 3)
     assert long < 0.7 * outcome_error(share(problem("identity"), {"site": site}), site)
 
 
 def test_a_long_term_is_its_atoms_product_and_survives_packing():
-    columns, site = Columns(problem().covariates), make_site(2000, 0)
+    columns, site = DesignColumns(problem().covariates), make_site(2000, 0)
     steps = [Atom(column(index), Shape.RAMP, -300, 1) for index in range(3)]
     term = product(*steps, Atom(column(3), Shape.SIGMOID, 0, 400), columns.linear(7))
     assert unpack(pack([term, term[:1]], columns), columns) == [term, term[:1]]
@@ -144,8 +154,8 @@ def test_a_small_study_keeps_only_the_guesses_that_three_sites_share():
 
 def test_cross_tables_give_the_sums_of_residual_times_parent_times_step():
     study, site = problem(), make_site(20_000, 0, protocol)
-    columns = Columns(study.covariates)
-    state = additive(Sample(site, (0, 1), site.rows), study.models, columns, [])
+    columns = DesignColumns(study.covariates)
+    state = additive(FitSample(site, (0, 1), site.rows), study.models, columns, [])
     ladders = [[Atom(column(j), Shape.RAMP, cut, 1) for cut in (-400, 0, 150, 700)] for j in range(6)]
     ladders += [[columns.linear(j)] for j in range(6, columns.treatment)]
     parents = [(), *((columns.linear(j),) for j in range(8)), (ladders[4][1],)]
@@ -166,11 +176,11 @@ def test_among_hundreds_of_flags_the_search_drops_the_idle_ones_and_still_finds_
     flags = (random.random((300, site.rows)) < 0.1).astype(np.int16)
     site = site.changed(codes=np.vstack([flags, site.all_rows.codes]))
     study = structs.replace(problem(), covariates=(Covariate(2),) * 300 + problem().covariates)
-    sample, columns = Sample(site, (0, 1), site.rows), Columns(study.covariates)
+    sample, columns = FitSample(site, (0, 1), site.rows), DesignColumns(study.covariates)
     wide = additive(sample, study.models, columns, [])
     few, _ = narrowed(wide, sample, by_relevance(wide)[:20])
     assert len(few.terms) < 50 < 300 < len(wide.terms)
     assert few.losses == pytest.approx(wide.losses, rel=0.002)
 
-    found = grow(sample, study.models, columns, [], Room(50, 0, 0), Stream(0))
+    found = grow(sample, study.models, columns, [], MapCapacity(50, 0, 0), Stream(0))
     assert [column(2), column(3), column(6 + 300 + 1)] in [[atom.source for atom in term] for term in found]

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.nuisance.design import Design
-from fedeffect.estimation.nuisance.inputs import BLANK, Covariate, Model, Problem
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.problem import BLANK, Covariate, Model, NuisanceProblem
+from fedeffect.estimation.messages.protocol import Limits
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
     COVARIATES,
@@ -22,7 +22,7 @@ from tests.estimation.nuisance.network import (
 @pytest.mark.parametrize("kept", [[], [0], [6], [6, 7, 8], [0, 8]])
 def test_few_covariates_of_any_kind(kept):
     sites = {n: s.changed(codes=s.all_rows.codes[kept]) for n, s in make_sites([2000, 1500, 30]).items()}
-    study = Problem(tuple(COVARIATES[j] for j in kept), problem().models, None, 0)
+    study = NuisanceProblem(tuple(COVARIATES[j] for j in kept), problem().models, None, 0)
     fitted = predictions(share(study, sites), sites["site 0"]).means["treatment"]
     assert fitted.mean() == pytest.approx(sites["site 0"].propensity.mean(), abs=0.03)
 
@@ -33,7 +33,9 @@ def test_a_blank_that_carries_risk_is_learned():
         codes = site.all_rows.codes.copy()
         codes[5, codes[6] == 1], codes[6] = BLANK, 0
         sites[name] = site.changed(codes=codes)
-    study = Problem((*COVARIATES[:5], Covariate(blanks=True), *COVARIATES[6:]), problem().models, None, 0)
+    study = NuisanceProblem(
+        (*COVARIATES[:5], Covariate(blanks=True), *COVARIATES[6:]), problem().models, None, 0
+    )
     assert outcome_error(share(study, sites), sites["site 1"]) < 0.06
 
 
@@ -44,7 +46,7 @@ def test_many_followers_with_missing_labels_share_the_map():
         known = rng.random(labels.shape) < np.array([1, 0.7, 1, 1, 0.9, 0.9, 0.9, 0])[:, None]
         sites[name] = site.changed(labels=labels * known, known=known)
     followers = tuple(Model(f"control {at}", "logistic") for at in range(6))
-    study = Problem(COVARIATES, problem().models + followers, None, 0)
+    study = NuisanceProblem(COVARIATES, problem().models + followers, None, 0)
     fitted, truth = predictions(share(study, sites), sites["site 2"]).means, sites["site 2"].means[0]
     assert all(np.corrcoef(fitted[model.name], truth)[0, 1] > 0.8 for model in followers[:5])
 

@@ -6,9 +6,14 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fedeffect import estimation
-from fedeffect.estimation.estimate.types import Criterion
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.combining.estimate.dry_run import count
+from fedeffect.estimation.combining.estimate.types import Criterion
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
+from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.workspace import Workspace
 from tests.estimation.pipeline.wards import BINARY, EXACT, joined, run, study, tables, wards
 
 TERMS = ["age BETWEEN 50 AND 85", "(lab > 137 OR diabetes)", "payer <> 'c'"]
@@ -38,13 +43,13 @@ def by_pandas(sites):
 
 def dry_run(sites, folder, limits, **changes):
     question, summaries = study(**changes).question(), {}
-    request = estimation.first_step(question, dry_run=True).request
+    request = first_step(question, dry_run=True).request
     for site, table in tables(sites).items():
-        draft = estimation.answer(request, site, table, limits, Workspace(folder, common=folder / site))
-        summaries[site] = estimation.protect(request, site, draft.summary, limits).summary
-        estimation.check_summary(request, site, summaries[site])
-        assert len(summaries[site].encode()) == estimation.summary_bytes(request, site)
-    return estimation.count(question, summaries)
+        draft = answers.answer(request, site, table, limits, Workspace(folder, table_cache=folder / site))
+        summaries[site] = protect(request, site, draft.summary, limits).summary
+        check_summary(request, site, summaries[site])
+        assert len(summaries[site].encode()) == summary_bytes(request, site)
+    return count(question, summaries)
 
 
 def test_without_noise_each_criterion_loses_what_pandas_finds():

@@ -6,11 +6,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedeffect.estimation.cohort.bound import most_rows
-from fedeffect.estimation.cohort.pairs import Pairs, count_pairs
-from fedeffect.estimation.cohort.selection import select
-from fedeffect.estimation.cohort.standing import ColumnProfile, standing_profile
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.cohort.pairs import Pairs
+from fedeffect.estimation.messages.cohort.standing import ColumnProfile
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.cohort.bound import most_rows
+from fedeffect.estimation.site.cohort.selection import select
+from fedeffect.estimation.site.profile.pair_counts import count_pairs
+from fedeffect.estimation.site.profile.tallying import standing_profile
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import study

@@ -257,7 +257,7 @@ def test_a_fault_that_every_site_shares_is_refused_with_its_cause(fault):
         columns[column] = make(columns)
     finished = run(sites, **study)
     assert not finished.summaries
-    assert all(repr(column) in site.reason and cause in site.reason for site in finished.bystanders)
+    assert all(repr(column) in site.reason and cause in site.reason for site in finished.non_contributors)
 
 
 def test_the_remedies_work():
@@ -274,7 +274,7 @@ def test_an_event_flag_that_marks_censoring_everywhere_is_refused():
     columns = sites["site_0"]
     columns["event"] = 1 - columns["event"] * (columns["time"] < 200)
     columns["time"] = np.minimum(columns["time"], 200)
-    assert "censoring" in run(sites, **SURVIVAL).bystanders[0].reason
+    assert "censoring" in run(sites, **SURVIVAL).non_contributors[0].reason
 
 
 def diagnosed(codes, rows, seed):
@@ -314,7 +314,7 @@ def test_codes_with_leading_zeros_at_one_site_are_codes_at_all():
 def test_numbers_that_are_codes_are_refused_with_the_remedy():
     columns = diagnosed(200, 8000, 0)
     columns["diagnosis"] = np.array([float(code[1:]) for code in columns["diagnosis"]])
-    (site,) = run({"only": columns}, **BINARY, covariates=["diagnosis"]).bystanders
+    (site,) = run({"only": columns}, **BINARY, covariates=["diagnosis"]).non_contributors
     assert "'diagnosis' seems to hold codes" in site.reason
 
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.estimate.intervals import reach
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.reading import read_summary
+from fedeffect.estimation.combining.estimate.intervals import reach
+from fedeffect.estimation.combining.sums.decoding import read_summary
+from fedeffect.estimation.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import run
 
 DRAWS, ROWS = 150, 500

@@ -6,13 +6,15 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedeffect import estimation
 from fedeffect.client.profiles import effects
-from fedeffect.estimation.bundle import Bundle
-from fedeffect.estimation.cohort.bound import bounding_columns, most_rows
-from fedeffect.estimation.cohort.standing import standing_profile
-from fedeffect.estimation.extremes import Fence
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.combining.bundle import Bundle
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.cohort.bound import bounding_columns, most_rows
+from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.cohort.top_coding import Fence
+from fedeffect.estimation.site.profile.tallying import standing_profile
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -137,12 +139,12 @@ def test_the_bound_on_a_cohort_holds(cohort, inside, most):
 
 def test_two_studies_that_give_one_name_to_different_formulas_share_no_kept_file(tmp_path):
     raw, _ = columns(0, 60_000)
-    table, workspace = MemoryTable.of(raw), Workspace(tmp_path, common=tmp_path / "common")
+    table, workspace = MemoryTable.of(raw), Workspace(tmp_path, table_cache=tmp_path / "common")
     for age in (70, 80):
         question = parse_study(
             STUDY | {"cohort": "old", "derived": DERIVED | {"old": f"age >= {age}"}}
         ).question()
-        draft = estimation.answer(estimation.first_step(question).request, "s", table, Limits(), workspace)
+        draft = answers.answer(first_step(question).request, "s", table, Limits(), workspace)
         assert draft.summary.arrays["rows"].sum() == (raw["age"] >= age).sum()
 
 

@@ -5,13 +5,16 @@ import itertools
 import numpy as np
 import pytest
 
-from fedeffect import estimation
-from fedeffect.estimation.cohort.profile import read_profile
-from fedeffect.estimation.estimate.attrition import steps
-from fedeffect.estimation.protocol import BadSummary, Limits, Workspace
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import survey
-from fedeffect.estimation.score.reading import lost_rows, read_summary
+from fedeffect.estimation.combining.estimate.attrition import steps
+from fedeffect.estimation.combining.sums.decoding import lost_rows, read_summary
+from fedeffect.estimation.messages.cohort.profile_summary import read_profile
+from fedeffect.estimation.messages.protocol import BadSummary, Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
+from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.score import survey
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, EXACT, run, study, ward, wards
@@ -102,10 +105,8 @@ def test_a_profile_holds_no_patients_value_rare_level_or_small_count(tmp_path):
     columns = ward(400, 0)
     columns["lab"][0], columns["payer"][:10], columns["treated"][:3] = 987654.25, "secret", np.nan
     columns["age"][5:9] = np.nan
-    request = estimation.first_step(study().question()).request
-    summary = estimation.answer(
-        request, "site", MemoryTable.of(columns), Limits(), Workspace(tmp_path)
-    ).summary
+    request = first_step(study().question()).request
+    summary = answers.answer(request, "site", MemoryTable.of(columns), Limits(), Workspace(tmp_path)).summary
     age, lab, _, payer = read_profile(summary).covariates
     assert b"secret" not in summary.encode()
     assert not np.isin(lab.quantiles, np.r_[columns["lab"], columns["lab"].astype(np.float32)]).any()
@@ -117,7 +118,7 @@ def test_a_profile_holds_no_patients_value_rare_level_or_small_count(tmp_path):
 def test_a_summarys_size_is_set_by_the_request():
     finished = run(wards(20_000, 2000, 40), modifiers=["age", "lab", "payer"], subgroups={"old": "age > 70"})
     sizes = {len(summary.encode()) for summary in finished.summaries.values()}
-    assert sizes == {estimation.summary_bytes(finished.request, "anyone")}
+    assert sizes == {summary_bytes(finished.request, "anyone")}
 
 
 def test_the_largest_study_keeps_its_summary_under_two_hundred_kilobytes():
@@ -129,7 +130,7 @@ def test_the_largest_study_keeps_its_summary_under_two_hundred_kilobytes():
         {f"g{cut}": f"age > {cut}" for cut in range(45, 77)},
     )
     finished = run(sites, covariates=names, modifiers=names, subgroups=subgroups)
-    assert 50_000 < estimation.summary_bytes(finished.request, "site_0") < 180_000
+    assert 50_000 < summary_bytes(finished.request, "site_0") < 180_000
 
 
 def test_a_damaged_summary_is_refused_or_else_cannot_stop_the_estimate():
@@ -147,7 +148,7 @@ def test_a_damaged_summary_is_refused_or_else_cannot_stop_the_estimate():
             continue
         damaged = Message({}, {**sound.arrays, name: array})
         try:
-            estimation.check_summary(finished.request, "site_1", damaged)
+            check_summary(finished.request, "site_1", damaged)
         except BadSummary:
             refused += 1
         else:

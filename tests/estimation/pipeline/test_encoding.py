@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
-from fedeffect import estimation
-from fedeffect.estimation.nuisance.inputs import BLANK, CODE_LIMIT, CODE_UNIT
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import header_of
+from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_LIMIT, CODE_UNIT
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import run, study, wards
 
@@ -20,13 +22,13 @@ SHAPES = {
 
 
 def agreed(columns, folder):
-    step, summaries = estimation.first_step(study(covariates=["x"]).question()), {}
+    step, summaries = first_step(study(covariates=["x"]).question()), {}
     for site, x in enumerate(columns):
         table = MemoryTable.of({"x": x, "treated": np.arange(len(x)) % 2, "days": np.arange(len(x))})
-        summaries[str(site)] = estimation.answer(
+        summaries[str(site)] = answers.answer(
             step.request, str(site), table, Limits(), Workspace(folder)
         ).summary
-    return header_of(estimation.next_step(step, summaries).request).encoding.columns[0]
+    return header_of(next_step(step, summaries).request).encoding.columns[0]
 
 
 @pytest.mark.parametrize("shape", SHAPES)

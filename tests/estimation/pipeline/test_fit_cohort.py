@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedeffect import estimation
-from fedeffect.estimation import nuisance
-from fedeffect.estimation.cohort.registered import Registered
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import header_of, with_header
-from fedeffect.estimation.wider_plan import WIDER_SCORE
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import essence, header_of, with_header
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.estimation.planning.fit_cohort import WIDER_SCORE, first_step, next_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.nuisance import correction
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study, standing_of
 from fedeffect.study.memory import MemoryTable
@@ -66,7 +68,7 @@ def test_it_estimates_the_narrower_cohorts_effect(older):
 
 
 def test_its_planning_rounds_are_those_of_the_wider_study(main, older):
-    assert [*map(estimation.essence, older[1][1:-1])] == [*map(estimation.essence, main[:-1])]
+    assert [*map(essence, older[1][1:-1])] == [*map(essence, main[:-1])]
 
 
 def test_the_wider_studys_score_request_saves_those_rounds_and_changes_nothing(main, older, tmp_path):
@@ -74,20 +76,20 @@ def test_the_wider_studys_score_request_saves_those_rounds_and_changes_nothing(m
     standing = {
         site: standing_of(rows, question, Limits(), Workspace(tmp_path)) for site, rows in TABLES.items()
     }
-    step, summaries = estimation.first_step(question, Registered(standing)), {WIDER_SCORE: main[-1]}
+    step, summaries = first_step(question, RegisteredSites(standing)), {WIDER_SCORE: main[-1]}
     for site, rows in TABLES.items():
-        exact = estimation.answer(step.request, site, rows, Limits(), Workspace(tmp_path)).summary
-        summaries[site] = estimation.protect(step.request, site, exact, Limits()).summary
-    assert estimation.next_step(step, summaries).request.encode() == older[1][-1].encode()
+        exact = answers.answer(step.request, site, rows, Limits(), Workspace(tmp_path)).summary
+        summaries[site] = protect(step.request, site, exact, Limits()).summary
+    assert next_step(step, summaries).request.encode() == older[1][-1].encode()
 
 
 def test_a_site_fits_once_for_both_and_answers_the_same_if_it_has_not(main, older, tmp_path, monkeypatch):
     def answer(request, workspace):
-        return estimation.answer(request, "s0", TABLES["s0"], Limits(), workspace).summary.encode()
+        return answers.answer(request, "s0", TABLES["s0"], Limits(), workspace).summary.encode()
 
     fresh, workspace = answer(older[1][-1], Workspace(tmp_path)), Workspace(tmp_path)
     answer(main[-1], workspace)
-    monkeypatch.setattr(nuisance, "correct", None)
+    monkeypatch.setattr(correction, "correct", None)
     assert answer(older[1][-1], workspace) == fresh
 
 
@@ -99,10 +101,10 @@ def test_a_cohort_that_the_wider_models_would_serve_ill_fits_its_own(changes):
 
 
 def test_more_noise_costs_a_budget_less(main, tmp_path):
-    exact = estimation.answer(main[-1], "s0", TABLES["s0"], Limits(), Workspace(tmp_path)).summary
+    exact = answers.answer(main[-1], "s0", TABLES["s0"], Limits(), Workspace(tmp_path)).summary
     header = header_of(main[-1])
     noisier = with_header(main[-1], replace(header, question=replace(header.question, noise=4)))
-    usual, less = (estimation.protect(each, "s0", exact, Limits()).spent for each in (main[-1], noisier))
+    usual, less = (protect(each, "s0", exact, Limits()).spent for each in (main[-1], noisier))
     assert less < 0.6 * usual
 
 

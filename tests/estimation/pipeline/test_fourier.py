@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 from scipy.stats import norm
 
-from fedeffect.estimation.cohort.encoding import Category, Encoding, Number, Outcome
-from fedeffect.estimation.nuisance.inputs import BLANK
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.basis_plan import plan_basis
-from fedeffect.estimation.score.fourier import Features
-from fedeffect.estimation.score.fourier_sums import FourierSums
-from fedeffect.estimation.transfer.population import matching
+from fedeffect.estimation.combining.transfer.population import matching
+from fedeffect.estimation.messages.cohort.encoding import Category, Encoding, Number, Outcome
+from fedeffect.estimation.messages.nuisance.problem import BLANK
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score.modifier_features import ModifierFeatures
+from fedeffect.estimation.planning.effect_basis import plan_basis
+from fedeffect.estimation.site.score.fourier_sums import FourierAccumulator
 from fedeffect.exact.grids import CELLS, tally
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
@@ -34,7 +34,7 @@ def modifiers(numbers, categories):
 def features_of(numbers, categories, rows=10**6):
     asked, encoding = modifiers(numbers, categories)
     plan = plan_basis(asked, encoding, [rows])
-    return Features(plan.terms, encoding, plan.fourier, 0)
+    return ModifierFeatures(plan.terms, encoding, plan.fourier, 0)
 
 
 def patients(numbers, categories, rows):
@@ -60,7 +60,7 @@ def margins(features, codes):
 def test_sums_through_the_grids_are_those_of_the_features_in_any_order(shape):
     features, codes = features_of(*shape), patients(*shape, 3000)
     scores = np.rint(np.random.default_rng(1).normal(1, 2, 3000) * 64) / 64
-    whole, pieces = FourierSums(features), FourierSums(features)
+    whole, pieces = FourierAccumulator(features), FourierAccumulator(features)
     whole.add(codes, scores)
     for rows in (slice(1000, None), slice(999, None, -1)):
         pieces.add(np.ascontiguousarray(codes[:, rows]), scores[rows])
@@ -182,7 +182,7 @@ def test_intervals_widen_at_a_jump_and_so_cover_beside_it():
     assert np.median((high - low)[beside]) > 1.3 * np.median((high - low)[a < -0.5])
 
 
-def test_a_results_curve_along_a_modifier_agrees_with_predict_and_follows_a_quick_wave():
+def test_a_results_curve_along_a_modifier_agrees_with_predict_and_follows_a_quick_sinusoid():
     done, others = study(lambda a, b: np.sin(4 * a) + b), norm.ppf(np.arange(0.5, 100) / 100)
     values, effects = zip(
         *((point.value, point.effect) for point in done.estimate.modifiers["a"]), strict=True

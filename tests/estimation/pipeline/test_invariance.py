@@ -11,10 +11,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedeffect import estimation
-from fedeffect.estimation import blocks
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.score.fixed import product
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site import answers, blocks
+from fedeffect.estimation.site.score.fixed_point import product
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, rows_of, run, ward, wards
 
@@ -81,8 +82,8 @@ def test_a_kept_workspace_gives_the_bytes_of_an_empty_one_and_never_serves_anoth
     sites = wards(1500)
     table, kept = MemoryTable.of(sites["site_0"]), Workspace(tmp_path)
     for finished in [run(sites), run(sites, cohort="age >= 60")] * 2:
-        draft = estimation.answer(finished.request, "site_0", table, Limits(), kept)
-        sent = estimation.protect(finished.request, "site_0", draft.summary, Limits()).summary
+        draft = answers.answer(finished.request, "site_0", table, Limits(), kept)
+        sent = protect(finished.request, "site_0", draft.summary, Limits()).summary
         assert sent.encode() == finished.summaries["site_0"].encode()
 
 
@@ -95,9 +96,7 @@ def test_a_cancelled_answer_leaves_nothing_behind(tmp_path):
 
     with pytest.raises(InterruptedError):
         table = MemoryTable.of(sites["site_0"])
-        estimation.answer(
-            run(sites).request, "site_0", table, Limits(), Workspace(tmp_path, checkpoint=cancel)
-        )
+        answers.answer(run(sites).request, "site_0", table, Limits(), Workspace(tmp_path, checkpoint=cancel))
     assert not any(tmp_path.iterdir())
 
 
@@ -117,7 +116,7 @@ def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
             {name: columns[name] for name in ("age", "lab", "diabetes", "treated", "days")}
         )
         tracemalloc.start()
-        estimation.answer(request, "site_0", table, Limits(), Workspace(tmp_path))
+        answers.answer(request, "site_0", table, Limits(), Workspace(tmp_path))
         peaks.append(tracemalloc.get_traced_memory()[1])
         tracemalloc.stop()
     assert peaks[1] < 1.1 * peaks[0] < 200e6

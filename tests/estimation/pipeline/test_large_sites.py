@@ -5,13 +5,18 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect import estimation, synth
-from fedeffect.estimation import blocks
-from fedeffect.estimation.cohort import common, encoded, packing
-from fedeffect.estimation.nuisance import merging, plan
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.reuse import Memo
-from fedeffect.estimation.score import leading, summary
+from fedeffect import synth
+from fedeffect.estimation.messages.nuisance import plan
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.score import summary
+from fedeffect.estimation.planning.nuisance import sizing
+from fedeffect.estimation.site import answers, blocks
+from fedeffect.estimation.site.cohort import encoded, packing
+from fedeffect.estimation.site.memo import Memo
+from fedeffect.estimation.site.nuisance import merging
+from fedeffect.estimation.site.score import row_pass, sampled_figures, scoring
+from fedeffect.estimation.site.table import cache
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline.test_reuse import score_request
@@ -22,9 +27,10 @@ ROWS, FITTED = 30_000, 6000
 @pytest.mark.parametrize("name", ["bedside", "heavy-tails", "repeated", "censored", "missing", "latent"])
 def test_the_later_rows_give_the_same_bytes_however_they_are_read(tmp_path, monkeypatch, name):
     for module, constant, value in (
+        (sizing, "FIT_ROWS", FITTED),
         (plan, "FIT_ROWS", FITTED),
-        (leading, "ROWS", 3000),
-        (common, "LEAST_ROWS", 0),
+        *((reader, "LEADING_ROWS", 3000) for reader in (row_pass, sampled_figures, scoring)),
+        (cache, "LEAST_ROWS", 0),
     ):
         monkeypatch.setattr(module, constant, value)
     world = synth.make_world(name, ROWS / synth.make_world(name).site("hospital_01").rows)
@@ -33,7 +39,7 @@ def test_the_later_rows_give_the_same_bytes_however_they_are_read(tmp_path, monk
     request = score_request(parse_study(world.study.document()).question(), table, tmp_path / "planning")
 
     def answer(workspace):
-        return estimation.answer(request, "a", table, Limits(), workspace).summary
+        return answers.answer(request, "a", table, Limits(), workspace).summary
 
     real = encoded.EncodedCohort.block
     with monkeypatch.context() as patch:  # every chunk stored, and every covariate read
@@ -45,7 +51,7 @@ def test_the_later_rows_give_the_same_bytes_however_they_are_read(tmp_path, monk
         by_folds = answer(Workspace(tmp_path / "plain"))
     monkeypatch.setattr(packing, "FIT_ROWS", FITTED)
     monkeypatch.setattr(blocks, "BLOCK_ROWS", 300)
-    workspace = Workspace(tmp_path / "lazy", threads=3, common=tmp_path / "common")
+    workspace = Workspace(tmp_path / "lazy", threads=3, table_cache=tmp_path / "common")
     assert answer(workspace).encode() == plain.encode()
     assert answer(replace(workspace, threads=1, memo=Memo())).encode() == plain.encode()
     assert (by_folds.encode() == plain.encode()) == (name == "latent")

@@ -88,11 +88,11 @@ def test_patients_whom_nobody_treats_are_counted_and_another_estimand_is_offered
     sites = wards(4000, 4000, 4000)
     for columns in sites.values():
         columns["treated"] *= columns["age"] <= 85
-    barred = sum(np.count_nonzero(columns["age"] > 85) for columns in sites.values())
+    off_support = sum(np.count_nonzero(columns["age"] > 85) for columns in sites.values())
     estimate = run(sites).estimate
     overlap = check(estimate, "overlap")
     assert overlap.verdict == "fail"
-    assert overlap.value * estimate.rows == pytest.approx(barred, rel=0.2)
+    assert overlap.value * estimate.rows == pytest.approx(off_support, rel=0.2)
     assert all(word in overlap.sentence for word in ("'age'", "clipped", "overlap population"))
     assert overlap.sentence in estimate.warnings
     assert estimate.estimands.overlap.low < estimate.estimands.overlap.high

@@ -3,8 +3,8 @@
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.reading import read_summary
+from fedeffect.estimation.combining.sums.decoding import read_summary
+from fedeffect.estimation.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import EXACT, check, run, wards
 
 STUDY = {"outcome": "y", "covariates": ["a", "b", "c"], "features": None}

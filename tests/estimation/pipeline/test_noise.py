@@ -8,14 +8,16 @@ from tempfile import TemporaryDirectory
 import numpy as np
 import pytest
 
-from fedeffect import estimation
+from fedeffect.estimation.combining.sums.decoding import read_summary
 from fedeffect.estimation.disclosure.noise import Noise, Share
+from fedeffect.estimation.disclosure.protect import protect
 from fedeffect.estimation.disclosure.score import VERDICTS
 from fedeffect.estimation.disclosure.sketch import sketch
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score.moments import Effect, without
-from fedeffect.estimation.score.reading import read_summary
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score.moments import Effect, without
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from tests.estimation.pipeline.test_invariance import KINDS
 from tests.estimation.pipeline.wards import run, tables, wards
@@ -33,13 +35,13 @@ def drafted(kind, rows=1500):
     sites = wards(rows)
     request = run(sites, **RICH, **KINDS[kind]).request
     with TemporaryDirectory() as folder:
-        draft = estimation.answer(request, "site", tables(sites)["site_0"], Limits(), Workspace(Path(folder)))
+        draft = answers.answer(request, "site", tables(sites)["site_0"], Limits(), Workspace(Path(folder)))
     return request, draft.summary
 
 
 def sent(kind, rows=1500, **limits):
     request, exact = drafted(kind, rows)
-    return estimation.protect(request, "site", exact, Limits(**limits))
+    return protect(request, "site", exact, Limits(**limits))
 
 
 @cache
@@ -90,7 +92,7 @@ def test_the_same_key_gives_the_same_bytes_and_any_change_gives_new_noise():
         ("site", exact, "x"),
     ]
     found = [
-        estimation.protect(request, site, sums, Limits(secret=secret)).summary.arrays["effects"].tobytes()
+        protect(request, site, sums, Limits(secret=secret)).summary.arrays["effects"].tobytes()
         for site, sums, secret in keys
     ]
     assert found[0] == found[1] and len(set(found)) == 4

@@ -5,9 +5,9 @@ from functools import cache
 import numpy as np
 import pytest
 
-from fedeffect import estimation
-from fedeffect.estimation.estimate import predict
-from fedeffect.estimation.protocol import BadSummary
+from fedeffect.estimation.combining.estimate.assemble import predict
+from fedeffect.estimation.messages.protocol import BadSummary
+from fedeffect.estimation.messages.summaries import check_summary
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
@@ -69,10 +69,10 @@ def test_a_summary_with_a_missing_or_senseless_measure_is_refused():
     arrays = dict(run.summaries["middle"].arrays)
     measured = arrays.pop("off_basis")
     with pytest.raises(BadSummary, match="its arrays are not those"):
-        estimation.check_summary(run.request, "middle", Message({}, arrays))
+        check_summary(run.request, "middle", Message({}, arrays))
     for wrong in (-measured, measured[1:], measured * 1e200):
         with pytest.raises(BadSummary, match="off_basis"):
-            estimation.check_summary(run.request, "middle", Message({}, arrays | {"off_basis": wrong}))
+            check_summary(run.request, "middle", Message({}, arrays | {"off_basis": wrong}))
 
 
 def test_a_level_that_few_patients_have_is_in_no_grid():

@@ -11,10 +11,14 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy import real
-from fedeffect import estimation
-from fedeffect.estimation import blocks
-from fedeffect.estimation.protocol import BadSummary, Limits, Step, Workspace
-from fedeffect.estimation.proximal import score, terms
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import BadSummary, Limits
+from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
+from fedeffect.estimation.planning.fit_cohort import next_step
+from fedeffect.estimation.planning.step import Step
+from fedeffect.estimation.site import answers, blocks
+from fedeffect.estimation.site.proximal import expansion, scorer
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
@@ -77,14 +81,14 @@ def test_it_finds_the_effect_that_adjusting_for_the_proxies_misses(world):
 @pytest.mark.parametrize("wrong", ["outcome", "treatment"])
 def test_either_bridge_is_enough(wrong, monkeypatch):
     """One bridge is set to nothing, which is as wrong as plain adjustment. Both at once must fail."""
-    world, fit_bridges = Hidden(sizes=(6000,) * 2), score.fit_bridges
+    world, fit_bridges = Hidden(sizes=(6000,) * 2), scorer.fit_bridges
 
     def without(*names):
         def broken(*arguments):
             fit = fit_bridges(*arguments)
             return replace(fit, **{name: 0 * getattr(fit, name) for name in names})
 
-        monkeypatch.setattr(score, "fit_bridges", broken)
+        monkeypatch.setattr(scorer, "fit_bridges", broken)
         return errors_from(estimate_of(world), world.effect)
 
     assert without(wrong) < 3
@@ -99,7 +103,7 @@ def test_a_curved_outcome_bridge_defeats_only_the_linear_method():
 
 def test_hermite_terms_are_orthonormal():
     points, weights = np.polynomial.hermite_e.hermegauss(10)
-    values = np.array([np.ones(10), *(terms._hermite(points, degree) for degree in range(1, 5))])
+    values = np.array([np.ones(10), *(expansion._hermite(points, degree) for degree in range(1, 5))])
     assert values * weights @ values.T / weights.sum() == pytest.approx(np.eye(5), abs=1e-12)
 
 
@@ -107,7 +111,7 @@ def test_useless_proxies_are_refused():
     world = Hidden(loading=0.0)
     finished = run(world.study(), world.draw(0))
     assert not finished.summaries
-    assert all("too weak" in site.reason for site in finished.bystanders)
+    assert all("too weak" in site.reason for site in finished.non_contributors)
 
 
 def test_weak_proxies_give_a_wide_interval_and_a_warning():
@@ -122,7 +126,7 @@ def test_a_site_whose_proxy_is_noise_or_blank_cannot_borrow_its_way_in():
     sites = world.draw(0)
     sites["site_00"]["w0"] = np.random.default_rng(1).permutation(sites["site_00"]["w0"])
     sites["site_01"]["z0"][:] = np.nan
-    reasons = {site.site: site.reason for site in run(world.study(), sites).bystanders}
+    reasons = {site.site: site.reason for site in run(world.study(), sites).non_contributors}
     assert reasons.keys() == {"site_00", "site_01"}
     assert "too weak" in reasons["site_00"] and "treatment proxies are blank" in reasons["site_01"]
 
@@ -198,7 +202,7 @@ def bridge_request():
 
 
 def answer(request, columns, folder):
-    return estimation.answer(request, "site", MemoryTable.of(columns), Limits(), Workspace(folder))
+    return answers.answer(request, "site", MemoryTable.of(columns), Limits(), Workspace(folder))
 
 
 def test_a_small_cell_of_two_proxies_withholds_the_moments(bridge_request, tmp_path_factory):
@@ -209,11 +213,7 @@ def test_a_small_cell_of_two_proxies_withholds_the_moments(bridge_request, tmp_p
     withheld = answer(request, site, tmp_path_factory.mktemp("rare"))
     assert sent.summary.arrays["gram"].any() and sent.parts and sent.cells
     assert not any(array.any() for array in withheld.summary.arrays.values())
-    assert (
-        len(sent.summary.encode())
-        == len(withheld.summary.encode())
-        == estimation.summary_bytes(request, "site")
-    )
+    assert len(sent.summary.encode()) == len(withheld.summary.encode()) == summary_bytes(request, "site")
 
 
 def test_absurd_moments_are_refused_and_odd_ones_cannot_stop_a_study(bridge_request, tmp_path):
@@ -222,14 +222,12 @@ def test_absurd_moments_are_refused_and_odd_ones_cannot_stop_a_study(bridge_requ
     arrays = answer(request, site, tmp_path).summary.arrays
     for name, value in (("gram", 1e9), ("gap_rows", 0.0), ("even_rows", -1.0)):
         with pytest.raises(BadSummary):
-            estimation.check_summary(request, "site", Message({}, {**arrays, name: 0 * arrays[name] + value}))
+            check_summary(request, "site", Message({}, {**arrays, name: 0 * arrays[name] + value}))
     odd = Message({}, {name: values if "rows" in name else -100 * values for name, values in arrays.items()})
     for summaries in ({}, {"odd": odd}):
-        step = estimation.next_step(Step("bridge", request), summaries)
-        sent = estimation.protect(
-            step.request, "site", answer(step.request, site, tmp_path).summary, Limits()
-        )
-        estimation.check_summary(step.request, "site", sent.summary)
+        step = next_step(Step("bridge", request), summaries)
+        sent = protect(step.request, "site", answer(step.request, site, tmp_path).summary, Limits())
+        check_summary(step.request, "site", sent.summary)
 
 
 def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
@@ -238,7 +236,7 @@ def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
     for rows in (900_000, 1_800_000):
         table = MemoryTable.of(world.columns(np.random.default_rng(0), rows))
         tracemalloc.start()
-        estimation.answer(request, "site", table, Limits(), Workspace(tmp_path))
+        answers.answer(request, "site", table, Limits(), Workspace(tmp_path))
         peaks.append(tracemalloc.get_traced_memory()[1])
         tracemalloc.stop()
     assert peaks[1] < 1.1 * peaks[0] < 200e6

@@ -3,7 +3,7 @@
 import pytest
 
 from benchmarks.accuracy import real
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.protocol import Limits
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 

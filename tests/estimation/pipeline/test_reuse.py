@@ -6,34 +6,38 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect import estimation
-from fedeffect.estimation import blocks, nuisance
-from fedeffect.estimation.cohort import common
-from fedeffect.estimation.protocol import Limits, Workspace
-from fedeffect.estimation.reuse import Memo
-from fedeffect.estimation.score import kept_predictions, leading
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.site import answers, blocks
+from fedeffect.estimation.site.memo import Memo
+from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.score import kept_predictions, row_pass, sampled_figures, scoring
+from fedeffect.estimation.site.table import cache
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.memory import MemoryTable
 from tests.site.harness import patients, question
 
 
 @pytest.fixture(autouse=True)
 def small_tables_keep_files(monkeypatch):
-    monkeypatch.setattr(common, "LEAST_ROWS", 0)
+    monkeypatch.setattr(cache, "LEAST_ROWS", 0)
     monkeypatch.setattr(blocks, "BLOCK_ROWS", 333)
-    monkeypatch.setattr(leading, "ROWS", 333)
+    for reader in (row_pass, sampled_figures, scoring):
+        monkeypatch.setattr(reader, "LEADING_ROWS", 333)
 
 
 def score_request(asked, table, folder):
-    step = estimation.first_step(asked)
+    step = first_step(asked)
     while not step.final:
-        summary = estimation.answer(step.request, "a", table, Limits(), Workspace(folder)).summary
-        summary = estimation.protect(step.request, "a", summary, Limits()).summary
-        step = estimation.next_step(step, dict.fromkeys(step.asked or "ab", summary))
+        summary = answers.answer(step.request, "a", table, Limits(), Workspace(folder)).summary
+        summary = protect(step.request, "a", summary, Limits()).summary
+        step = next_step(step, dict.fromkeys(step.asked or "ab", summary))
     return step.request
 
 
 def answer(request, table, workspace):
-    return estimation.answer(request, "a", table, Limits(), workspace).summary.encode()
+    return answers.answer(request, "a", table, Limits(), workspace).summary.encode()
 
 
 @pytest.mark.parametrize(("rows", "modifiers"), [(401, ()), (2503, ()), (2503, ("lab",))])
@@ -47,20 +51,23 @@ def test_a_changed_subgroup_predicts_nothing_and_changes_no_byte(
     variant = structs.replace(first, subgroups={"old": "age > 60"}, modifiers=modifiers)
     first, variant = (score_request(asked, table, tmp_path / "planning") for asked in (first, variant))
     afresh = answer(variant, table, Workspace(tmp_path / "afresh"))
-    workspace = Workspace(tmp_path / "study", common=tmp_path / "common")
+    workspace = Workspace(tmp_path / "study", table_cache=tmp_path / "common")
     answer(first, table, workspace)
     with monkeypatch.context() as patch:
-        patch.setattr(nuisance.Predictor, "predict", None)
+        patch.setattr(Predictor, "predict", None)
         assert answer(variant, table, workspace) == afresh
-    damaged = min(workspace.common.glob("predictions-*/*"))
+    damaged = min(workspace.table_cache.glob("predictions-*/*"))
     damaged.write_bytes(bytes(8) + damaged.read_bytes()[8:])
     assert answer(variant, table, replace(workspace, memo=Memo())) == afresh
 
 
 def test_other_studies_share_no_predictions_and_only_the_latest_are_kept(tmp_path, monkeypatch):
     monkeypatch.setattr(kept_predictions, "MOST_STUDIES", 2)
-    table, workspace = MemoryTable.of(patients(900)), Workspace(tmp_path / "s", common=tmp_path / "common")
+    table, workspace = (
+        MemoryTable.of(patients(900)),
+        Workspace(tmp_path / "s", table_cache=tmp_path / "common"),
+    )
     for changes in ({}, {"seed": 1}, {"cohort": "n > 99"}, {"covariates": ("age",)}):
         request = score_request(question(**changes), table, tmp_path / "planning")
         assert answer(request, table, workspace) == answer(request, table, Workspace(tmp_path / "afresh"))
-    assert len(list(workspace.common.glob("predictions-*"))) == 2
+    assert len(list(workspace.table_cache.glob("predictions-*"))) == 2

@@ -67,9 +67,9 @@ def barring(rule, arm, exceptions=0.0):
     """The treatment helps, but would harm those whom the rule keeps in one arm."""
 
     def law(columns):
-        barred, risk = RULES[rule](columns), 0.2 + 0.002 * (columns["age"] - 65)
-        chance = np.where(barred, abs(arm - exceptions), expit(0.03 * (columns["age"] - 65)))
-        return chance, risk, risk + np.where(barred, 0.4, -0.04)
+        off_support, risk = RULES[rule](columns), 0.2 + 0.002 * (columns["age"] - 65)
+        chance = np.where(off_support, abs(arm - exceptions), expit(0.03 * (columns["age"] - 65)))
+        return chance, risk, risk + np.where(off_support, 0.4, -0.04)
 
     return law
 

@@ -9,11 +9,13 @@ import pytest
 from scipy.special import expit
 
 from benchmarks import table_one
-from fedeffect import estimation
 from fedeffect.console import tables as text_tables
-from fedeffect.estimation.estimate import combine
-from fedeffect.estimation.estimate.types import Estimate
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.combining.estimate.assemble import combine
+from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.workspace import Workspace
 from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, joined, run, tables, ward, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 
@@ -100,14 +102,12 @@ def test_the_margins_hold_the_exact_figures_and_no_more(tmp_path):
     sites = with_blanks(wards(1500, 900, 300))
     request = run(sites).request
     drafts = {
-        site: estimation.answer(
-            request, site, table, Limits(), Workspace(Path(mkdtemp(dir=tmp_path)))
-        ).summary
+        site: answers.answer(request, site, table, Limits(), Workspace(Path(mkdtemp(dir=tmp_path)))).summary
         for site, table in tables(sites).items()
     }
 
     def with_noise(limits):
-        sent = {site: estimation.protect(request, site, drafts[site], limits).summary for site in drafts}
+        sent = {site: protect(request, site, drafts[site], limits).summary for site in drafts}
         return lines(combine(request, sent, []))
 
     exact, draws = with_noise(Limits(mu=np.inf)), [with_noise(Limits(secret=str(at))) for at in range(60)]

@@ -6,9 +6,10 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.estimation.cohort.sample import Sample
-from fedeffect.estimation.extremes import cohort_fence
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.cohort.top_coding import cohort_fence
+from fedeffect.estimation.site.profile.sample import PatientSample
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -65,7 +66,7 @@ def top_coding(columns):
     """How far a site moves each row's `days`, in the order given."""
     table = MemoryTable.of(columns | {"place": np.arange(len(columns["days"]))})
     question, whole = study(covariates=[]).question(), (0, table.rows)
-    fence = cohort_fence(question, Sample.of(question, table), Limits(), Workspace(Path()))
+    fence = cohort_fence(question, PatientSample.of(question, table), Limits(), Workspace(Path()))
     days = table.read("days", *whole)
     return (fence.top_coded(days) - days)[np.argsort(table.read("place", *whole))]
 

@@ -11,9 +11,9 @@ import pyarrow as pa
 import pyreadstat
 import pytest
 
-from fedeffect.site.tables import statistical
-from fedeffect.site.tables.sas_pages import Pages
-from fedeffect.site.tables.source import TableError
+from fedeffect.sources import statistical
+from fedeffect.sources.sas_pages import SasPages
+from fedeffect.sources.source import TableError
 from tests.site.tables.sas import write_sas7bdat
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
@@ -76,8 +76,8 @@ def test_delta_encoded_text_gives_the_same_rows(tmp_path, encoding):
 
 def test_a_sas_file_is_read_in_linear_time(tmp_path, monkeypatch):
     monkeypatch.setattr(statistical, "_MAX_BATCH_ROWS", 400)
-    read, pages = Pages.read, []
-    monkeypatch.setattr(Pages, "read", lambda self, page: pages.append(page) or read(self, page))
+    read, pages = SasPages.read, []
+    monkeypatch.setattr(SasPages, "read", lambda self, page: pages.append(page) or read(self, page))
     ages = np.arange(40_000.0)
     assert snapshot_of(write_sas7bdat(tmp_path / "a.sas7bdat", ages, ages < 0)).rows == len(ages)
     assert len(pages) < 15 * 100

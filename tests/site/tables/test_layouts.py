@@ -9,17 +9,19 @@ import numpy as np
 import pytest
 
 from fedeffect.checked import Damaged
-from fedeffect.estimation.cohort.encoding import Category
-from fedeffect.estimation.cohort.packing import flag_masks
-from fedeffect.estimation.cohort.pairs import count_pairs
-from fedeffect.estimation.cohort.standing import standing_profile
-from fedeffect.estimation.protocol import Limits, Workspace
+from fedeffect.estimation.messages.cohort.encoding import Category
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.cohort.packing import flag_masks
+from fedeffect.estimation.site.profile.pair_counts import count_pairs
+from fedeffect.estimation.site.profile.tallying import standing_profile
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.rows import unpack
 from fedeffect.site.database import Database
-from fedeffect.site.pins import Pins, token
-from fedeffect.site.tables import ordering, permutation, readers, spill
+from fedeffect.site.tables import ordering, permutation, spill
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.site.tables.source import Source, TableError
+from fedeffect.site.tasks.pins import Pins, token
+from fedeffect.sources import readers
+from fedeffect.sources.source import Source, TableError
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.table import Labels
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.site.tables.source import Source, TableError
+from fedeffect.sources.source import Source, TableError
 
 dbapi = pytest.importorskip("adbc_driver_postgresql.dbapi")
 INITDB = shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb"), default=None)

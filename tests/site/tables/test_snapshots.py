@@ -11,7 +11,7 @@ import pytest
 
 from fedeffect.site.tables import ordering, permutation
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.site.tables.source import Source, TableError, find_sources
+from fedeffect.sources.source import Source, TableError, find_sources
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.memory import MemoryTable

@@ -1,1 +1,1 @@
-"""The coordinator's HTTPS port: `door` lets callers in, and the other modules answer them."""
+"""The coordinator's HTTPS port: `authorisation` lets callers in, and the other modules answer them."""

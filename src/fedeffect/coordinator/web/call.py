@@ -8,10 +8,10 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from fedeffect.coordinator.board import RoundKey
-from fedeffect.coordinator.denied import Denied
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.state.answer_store import RoundKey
+from fedeffect.identity.pki import Identity
 from fedeffect.wire import api
-from fedeffect.wire.pki import Identity
 
 T = TypeVar("T")
 
@@ -35,8 +35,8 @@ class Call:
 
     @property
     def round(self) -> RoundKey:
-        parts = self.request.match_info
-        return RoundKey(self.study, _convert("round", parts["round"], api.Count), parts["request"])
+        components = self.request.match_info
+        return RoundKey(self.study, _convert("round", components["round"], api.Count), components["request"])
 
     @property
     def takes_gzip(self) -> bool:

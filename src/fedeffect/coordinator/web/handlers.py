@@ -1,4 +1,4 @@
-"""The API's routes, each a few lines between HTTP and a desk."""
+"""The API's routes, each a few lines between HTTP and a service."""
 
 import asyncio
 import gzip
@@ -12,20 +12,20 @@ from typing import BinaryIO
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from fedeffect.coordinator.address_book import AddressBook
-from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.home_record import HomeRecord
-from fedeffect.coordinator.recent import Recent
+from fedeffect.coordinator.async_cache import AsyncCache
+from fedeffect.coordinator.cluster.address_book import AddressBook
+from fedeffect.coordinator.cluster.home_record import HomeRecord
 from fedeffect.coordinator.replica import Coordinator
-from fedeffect.coordinator.results import Pieces, Results
-from fedeffect.coordinator.study_desk import Found
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.services.results import Pieces, Results
+from fedeffect.coordinator.services.studies import StudyLookup
 from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import FILE, GZIP, JSON, SLICE_BYTES, Call, Handler, content
 from fedeffect.coordinator.web.metrics import Metrics
-from fedeffect.coordinator.web.outflow import Outflow
+from fedeffect.coordinator.web.send_window import SendWindow
+from fedeffect.identity.addresses import Network
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
-from fedeffect.wire.addresses import Network
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
 """A poll is also a heartbeat, so its answer stays small, and waits little for a file."""
@@ -48,11 +48,11 @@ class Handlers:
             coordinator.studies,
             coordinator.network,
         )
-        self._record, self._book, self._outflow = record, book, Outflow()
-        self._compressed: Recent[bytes] = Recent(COMPRESSED_BYTES, len)
+        self._record, self._book, self._send_window = record, book, SendWindow()
+        self._compressed: AsyncCache[bytes] = AsyncCache(COMPRESSED_BYTES, len)
         self._series = coordinator.series
-        self._parts, self._results, self._metrics, self._scratch = (
-            coordinator.parts,
+        self._components, self._results, self._metrics, self._scratch = (
+            coordinator.components,
             results,
             metrics,
             scratch,
@@ -117,7 +117,7 @@ class Handlers:
                     if len(request := await self._results.file(task.request)) <= room:
                         work.requests[task.request], room = request, room - len(request)
         carried = 4 * (CARRIED_BYTES - room) // 3  # in base 64
-        if carried > UNCOUNTED_BYTES and not self._outflow.admit_now(call.request.transport, carried):
+        if carried > UNCOUNTED_BYTES and not self._send_window.admit_now(call.request.transport, carried):
             work.requests.clear()
         return work
 
@@ -127,8 +127,8 @@ class Handlers:
             body, headers = await self._results.compressed(digest), FILE | GZIP
         else:
             body, headers = await self._results.file(digest), FILE
-        with self._parts.presence.attending(call.caller.name, now()):
-            await self._outflow.admit(call.request.transport, len(body))
+        with self._components.presence.attending(call.caller.name, now()):
+            await self._send_window.admit(call.request.transport, len(body))
         return content([body], headers)
 
     async def _summary(self, call: Call) -> api.Receipt:
@@ -209,7 +209,7 @@ class Handlers:
     async def _prometheus(self, _: Call) -> web.Response:
         return content([self._metrics.text()], {"Content-Type": CONTENT_TYPE_LATEST})
 
-    async def _shown(self, found: Found) -> web.Response:
+    async def _shown(self, found: StudyLookup) -> web.Response:
         return content(await self._results.shown(found), JSON)
 
 

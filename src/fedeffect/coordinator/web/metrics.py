@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 
-from fedeffect.coordinator.delays import SlowStudies
 from fedeffect.coordinator.replica import Coordinator
+from fedeffect.coordinator.scheduling.delays import SlowStudies
 from fedeffect.coordinator.waiting import now
 
 BUCKETS_S = (0.001, 0.005, 0.02, 0.05, 0.2, 1.0, 5.0, 30.0)
@@ -19,33 +19,34 @@ class Metrics:
         self._seconds = Histogram(
             "fedeffect_call_seconds", "Time to answer.", ["route"], buckets=BUCKETS_S, registry=registry
         )
-        parts = coordinator.parts
-        mirror = parts.mirror
-        registry.register(SlowStudies(parts))
+        components = coordinator.components
+        ledger_cache = components.ledger_cache
+        registry.register(SlowStudies(components))
 
         def oldest_pending_s() -> float:
             return max(
-                (now() - live.born for live in mirror.live.values() if not live.published), default=0.0
+                (now() - active.born for active in ledger_cache.active.values() if not active.published),
+                default=0.0,
             )
 
         gauges: dict[str, tuple[str, Callable[[], float]]] = {
-            "ready": ("1 while this coordinator has a majority.", lambda: parts.gossip.ready),
+            "ready": ("1 while this coordinator has a majority.", lambda: components.gossip.ready),
             "coordinators_alive": (
                 "Coordinators heard, this one included.",
-                lambda: len(parts.gossip.alive()),
+                lambda: len(components.gossip.alive()),
             ),
             "coordinators_sick": (
                 "Coordinators that the network cannot count on.",
-                lambda: len(parts.gossip.vitals.sick()),
+                lambda: len(components.gossip.health_monitor.sick()),
             ),
-            "ledger_epoch": ("Grows when a coordinator rejoins.", lambda: parts.ledger.status().epoch),
-            "sites": ("Sites in the network.", lambda: len(mirror.roster.members())),
+            "ledger_epoch": ("Grows when a coordinator rejoins.", lambda: components.ledger.status().epoch),
+            "sites": ("Sites in the network.", lambda: len(ledger_cache.roster.members())),
             "sites_online": ("Sites heard in the last few seconds.", coordinator.network.sites_online),
-            "studies": ("Studies ever submitted.", lambda: len(mirror.lines)),
-            "studies_pending": ("Studies queued or running.", lambda: len(mirror.pending)),
+            "studies": ("Studies ever submitted.", lambda: len(ledger_cache.lines)),
+            "studies_pending": ("Studies queued or running.", lambda: len(ledger_cache.pending)),
             "studies_driven": (
                 "Stages that this coordinator is working out.",
-                lambda: len(parts.gossip.busy),
+                lambda: len(components.gossip.busy),
             ),
             "oldest_pending_seconds": ("Age of the oldest pending study.", oldest_pending_s),
             "certificate_expiry_seconds": (

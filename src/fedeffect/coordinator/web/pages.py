@@ -7,13 +7,13 @@ import msgspec
 from aiohttp import web
 
 from fedeffect.console import pages
-from fedeffect.coordinator import rounds
-from fedeffect.coordinator.denied import Denied
-from fedeffect.coordinator.pool import Pool
-from fedeffect.coordinator.recent import Recent
+from fedeffect.coordinator.async_cache import AsyncCache
+from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.replica import Coordinator
-from fedeffect.coordinator.results import Results
-from fedeffect.coordinator.study_desk import Found
+from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.services.results import Results
+from fedeffect.coordinator.services.studies import StudyLookup
 from fedeffect.coordinator.web.call import Call, Handler, content
 from fedeffect.wire import api
 
@@ -22,14 +22,14 @@ CACHED_NAMES = 50_000
 
 
 class Pages:
-    def __init__(self, coordinator: Coordinator, results: Results, pool: Pool) -> None:
+    def __init__(self, coordinator: Coordinator, results: Results, pool: ProcessPool) -> None:
         self._studies, self._network = coordinator.studies, coordinator.network
-        self._series_desk = coordinator.series
+        self._series_service = coordinator.series
         self._results, self._pool = results, pool
-        self._mirror = coordinator.parts.mirror
-        self._drawn: Recent[bytes] = Recent(PAGE_CACHE_BYTES, len)
-        self._drawn_columns: Recent[str] = Recent(1, lambda _: 1)
-        self._left_out: Recent[list[str]] = Recent(CACHED_NAMES, lambda sites: 1 + len(sites))
+        self._ledger_cache = coordinator.components.ledger_cache
+        self._drawn: AsyncCache[bytes] = AsyncCache(PAGE_CACHE_BYTES, len)
+        self._drawn_columns: AsyncCache[str] = AsyncCache(1, lambda _: 1)
+        self._left_out: AsyncCache[list[str]] = AsyncCache(CACHED_NAMES, lambda sites: 1 + len(sites))
 
     def handlers(self) -> dict[api.Route, Handler]:
         served = {
@@ -58,21 +58,24 @@ class Pages:
 
     async def _lacking(self, study: str) -> list[str]:
         """The sites that the study's latest version goes without, largest first."""
-        roll = (await self._studies.find(study)).shown.roll
+        participant_list = (await self._studies.find(study)).shown.participant_list
 
         async def read() -> list[str]:
-            seats = await self._mirror.seats(roll)
-            return sorted(seats.keys() - rounds.summaries(seats), key=lambda site: (-seats[site].rows, site))
+            participants = await self._ledger_cache.participants(participant_list)
+            return sorted(
+                participants.keys() - rounds.summaries(participants),
+                key=lambda site: (-participants[site].rows, site),
+            )
 
-        return await self._left_out.get(roll, read)
+        return await self._left_out.get(participant_list, read)
 
     async def _sites(self, _: Call) -> web.Response:
         sites, health = await self._network.sites(), await self._network.coordinators()
         return _page(pages.sites_page(sites, health).encode())
 
     async def _columns(self, _: Call) -> web.Response:
-        await self._mirror.sync()
-        columns = self._mirror.roster.columns
+        await self._ledger_cache.sync()
+        columns = self._ledger_cache.roster.columns
         drawn = await self._drawn_columns.get(
             columns, lambda: asyncio.to_thread(pages.columns_page, columns.declarations())
         )
@@ -80,14 +83,14 @@ class Pages:
 
     async def _series(self, call: Call) -> web.Response:
         return _page(
-            pages.series_page(await self._series_desk.show(call.request.query.get("id", ""))).encode()
+            pages.series_page(await self._series_service.show(call.request.query.get("id", ""))).encode()
         )
 
     async def _version(self, call: Call) -> web.Response:
         found = await self._find(call)
         return _page(pages.version_page(self._studies.status(found), found.shown.version).encode())
 
-    async def _find(self, call: Call) -> Found:
+    async def _find(self, call: Call) -> StudyLookup:
         if "id" not in call.request.query:
             raise Denied(400, "This address names no study. Choose one from the list of studies.")
         return await self._studies.find(call.request.query["id"], _query(call, "version"))

@@ -11,14 +11,14 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure.effects import BIAS, BIAS_REACH
 from fedeffect.estimation.disclosure.noise import Noise, Share
 from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.estimation.disclosure.sketch import draws, sketch
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import summary as at
-from fedeffect.estimation.score.leading import ROWS as SHAPE_ROWS
+from fedeffect.estimation.messages import layout
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score import summary as at
+from fedeffect.estimation.messages.score.balance_terms import LEADING_ROWS as SHAPE_ROWS
 from fedeffect.exact.linalg import cholesky, diagonal, matmul, matvec, solve, solve_lower
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message

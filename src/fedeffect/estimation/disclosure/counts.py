@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 

@@ -12,9 +12,9 @@ import numpy as np
 
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales
-from fedeffect.estimation.protocol import Limits
-from fedeffect.estimation.request import CURVE_POINTS, ScoreRequest
-from fedeffect.estimation.score import summary as at
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import CURVE_POINTS, ScoreRequest
+from fedeffect.estimation.messages.score import summary as at
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
@@ -27,13 +27,13 @@ SUBGROUP_ROWS = Share(0.02)
 
 BIAS_REACH = 0.007
 """The allowance for proxies is a product of fitted errors, which a patient moves by this much of an event."""
-_BARRED_REACH = 0.5
+_OFF_SUPPORT_REACH = 0.5
 _DOUBT = 0.7  # how far off, as a fraction, a variance may be that is worked out from the means
 _GAP = 0.2  # and how far from the one that the models expect
 
 
 @dataclass(frozen=True)
-class Site:
+class NoisyHeadline:
     """What is known, with noise, once the headline is."""
 
     scales: Scales
@@ -50,7 +50,7 @@ class Relation:
     size: Floats | float = 1.0  # the square of what a usual patient adds in all
 
 
-def _nested(site: Site, usual: float, share: Share, count: int, noise: Noise) -> Relation:
+def _nested(site: NoisyHeadline, usual: float, share: Share, count: int, noise: Noise) -> Relation:
     """Each patient adds all or nothing. A slope of a half leaves least to hide, but at a large site, where
     the headline's noise follows its sampling error, the `usual` fraction passes on less of it."""
     own = noise.variance(share, np.sqrt(count * site.scales.influence / 4))
@@ -58,7 +58,7 @@ def _nested(site: Site, usual: float, share: Share, count: int, noise: Noise) ->
     return Relation(np.copysign(slope, usual), np.square(np.maximum(slope, 1 - slope)))
 
 
-def _population(site: Site, name: str) -> Relation:
+def _population(site: NoisyHeadline, name: str) -> Relation:
     """From the regression, within each arm, of the population's weights on the headline's."""
     scales = site.scales
     share, effective = scales.rows / scales.total, np.minimum(scales.effective, 0.98)
@@ -70,20 +70,20 @@ def _population(site: Site, name: str) -> Relation:
     return Relation(slope, rest, slope * slope + rest)
 
 
-Relate = Callable[[Site, str, float, int, Noise], Relation]
+Relate = Callable[[NoisyHeadline, str, float, int, Noise], Relation]
 """From the site, an effect's name, its share of the rows, and how many effects there are of its kind."""
 
 
-def _subgroup(site: Site, name: str, portion: float, count: int, noise: Noise) -> Relation:
+def _subgroup(site: NoisyHeadline, name: str, portion: float, count: int, noise: Noise) -> Relation:
     return _nested(site, portion, SUBGROUPS, count, noise)
 
 
-def _time(site: Site, name: str, portion: float, count: int, noise: Noise) -> Relation:
+def _time(site: NoisyHeadline, name: str, portion: float, count: int, noise: Noise) -> Relation:
     usual = {"restricted mean": -0.5, "time lost": 0.5}.get(name)
     return _nested(site, usual or (int(name.split()[1]) + 1) / CURVE_POINTS, TIMES, count, noise)
 
 
-def _control(site: Site, name: str, portion: float, count: int, noise: Noise) -> Relation:
+def _control(site: NoisyHeadline, name: str, portion: float, count: int, noise: Noise) -> Relation:
     """Each is another fact about the patient, hidden as well as if it were the only one."""
     return Relation(np.zeros(2), np.full(2, 1 / count))
 
@@ -114,8 +114,8 @@ def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales,
         relations |= kind
     if relations:
         _other_squares(noise, site, others, relations, sent)
-    if (barred := bool(exact.arrays["barred"].any())) or request.question.proxies:
-        _add_bias(noise, sums, sent, barred=barred)
+    if (off_support := bool(exact.arrays["barred"].any())) or request.question.proxies:
+        _add_bias(noise, sums, sent, off_support=off_support)
     sent |= {name: site.headline for name in same if name in sums and sums[name][at.ROWS]}
     return np.array([sent.get(name, np.zeros_like(site.headline)) for name in sums])
 
@@ -127,7 +127,7 @@ def _row(rows: float, weight: float, scales: Scales, width: int) -> Floats:
     return row
 
 
-def _headline(noise: Noise, exact: Floats, scales: Scales) -> Site:
+def _headline(noise: Noise, exact: Floats, scales: Scales) -> NoisyHeadline:
     """A continuous outcome's arms share some more noise, which hides what the covariates foretell of it."""
     rows = scales.total
     row, means = _row(rows, rows, scales, len(exact)), exact[at.MEANS]
@@ -148,7 +148,7 @@ def _headline(noise: Noise, exact: Floats, scales: Scales) -> Site:
     bound = _square_bound(scales, scales.influence, _foretold(scales))
     squares = noise.add(SQUARES, _squares(exact, rows), bound, bound * prior / 3)
     _fill_squares(row, _best(squares, prior, bound), scales, 1.0, risk=risk)
-    return Site(scales, row, totals.values - means * rows)
+    return NoisyHeadline(scales, row, totals.values - means * rows)
 
 
 def _portions(
@@ -166,7 +166,7 @@ def _portions(
 def _means(
     noise: Noise,
     share: Share,
-    site: Site,
+    site: NoisyHeadline,
     sums: dict[str, Floats],
     relations: dict[str, Relation],
     portions: dict[str, float],
@@ -204,7 +204,11 @@ def _means(
 
 
 def _other_squares(
-    noise: Noise, site: Site, sums: dict[str, Floats], relations: dict[str, Relation], sent: dict[str, Floats]
+    noise: Noise,
+    site: NoisyHeadline,
+    sums: dict[str, Floats],
+    relations: dict[str, Relation],
+    sent: dict[str, Floats],
 ) -> None:
     """The prior is corrected by how far the headline's own squares came out from theirs."""
     scales, headline, risk = site.scales, site.headline, site.scales.residual is None
@@ -297,11 +301,11 @@ def _fill_squares(row: Floats, best: Noisy, scales: Scales, size: Floats | float
     row[at.FOURTH] = total(largest * squares[3:]) + best.variance[2]
 
 
-def _add_bias(noise: Noise, sums: dict[str, Floats], sent: dict[str, Floats], *, barred: bool) -> None:
+def _add_bias(noise: Noise, sums: dict[str, Floats], sent: dict[str, Floats], *, off_support: bool) -> None:
     """The term is an allowance for weak proxies, and a bound for each patient who lacks an arm."""
     exact, rows = np.array([sums[name] for name in sent]), np.array([*sent.values()])
     bias = exact[:, at.BIAS] * (rows[:, at.WEIGHT] / np.maximum(exact[:, at.WEIGHT], 1e-300))[:, None]
     reach = np.full(bias.shape, BIAS_REACH) * np.sqrt(total(rows[:, at.ONE_EVENT]) / 2)[:, None]
-    reach[:, -1] += _BARRED_REACH * barred * np.array([name != "overlap" for name in sent])
+    reach[:, -1] += _OFF_SUPPORT_REACH * off_support * np.array([name != "overlap" for name in sent])
     for row, noisy in zip(sent.values(), noise.add(BIAS, bias, reach).values, strict=True):
         row[at.BIAS] = noisy

@@ -1,7 +1,7 @@
 """Noise on the sums over the Fourier features.
 
-So many waves amount to a fine histogram, whose outer cells hold few patients. But each wave lies within
-plus or minus 1 for everyone, so equal noise on every sum hides a rare patient as well as a usual one.
+So many sinusoids amount to a fine histogram, whose outer cells hold few patients. But each sinusoid lies
+within plus or minus 1 for everyone, so equal noise on every sum hides a rare patient as well as a usual one.
 """
 
 import math
@@ -10,7 +10,7 @@ import numpy as np
 
 from fedeffect.estimation.disclosure.noise import Noise, Share
 from fedeffect.estimation.disclosure.scales import Scales
-from fedeffect.estimation.score.fourier import Features
+from fedeffect.estimation.messages.score.modifier_features import ModifierFeatures
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
@@ -18,7 +18,7 @@ CELLS, MIX, SCORES = Share(0.005), Share(0.01), Share(0.05, reads_outcome=True)
 
 
 def fourier(
-    noise: Noise, features: Features, exact: Message, scales: Scales, variance: float
+    noise: Noise, features: ModifierFeatures, exact: Message, scales: Scales, variance: float
 ) -> dict[str, Floats]:
     """`variance` is that of the scores' total. A cosine's mean square is a half."""
     length, sums = math.sqrt(features.size / 2), exact.arrays["fourier"]

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike
 
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, cos, exp, floats, log, total
 from fedeffect.exact.random import Shape
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedeffect.estimation.disclosure.counts import CRITERIA, EVENTS, excluded
 from fedeffect.estimation.disclosure.noise import Noise, Share
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.message import Message
 
 _ROWS = Share(0.04)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.estimation.disclosure.score import noisy_summary
-from fedeffect.estimation.protocol import Limits
-from fedeffect.estimation.request import ScoreRequest, essence, header_of
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest, essence, header_of
 from fedeffect.exact.message import Message
 
 

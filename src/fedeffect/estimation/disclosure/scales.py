@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.estimation.disclosure.noise import Noise, Share
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 

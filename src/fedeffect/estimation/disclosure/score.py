@@ -6,21 +6,25 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation import layout
 from fedeffect.estimation.disclosure import counts
-from fedeffect.estimation.disclosure.baseline import baseline
+from fedeffect.estimation.disclosure.ablations import ablations
 from fedeffect.estimation.disclosure.basis import basis
 from fedeffect.estimation.disclosure.effects import BIAS, effects
 from fedeffect.estimation.disclosure.fourier import fourier
-from fedeffect.estimation.disclosure.knockouts import knockouts
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales, scales
-from fedeffect.estimation.nuisance import bias, probe
-from fedeffect.estimation.protocol import Limits
-from fedeffect.estimation.request import ScoreRequest
-from fedeffect.estimation.score import summary as at
-from fedeffect.estimation.score.checks import THOUSAND, WITHHELD
-from fedeffect.estimation.score.leading import ROWS as LEADING_ROWS
+from fedeffect.estimation.disclosure.table_one import baseline
+from fedeffect.estimation.messages import layout
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score import summary as at
+from fedeffect.estimation.messages.score.balance_terms import LEADING_ROWS, THOUSAND, WITHHELD
+from fedeffect.estimation.messages.score.bias_evidence import (
+    MOST_PROBE_ROWS,
+    SAMPLE_ROWS,
+    SIZES,
+    BiasEvidence,
+)
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 
@@ -57,9 +61,9 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, worth)
     sent["sensitivity"] = _sensitivity(site, headline, worth)
-    sent["bias"] = _signs_of_bias(noise, bias.Signs(*arrays["bias"]), site, worth).clip(-1e6, 1e6)
+    sent["bias"] = _signs_of_bias(noise, BiasEvidence(*arrays["bias"]), site, worth).clip(-1e6, 1e6)
     groups = np.split(arrays["knockouts"], [len(request.gaps)])
-    sent["knockouts"] = np.vstack([knockouts(noise, group, site) for group in groups]).clip(-1e6, 1e6)
+    sent["knockouts"] = np.vstack([ablations(noise, group, site) for group in groups]).clip(-1e6, 1e6)
     if "proxies" in arrays:
         sent["proxies"] = noise.scale(PROXIES, arrays["proxies"], 2 / site.total)
     if "fourier" in arrays:
@@ -79,14 +83,14 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     return Message({}, summary)
 
 
-def _signs_of_bias(noise: Noise, signs: bias.Signs, site: Scales, worth: float) -> Floats:
+def _signs_of_bias(noise: Noise, signs: BiasEvidence, site: Scales, worth: float) -> Floats:
     """A zero is a figure that the study's design leaves out."""
-    sizes, misfit = floats(signs[: bias.SIZES]), np.zeros(2)
+    sizes, misfit = floats(signs[:SIZES]), np.zeros(2)
     if sizes.any():
-        reach = _BIAS_REACH * math.sqrt(site.influence.max()) / min(site.total, probe.MOST_ROWS)
+        reach = _BIAS_REACH * math.sqrt(site.influence.max()) / min(site.total, MOST_PROBE_ROWS)
         sizes = noise.add(BIAS, sizes, reach).values * (sizes != 0)
     if signs.misfit:  # it is in standard errors, so one event, or one treatment, moves it by about this much
-        events = min(worth / site.total, site.tilt) * min(float(total(site.patients)), bias.SAMPLE_ROWS)
+        events = min(worth / site.total, site.tilt) * min(float(total(site.patients)), SAMPLE_ROWS)
         noisy = noise.add(MISFIT, [signs.misfit], 1 / math.sqrt(max(events, 1.0)))
         misfit = np.r_[noisy.values, noisy.variance]
     return np.r_[sizes, misfit]
@@ -110,12 +114,12 @@ def _losses(
 
 def _support(noise: Noise, exact: Message, site: Scales, limits: Limits) -> Floats:
     """Patients who lack an arm are found only in numbers, so their count is never shown as none."""
-    groups, barred = exact.arrays["groups"], exact.arrays["barred"]
-    outside = np.r_[total(exact.arrays["rows"]) - groups[0], groups[1:], barred]
+    groups, off_support = exact.arrays["groups"], exact.arrays["barred"]
+    outside = np.r_[total(exact.arrays["rows"]) - groups[0], groups[1:], off_support]
     found = np.minimum(counts.sent(noise, SUPPORT, outside, math.sqrt(2), limits), site.total)
-    barred = np.maximum(found[4:], limits.min_cell) * (barred > 0)
-    effective, causes = np.rint(site.effective * site.rows), exact.arrays["barred by"] * (barred > 0)
-    return np.r_[site.total - found[0], found[1:4], effective, barred, causes]
+    off_support = np.maximum(found[4:], limits.min_cell) * (off_support > 0)
+    effective, causes = np.rint(site.effective * site.rows), exact.arrays["barred by"] * (off_support > 0)
+    return np.r_[site.total - found[0], found[1:4], effective, off_support, causes]
 
 
 def _balance(noise: Noise, exact: Floats, site: Scales) -> tuple[NDArray[np.int16], float]:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.disclosure.noise import Noise
-from fedeffect.estimation.protocol import Limits
+from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.random import drawn_below, hash64
 
 IN_SUMS, IN_SHAPES = 0.8, 0.95

@@ -46,12 +46,12 @@ INLINE void end_work(Work *work) { free(work->sources), free(work->place); }
 INLINE void curve(const Work *work, Size number, Shorts t[DEPTH]) {
     const Atom *atom = work->map->atoms + number;
     const Tile *source = work->sources + work->map->source[number];
-    if (atom->kind == WAVE) EACH(j, DEPTH) t[j] = source->part[j];
+    if (atom->kind == SINUSOID) EACH(j, DEPTH) t[j] = source->part[j];
     else EACH(j, DEPTH) t[j] = held(source->part[j], atom->low, atom->high);
     const Shorts whole = every(atom->whole), part = every(atom->part), offset = every(atom->offset);
     if (atom->part) EACH(j, DEPTH) t[j] = plus(plus(low_product(t[j], whole), high_product(t[j], part)), offset);
     else EACH(j, DEPTH) t[j] = plus(low_product(t[j], whole), offset);
-    if (atom->kind == WAVE) EACH(j, DEPTH) {
+    if (atom->kind == SINUSOID) EACH(j, DEPTH) {
         const Shorts y = (Shorts)((Halves)times(t[j], minus(every(32760), short_abs(t[j]))) << 2);
         t[j] = times(y, times(short_abs(y), every(7373)) + 25395);
     } else if (atom->kind == SIGMOID) EACH(j, DEPTH) {

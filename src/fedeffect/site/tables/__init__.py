@@ -1,1 +1,1 @@
-"""Reads a hospital's data, in any of its forms, into snapshots."""
+"""Builds and keeps snapshots: private, unchanging, sorted copies of a hospital's table."""

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedeffect.study.table import Kind, Labels, Values
 
 
-class Column(Struct, frozen=True):
+class StoredColumn(Struct, frozen=True):
     """Numbers in an int8 file have -1 for a blank, as text codes do."""
 
     file: str

@@ -1,26 +1,17 @@
 """Finds the column that says which rows are one patient's."""
 
-import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
-from fedeffect.site.tables.columns import Column
+from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.site.tables.source import TableError
+from fedeffect.sources.identifier_names import is_sure, rank
+from fedeffect.sources.source import TableError
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import IDENTIFIER
-
-_PERSON = "patient|pat|pt|person|subject|subj|participant|member|beneficiary|bene|individual"
-_USUAL = (
-    "personid|usubjid|uniquepid|empi|mpi|enrolid|desysortkey",
-    "(patient|pat)?mrn(id)?|medicalrecord(number|num|no)|nhs(number|no)|hospitalnumber",
-    f"(unique)?({_PERSON})(id|uid|uuid|identifier|key|durablekey|number|num|nbr|no)|id({_PERSON})",
-    "patient|person|subject|participant|pid|eid|seqn|id|(record|case|study)id",
-)
-"""Names without their spaces and punctuation, the surest first. The last may mean something else."""
 
 _FEWEST_PATIENTS = 50
 """A column with fewer values is more likely a flag, a ward or a trial's name than a list of people."""
@@ -28,16 +19,6 @@ _FEWEST_PATIENTS = 50
 _REMEDY = (
     f'Under [columns], set {IDENTIFIER} = "{{}}" if it identifies patients, or else give it another name.'
 )
-
-
-def rank(name: str) -> int | None:
-    """How surely a folded name means a patient's identifier, from 0, or None if it does not."""
-    bare = re.sub(r"[ _.#-]", "", name)
-    return next((at for at, names in enumerate(_USUAL) if re.fullmatch(names, bare)), None)
-
-
-def is_sure(name: str) -> bool:
-    return rank(name) not in (None, len(_USUAL) - 1)
 
 
 @dataclass
@@ -65,7 +46,7 @@ class Candidate:
 
     def count(self) -> tuple[int, int]:
         """Its different values, and the rows that repeat one."""
-        hashes = self.scratch.load(Column(self.file, "uint64"), 0, self.filled)
+        hashes = self.scratch.load(StoredColumn(self.file, "uint64"), 0, self.filled)
         hashes.sort()
         repeats = int(np.count_nonzero(hashes[1:] == hashes[:-1]))
         return len(hashes) - repeats, repeats

@@ -14,22 +14,22 @@ from msgspec import Struct, structs
 from fedeffect.checked import Damaged
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables import identifiers
-from fedeffect.site.tables.columns import Column
-from fedeffect.site.tables.mapping import AS_IDENTIFIER, Columns, MappedSource
+from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.ordering import KEYS, Sorter
-from fedeffect.site.tables.readers import files
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
+from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
+from fedeffect.sources.readers import files
+from fedeffect.sources.source import Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
 
 
-class Manifest(Struct, frozen=True, kw_only=True):
+class SnapshotManifest(Struct, frozen=True, kw_only=True):
     layout: Literal[1, 2, 3] = 1
     """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
     rows: int
-    columns: dict[str, Column]
+    columns: dict[str, StoredColumn]
     problems: dict[str, str]
     """For each column that cannot be used, a sentence that holds no patient's value."""
     notes: tuple[str, ...]
@@ -42,11 +42,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     seal: str = ""
     """From layout 3, a hash of all the rest. The snapshot's version covers only what describes its rows."""
 
-    def sealed(self) -> "Manifest":
+    def sealed(self) -> "SnapshotManifest":
         return structs.replace(self, seal=sha256(canonical_json(structs.replace(self, seal=""))))
 
 
-def ingest(source: Source, scratch: Scratch, pool: Executor) -> Manifest:
+def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest:
     mapped = MappedSource(source)
     try:
         spilled = mapped.read(partial(_spill, scratch, pool))
@@ -82,7 +82,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> Manifest:
         notes.append(f"There is no {IDENTIFIER} column, so every row counts as a different patient.")
     elif identifier.name != IDENTIFIER:
         notes.append(f"Column {identifier.name!r} is taken for the {IDENTIFIER}, so no study can use it.")
-    return Manifest(
+    return SnapshotManifest(
         layout=3,
         rows=rows,
         columns=columns,
@@ -109,12 +109,12 @@ class _Spilled:
         return rows
 
 
-def _spill(scratch: Scratch, pool: Executor, parts: Iterator[Columns]) -> _Spilled:
+def _spill(scratch: Scratch, pool: Executor, parts: Iterator[MappedColumns]) -> _Spilled:
     """Columns are written side by side, while the next part is read."""
     for earlier in scratch.folder.iterdir():
         earlier.unlink()
     scratch.create(KEYS.file)
-    part: Columns | None = next(parts)
+    part: MappedColumns | None = next(parts)
     assert part
     spilled = _Spilled({}, {})
     for index, name in enumerate(sorted(part)):
@@ -132,7 +132,7 @@ def _spill(scratch: Scratch, pool: Executor, parts: Iterator[Columns]) -> _Spill
     return spilled
 
 
-def _finish(writers: dict[str, ColumnWriter], scratch: Scratch, pool: Executor) -> dict[str, Column]:
+def _finish(writers: dict[str, ColumnWriter], scratch: Scratch, pool: Executor) -> dict[str, StoredColumn]:
     flags = [(name, writer) for name, writer in writers.items() if writer.is_flag]
     bundles = {f"flags-{at // 8}": dict(flags[at : at + 8]) for at in range(0, len(flags), 8)}
     columns = dict(zip(writers, pool.map(ColumnWriter.finish, writers.values()), strict=True))
@@ -141,7 +141,9 @@ def _finish(writers: dict[str, ColumnWriter], scratch: Scratch, pool: Executor) 
     return columns
 
 
-def redated(new: Manifest, version: str, earlier: Mapping[str, Manifest], source: Source) -> Manifest:
+def redated(
+    new: SnapshotManifest, version: str, earlier: Mapping[str, SnapshotManifest], source: Source
+) -> SnapshotManifest:
     """A stated `extract_date` is that of the rows that it was first given for. Later rows have their own."""
     dated = {name: old for name, old in earlier.items() if old.stated_date == new.stated_date is not None}
     if version in dated:

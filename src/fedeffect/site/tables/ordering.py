@@ -13,12 +13,12 @@ from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import Column
+from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.keys import content_hashes, separate_twins
 
-KEYS = Column("keys", "uint64")
+KEYS = StoredColumn("keys", "uint64")
 RUN_ROWS = 1 << 19
 PART_ROWS = 1 << 23
 """Sorting a part takes 14 bytes for each of its rows, or 22 with doubles: journal/cold-path.md."""
@@ -27,7 +27,9 @@ _DEALT_BYTES = 32
 
 
 class Sorter:
-    def __init__(self, scratch: Scratch, columns: Mapping[str, Column], rows: int, pool: Executor) -> None:
+    def __init__(
+        self, scratch: Scratch, columns: Mapping[str, StoredColumn], rows: int, pool: Executor
+    ) -> None:
         self.scratch, self.rows, self.pool = scratch, rows, pool
         self._columns, self._parts = columns, -(-rows // PART_ROWS)
         self._stored = [*{column.file: column for column in columns.values()}.values(), KEYS]
@@ -84,7 +86,7 @@ class Sorter:
     def _content(self, span: Span, rows: slice | NDArray[np.intp] = slice(None)) -> Keys:
         hashes = np.zeros(span[1] - span[0], np.uint64)[rows]
         for file, table in self._byte_hashes.items():
-            hashes += table.take(self.scratch.load(Column(file, "uint8"), *span)[rows])
+            hashes += table.take(self.scratch.load(StoredColumn(file, "uint8"), *span)[rows])
         for name, column in self._columns.items():
             if column.file not in self._byte_hashes:
                 values = column.decode(self.scratch.load(column, *span)[rows])
@@ -116,7 +118,7 @@ class Sorter:
         return list(itertools.pairwise(edges.tolist()))
 
     def _deal_run(
-        self, columns: Sequence[Column], run: Span, sizes: NDArray[np.intp], rows: NDArray[np.intp]
+        self, columns: Sequence[StoredColumn], run: Span, sizes: NDArray[np.intp], rows: NDArray[np.intp]
     ) -> None:
         order = np.argsort(self._buckets(run), kind="stable")
         slices = [slice(*ends) for ends in itertools.pairwise([0, *sizes.cumsum().tolist()])]
@@ -126,5 +128,5 @@ class Sorter:
                 self._dealt(column), zip(rows.tolist(), (dealt[each] for each in slices), strict=True)
             )
 
-    def _dealt(self, column: Column) -> str:
+    def _dealt(self, column: StoredColumn) -> str:
         return f"{column.file}.dealt"

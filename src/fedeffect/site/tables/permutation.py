@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import Column
+from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.scratch import Scratch
 
 TILE_ROWS = 1 << 16
@@ -51,7 +51,7 @@ def pieces(start: int, stop: int, rows: int) -> list[Span]:
 class Permutation:
     """Making one sorts the keys. `groups` are then spans that never part two equal keys."""
 
-    def __init__(self, scratch: Scratch, keys: Column, span: Span, within: int, pool: Executor) -> None:
+    def __init__(self, scratch: Scratch, keys: StoredColumn, span: Span, within: int, pool: Executor) -> None:
         self._scratch, self._start, self._rows, self._pool = scratch, span[0], span[1] - span[0], pool
         self._tiles = pieces(0, self._rows, TILE_ROWS)
         self._in_tile, self._from_tiles = np.empty(self._rows, np.uint16), np.empty(self._rows, np.uint32)
@@ -77,7 +77,7 @@ class Permutation:
         self.has_ties = any(list(pool.map(collect, self._places, counts.T, firsts.T)))
         self.groups = [(self._start + start, self._start + stop) for start, stop in self._places]
 
-    def apply(self, columns: Sequence[Column]) -> None:
+    def apply(self, columns: Sequence[StoredColumn]) -> None:
         waiting = iter(sorted(columns, key=lambda column: -np.dtype(column.dtype).itemsize))
 
         def work(_: int) -> None:
@@ -89,7 +89,7 @@ class Permutation:
 
         list(self._pool.map(work, range(_COLUMNS_AT_ONCE)))
 
-    def _move(self, column: Column, held: NDArray[Any]) -> None:
+    def _move(self, column: StoredColumn, held: NDArray[Any]) -> None:
         for start, stop in self._tiles:
             given = self._scratch.load(column, self._start + start, self._start + stop)
             _take(given, self._in_tile[start:stop], held[start:stop])

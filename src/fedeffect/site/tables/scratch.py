@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.checked import BLOCK_BYTES, Bytes, Checksums, Damaged
-from fedeffect.site.tables.columns import Column
+from fedeffect.site.tables.columns import StoredColumn
 
 _PIECE_BYTES = 32 * BLOCK_BYTES
 
@@ -57,7 +57,7 @@ class Scratch:
                 with self._lock:
                     self._writes[file][self._overlapping(file, write.start, write.stop)] = [write]
 
-    def load(self, column: Column, start: int, stop: int) -> NDArray[Any]:
+    def load(self, column: StoredColumn, start: int, stop: int) -> NDArray[Any]:
         """Raises `Damaged`."""
         width = np.dtype(column.dtype).itemsize
         return self._read(column.file, start * width, stop * width).view(column.dtype)

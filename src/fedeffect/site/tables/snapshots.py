@@ -20,13 +20,13 @@ from fedeffect.checked import Checksums, Damaged, FixedWidthFile
 from fedeffect.disk import sync_path
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import Column
-from fedeffect.site.tables.ingest import Manifest, ingest, redated
+from fedeffect.site.tables.columns import StoredColumn
+from fedeffect.site.tables.ingest import SnapshotManifest, ingest, redated
 from fedeffect.site.tables.ordering import KEYS
-from fedeffect.site.tables.readers import signature
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.site.tables.source import Source, TableError
 from fedeffect.site.tables.versions import LAYOUT, Map, measure
+from fedeffect.sources.readers import signature
+from fedeffect.sources.source import Source, TableError
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Listed, Values, fold
@@ -38,11 +38,11 @@ HUNG_S = 5.0
 """A file's size and times come in milliseconds, unless the share that holds it has stopped answering."""
 
 
-def _read_manifest(folder: Path) -> Manifest:
+def _read_manifest(folder: Path) -> SnapshotManifest:
     path = folder / _MANIFEST
     sums = Checksums.of(path)  # so that a missing file or a bad sector is `Damaged` too
     try:
-        manifest = msgspec.json.decode(sums.read(path, 0, sums.size).data, type=Manifest)
+        manifest = msgspec.json.decode(sums.read(path, 0, sums.size).data, type=SnapshotManifest)
     except (msgspec.DecodeError, UnicodeDecodeError):
         raise Damaged(path) from None
     if (manifest.seal or manifest.layout == LAYOUT) and manifest != manifest.sealed():
@@ -92,12 +92,12 @@ class Snapshot:
             FixedWidthFile(*self._files[kept.file], self.rows),
         )
 
-    def stored(self, column: Column, start: int, stop: int) -> NDArray[Any]:
+    def stored(self, column: StoredColumn, start: int, stop: int) -> NDArray[Any]:
         """A column's file, by rows. Raises `Damaged`."""
         (path, sums), width = self._files[column.file], np.dtype(column.dtype).itemsize
         return sums.read(path, start * width, (min(stop, self.rows) - start) * width).view(column.dtype)
 
-    def _column(self, column: str) -> Column:
+    def _column(self, column: str) -> StoredColumn:
         name = fold(column)
         if name not in self.manifest.columns:
             raise ColumnMismatch(self.problems.get(name) or unknown("column", name, ()))
@@ -201,12 +201,12 @@ class Snapshots:
                     return before, self._keep(scratch, manifest, pool)
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
-    def _manifests(self) -> Iterator[tuple[str, Manifest]]:
+    def _manifests(self) -> Iterator[tuple[str, SnapshotManifest]]:
         for version in self.versions():
             with suppress(OSError):
                 yield version, _read_manifest(self._folder / version)
 
-    def _keep(self, scratch: Scratch, manifest: Manifest, pool: Executor) -> Snapshot:
+    def _keep(self, scratch: Scratch, manifest: SnapshotManifest, pool: Executor) -> Snapshot:
         folder = scratch.folder
         version, sums = measure(folder, manifest, pool.map, scratch.checksums)
         manifest = redated(manifest, version, dict(self._manifests()), self._source).sealed()

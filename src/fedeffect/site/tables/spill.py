@@ -9,7 +9,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedeffect.exact.rows import Numbering, look_up
-from fedeffect.site.tables.columns import Column, widen
+from fedeffect.site.tables.columns import StoredColumn, widen
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.dates import as_numbers, kind_of
 from fedeffect.study.table import Kind, to_precision
@@ -60,7 +60,7 @@ class ColumnWriter:
     def is_flag(self) -> bool:
         return self._dtype.kind == "b" and self._rows > 0
 
-    def finish(self) -> Column:
+    def finish(self) -> StoredColumn:
         """Codes and places are renumbered so that they follow the values' order, not the rows'."""
         if self._numbering:
             if len(np.unique(self._numbering.values)) <= MOST_LISTED:
@@ -72,11 +72,11 @@ class ColumnWriter:
             table[[self._codes[level] for level in levels]] = np.arange(len(levels))
             self._rewrite(look_up(table, codes.astype(np.int16)).astype(dtype) for codes in self._stored())
         if self._dtype != np.int8 or self._rows < LEAST_LISTED_ROWS:
-            return Column(self._file, dtype.name, self._kind, levels)
+            return StoredColumn(self._file, dtype.name, self._kind, levels)
         counts = np.sum([*map(_byte_counts, self._stored())], 0, np.int64)
-        return Column(self._file, dtype.name, self._kind, levels, counts=counts.tobytes())
+        return StoredColumn(self._file, dtype.name, self._kind, levels, counts=counts.tobytes())
 
-    def _finish_places(self, numbering: Numbering) -> Column:
+    def _finish_places(self, numbering: Numbering) -> StoredColumn:
         values, ranks = np.unique(numbering.values, return_inverse=True)
         values[np.isnan(values)] = np.nan
         dtype, counts = (
@@ -86,7 +86,9 @@ class ColumnWriter:
         np.add.at(counts, ranks, numbering.counts)
         table = np.pad(ranks, (0, _ROOM - len(ranks))).astype(np.int16)
         self._rewrite(look_up(table, places).astype(dtype, copy=False) for places in self._stored())
-        return Column(self._file, dtype.name, self._kind, values=values.tobytes(), counts=counts.tobytes())
+        return StoredColumn(
+            self._file, dtype.name, self._kind, values=values.tobytes(), counts=counts.tobytes()
+        )
 
     def blocks(self) -> Iterator[NDArray[Any]]:
         """All that has been written."""
@@ -98,11 +100,11 @@ class ColumnWriter:
         for start in range(0, self._rows, _BLOCK_ROWS):
             stop = min(start + _BLOCK_ROWS, self._rows)
             if self.is_flag:
-                packed = self._scratch.load(Column(self._file, "uint8"), start // 8, stop // 8)
+                packed = self._scratch.load(StoredColumn(self._file, "uint8"), start // 8, stop // 8)
                 bits = np.unpackbits(packed).view(bool)
                 yield np.r_[bits, self._odd_bits] if stop % 8 else bits
             else:
-                yield self._scratch.load(Column(self._file, dtype), start, stop)
+                yield self._scratch.load(StoredColumn(self._file, dtype), start, stop)
 
     def _append(self, stored: NDArray[Any]) -> None:
         dtype = self._dtype if np.can_cast(stored.dtype, self._dtype) else stored.dtype
@@ -180,7 +182,7 @@ class ColumnWriter:
             self._scratch.rename(new, self._file)
 
 
-def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter]) -> dict[str, Column]:
+def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter]) -> dict[str, StoredColumn]:
     """Up to eight flags in one byte a row, so that sorting moves them all at the price of one."""
     scratch.create(file)
     for blocks in zip(*(writer.blocks() for writer in flags.values()), strict=True):
@@ -189,7 +191,7 @@ def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter])
             bundle += bundle
             bundle += block.view(np.uint8)
         scratch.append(file, bundle)
-    return {name: Column(file, "uint8", bit=bit) for bit, name in enumerate(flags)}
+    return {name: StoredColumn(file, "uint8", bit=bit) for bit, name in enumerate(flags)}
 
 
 def _byte_counts(block: NDArray[np.int8]) -> NDArray[np.int64]:

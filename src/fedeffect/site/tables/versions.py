@@ -8,7 +8,7 @@ from typing import Any
 
 from fedeffect.checked import Checksums
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.site.tables.ingest import Manifest
+from fedeffect.site.tables.ingest import SnapshotManifest
 from fedeffect.site.tables.ordering import KEYS
 
 LAYOUT = 3
@@ -20,7 +20,7 @@ _PIECE_BYTES = 1 << 20
 
 
 def measure(
-    folder: Path, manifest: Manifest, each: Map = map, read: Callable[[str], Checksums] | None = None
+    folder: Path, manifest: SnapshotManifest, each: Map = map, read: Callable[[str], Checksums] | None = None
 ) -> tuple[str, Mapping[str, Checksums]]:
     """The version of the rows as they are on disk, and the checksums of each file.
 

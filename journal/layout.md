@@ -1,0 +1,111 @@
+# Laying the code out by who runs it
+
+Older entries keep the names of their day. The table at the end translates them.
+
+## The problem
+
+The system has one line that matters: code that reads patients' rows, and code that does not. `estimation/` was grouped by
+subject (cohort, nuisance, score), and each folder held both. A hospital that wanted to review what touches its table had
+to read all 22,000 lines. Its `__init__.py` exported both sides, so a coordinator loaded every module, and so did a page of
+the console that wanted only the estimate's types.
+
+## What the graph showed
+
+We parsed the package into a graph of top-level names, and marked each by who reaches it: a site node, the planner, or the
+combiner. Most files belonged to one side. About 40 did not, and those were of three kinds.
+
+- **A round's two halves in one file,** such as the Profile round's answer, its shape, and the coordinator's reading of it.
+  These split cleanly.
+- **A constant that both sides need, kept beside a site's computation,** such as the number of figures in an ablation. Each
+  is part of a summary's layout, and moved there.
+- **Real tangles,** where code that a coordinator loads could read a table:
+
+| Tangle | Remedy |
+|---|---|
+| The planner's view of a standing profile had a constructor that profiled a table | Only the in-process runner used it, and has it now |
+| The effect basis evaluated subgroups through a site's cached masks | It only ever does so for an analyst's profiles, and evaluates the condition directly |
+| A convention in the request had a method that scanned a table for unrecorded flags | A function of the site's vetting |
+| The `Table` protocol named a site's checksummed files | It names a small `Places` protocol, which `checked.FixedWidthFile` meets |
+| `Workspace` stood among the shared types | It is the site's alone |
+| The client read an analyst's profiles with `site/tables` | The readers became `sources`, below both; snapshots stay with the site |
+
+Reaching was not enough to find the third: the method came along with its class, and only the import linter showed it. The graph
+also gave one false tangle. A field named `misfit` seemed to pull a site's test of residuals into the combiner, until
+definitions were told from uses.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Keep the folders by subject, and list the row-reading modules in a contract | No move | The list is a hundred modules long, and mixed files must be split anyway. A reader still cannot see the line |
+| Two packages, site and coordinator, with a third for the rest | Simple | Hides the two things that reviewers ask for: what may leave, and what an auditor must run |
+| Five packages by who runs them, split name by name as the graph says | No judgement needed | We ran it. It left several files of one constant, and up to three files of one name |
+| **Five packages, with the split curated** | Each file has one job and its own name. The contracts are a few lines | A round's code is in three places. The architecture page has a table for that |
+| Separate distributions for site and coordinator | A coordinator could not even install the readers | `fedeffect run` needs both, and they must be released together. Not tried |
+
+The curation had one rule. A pure function of a message stays with that message even if one side alone calls it, and whatever takes
+a table, a cohort or a workspace goes to the site. So `messages` holds some arithmetic, such as a quadratic's posterior, which a
+site's Newton step and the pooled fit share.
+
+## The result
+
+| Package | Modules | Lines |
+|---|---|---|
+| `site` | 94 | 9,800 |
+| `disclosure` | 16 | 1,300 |
+| `messages` | 44 | 3,900 |
+| `planning` | 18 | 2,300 |
+| `combining` | 45 | 5,500 |
+
+Lines of `estimation` that are loaded by importing:
+
+| | Before | After |
+|---|---|---|
+| A coordinator's node | 22,300 | 12,000 |
+| A site's node | 22,100 | 14,900 |
+| The console's pages | 22,100 | 400 |
+
+We did not measure start-up time on a quiet machine, and claim no gain in it.
+
+The contracts guard against accidents, not against a hostile coordinator. That remains the gate's job.
+
+## How we know that nothing changed
+
+Stored bundles cover only the combiner. So the commit before the move pinned the hash of every request and summary, and the estimate, of
+six small studies (`tests/fixtures/rounds.json`), and stored method 3's bundles again. The move passes both untouched. The pinned studies
+are too small to train a neural network or to fill a table's cache, so those paths rest on their own tests.
+
+The move was a script, rehearsed on each new commit while other work went on, and applied once. Two things needed care:
+
+- **Names in bytes.** Five fields of stored or sent structs were renamed, and keep their old names through msgspec's `name`. Classes with tags, and those in the
+  OpenAPI file, kept theirs. So did the arrays' keys, which are in every summary's hash.
+- **Patched constants.** Tests shrink a constant such as `FIT_ROWS` by patching its module. Once the constant and its reader are in different files, the patch
+  still succeeds and does nothing, so a test of large sites would pass on the small sites' path. We compared, before and after, which modules import
+  each patched name, and mended three test files.
+
+## Old peers and old methods
+
+No code serves an old peer: coordinators of different releases do not talk, and a site of another protocol is only told to wait. Every
+difference between methods is a named entry of `estimation/messages/methods.py`, and no other code branches on a method's number. The decoder
+tells an old Score summary by the arrays that it holds, and `estimation/messages/score/legacy.py` has that layout.
+
+## Names
+
+| Before | After |
+|---|---|
+| `Card`, `Canvass` | `Heartbeat`, `PaxosRequest` |
+| `Seat`, `Roll`, `Bystander` | `Participant`, `ParticipantList`, `NonContributor` |
+| `Board`, `Notebook` | `AnswerStore`, `AnswerLog` |
+| `Mirror`, `Live`, `Parts`, `Vitals` | `LedgerCache`, `ActiveStudy`, `Components`, `HealthMonitor` |
+| Desks, `Door`, `Intake`, `Outflow`, `Turnstile` | Services, `Authoriser`, `ConnectionAcceptor`, `SendWindow`, `Throttle` |
+| `Lanes`, the helper, `Cores`, `Parcel`, `Sway` | `TaskThreads`, the child process, `Offloader`, `Envelope`, `Influence` |
+| `Common` | `TableCache` |
+| Waves | Fourier features in the nuisance models; sinusoids in the effect basis and among atoms |
+| `Course`, glance, `Reading`, `Signs`, `Room` | `TrainingSchedule`, residual screen, `Linearisation`, `BiasEvidence`, `MapCapacity` |
+| Barred, knockout | Off support (a positivity violation), ablation |
+| Kinship, restraint, strays, discord | Family prior, borrowing limits, outliers, discordance |
+| Five `Columns` | `CovariateCodes`, `AgreedColumns`, `DesignColumns`, `OfferedColumns`, `ColumnRules` |
+| Four `Rows` | `ModelRows`, `BridgeRows`, `Queries`, `PatientChunk` |
+| `Network`, `Part` and `Sample`, three of each | `Contributors`, `NeuralNetwork`; `SiteEffects`, `PartSize`, `RowRange`; `PatientSample`, `FitSample`. The public one keeps its name |
+
+A few names still belong to two classes, such as `Site` and `Study` in `synth`, where one of the two is public and they rarely meet.

@@ -1,0 +1,1 @@
+"""What coordinators know of each other and of the sites, and how they pass it on."""

@@ -1,0 +1,143 @@
+"""Keeps this coordinator's list of coordinators in step with the ledger's, and takes an operator's changes.
+
+    network/AUTHORITY/N   a record: the list's Nth revision
+    record/voters/NAME    a file in the home: this coordinator has voted, whatever an old data folder says
+
+The list only says who should vote, and where they are. The ledger gets there by steps of its own.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from fedeffect import ledger
+from fedeffect.coordinator.cluster.home_record import RETRY_S, SAVE_EVERY_S, ledger_folder, network_name
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.settings import Settings
+from fedeffect.coordinator.state import records
+from fedeffect.identity.addresses import HomeError, Network
+from fedeffect.identity.home import Home, write_file
+from fedeffect.ledger.epoch import majority
+from fedeffect.ledger.membership import SILENCE_S, Greet
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+_LOCAL_FAULTS = OSError, HomeError, ledger.LedgerError
+
+
+def _voters(home: Home) -> Path:
+    return home.path / "record" / "voters"
+
+
+def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
+    network = home.network()
+    peers = (*network.coordinators, *network.leaving)
+    return ledger.LedgerConfig(
+        folder=ledger_folder(home),
+        name=home.credential().identity.name,
+        network=network_name(home),
+        peers=tuple(ledger.Peer(r.name, r.host, r.peer_port, r.arbiter_port) for r in peers),
+        leaving=tuple(replica.name for replica in network.leaving),
+        veterans=tuple(path.name for path in _voters(home).glob("*")),
+        credentials=ledger.Credentials(
+            *(home.keys / name for name in ("certificate.pem", "key.pem", "coordinators.pem"))
+        ),
+        arbiter=settings.arbiter,
+        listen_host=settings.listen,
+    )
+
+
+class AddressBook:
+    def __init__(self, home: Home, settings: Settings, node: ledger.LedgerNode) -> None:
+        self._home, self._settings, self._ledger = home, settings, node
+        self._prefix = f"network/{network_name(home)}/"
+        self._noted: tuple[str, ...] = ()
+        self._turn = asyncio.Lock()
+        self.network = home.network()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                with suppress(ledger.Unavailable):
+                    await self.latest()
+                    await self._note_voters()
+                await asyncio.sleep(SAVE_EVERY_S)
+            except _LOCAL_FAULTS as error:
+                log.error("cannot follow the list of coordinators", extra={"cause": str(error)})
+                await asyncio.sleep(RETRY_S)
+
+    async def try_latest(self) -> None:
+        """A home that cannot be written must not silence this coordinator. `run` logs the cause."""
+        with suppress(*_LOCAL_FAULTS):
+            await self.latest()
+
+    async def latest(self) -> Network:
+        view = await self._ledger.view_of(self._prefix)
+        last = view.scan(self._prefix, limit=1, reverse=True)
+        stored = msgspec.json.decode(last[0][1], type=Network) if last else None
+        if stored and stored.revision > self.network.revision:
+            await self._adopt(stored)
+        elif (stored.revision if stored else 0) < self.network.revision:  # a restored ledger has lost it
+            await self._store(self.network)
+        return stored if stored and stored.revision == self.network.revision else self.network
+
+    async def change(self, change: api.Change) -> Network:
+        if (network := await self.latest()).coordinators == change.coordinators:
+            return network
+        try:
+            revised = network.revised(change.coordinators, self._ledger.mesh.voters)
+            await self._check(network, revised)
+            is_ours = change.revision == network.revision and await self._store(revised) == revised
+        except (HomeError, ledger.LedgerError) as error:
+            raise Denied(400, f"The coordinators stay as they are: {error}.") from error
+        if not is_ours:
+            raise Denied(409, "Somebody else has just changed the coordinators. Look at `fedeffect status`.")
+        log.warning("coordinators changed", extra={"coordinators": [*revised.by_name]})
+        return revised
+
+    async def _check(self, network: Network, revised: Network) -> None:
+        status = self._ledger.status()
+        for name, before in network.by_name.items():
+            if revised.by_name.get(name, before) != before and await self._is_running(name):
+                if name in status.replicas and len(status.replicas) < 3:
+                    raise HomeError(f"nobody would serve while {name} moves; grow to three first")
+                raise HomeError(f"{name} is still running at its old address; stop it first")
+        staying = revised.by_name.keys() & {*status.replicas}
+        if len(staying & {*status.serving}) < majority(len(staying)):
+            raise HomeError("most of those who would remain are not serving")
+        if len(revised.coordinators) > 1 and self._settings.arbiter == "etcd":
+            await asyncio.to_thread(ledger.checked_etcd)
+
+    async def _is_running(self, name: str) -> bool:
+        """Asked afresh, since the command may come a moment after the stop."""
+        try:
+            await self._ledger.mesh.ask(name, Greet(), SILENCE_S)
+        except ledger.Unavailable:
+            return False
+        return True
+
+    async def _store(self, network: Network) -> Network:
+        value = await self._ledger.create(f"{self._prefix}{network.revision:06d}", records.encode(network))
+        return msgspec.json.decode(value, type=Network)
+
+    async def _adopt(self, later: Network) -> None:
+        """The home comes first, so that whatever this run goes on to do, the next one can."""
+        async with self._turn:
+            network = await asyncio.to_thread(self._home.learn, later)
+            await self._ledger.redirect(ledger_config(self._home, self._settings))
+            self.network = network
+
+    async def _note_voters(self) -> None:
+        def write(names: tuple[str, ...]) -> None:
+            (folder := _voters(self._home)).mkdir(parents=True, exist_ok=True)
+            for name in names:
+                if not (folder / name).exists():
+                    write_file(folder / name, b"")
+
+        if (voters := self._ledger.mesh.voters) != self._noted:
+            await asyncio.to_thread(write, voters)
+            self._noted = voters

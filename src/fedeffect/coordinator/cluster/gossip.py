@@ -1,0 +1,238 @@
+"""What coordinators tell each other outside the ledger: answers, sightings of sites, and who is busy.
+
+Each one long-polls every other, and passes on all that it has heard. So a site needs to reach only
+one coordinator, and two coordinators that cannot talk still learn through a third.
+"""
+
+import asyncio
+import hashlib
+from collections import deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+
+import msgspec
+
+from fedeffect.coordinator.cluster.health import HealthMonitor, HealthReport
+from fedeffect.coordinator.cluster.presence import Account, Presence, Sightings
+from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, RoundKey
+from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.ledger import Ledger, Request, Unavailable
+
+BEAT_S = 0.25
+GONE_S = 1.0
+NEWS_S, CLAIM_S = 4.0, 10.0
+"""A file that takes longer goes on copying, and the site's next try finds it there."""
+CLAIMS_AT_ONCE, CLAIM_BYTES = 256, 2 << 20
+GATHER_S = 0.01
+"""News waits this long for company, so that a thousand answers do not make a thousand messages."""
+
+
+class News(msgspec.Struct, frozen=True):
+    run: str
+    position: int
+    ready: bool
+    busy: tuple[str, ...]
+    entries: list[AnswerEntry]
+    sightings: Sightings
+    report: HealthReport
+    account: Account | None
+    sighted: int
+
+
+class Ask(Request[News], frozen=True):
+    """`run` and the positions are from the last news. They mean nothing to a later run of its sender."""
+
+    run: str = ""
+    position: int = 0
+    sightings: bool = True
+    sighted: int = 0
+
+
+class Claim(Request[list[bool]], frozen=True):
+    """May these answers have their keys? `holder` has their summaries, and sends the small ones along."""
+
+    bulky = True
+    holder: str
+    entries: list[AnswerEntry]
+    summaries: list[bytes]
+
+
+@dataclass
+class _Ballot:
+    """One claim's progress: how many more peers must agree, and how many may still refuse."""
+
+    entry: AnswerEntry
+    needed: int
+    spare: int
+    outcome: "asyncio.Future[bool]"
+    began: float = field(default_factory=now)
+
+    def count(self, agreed: bool) -> None:
+        self.needed -= agreed
+        self.spare -= not agreed
+        if not self.outcome.done() and (self.needed == 0 or self.spare < 0):
+            self.outcome.set_result(self.needed == 0)
+
+
+class Gossip:
+    def __init__(
+        self,
+        run: str,
+        ledger: Ledger,
+        answer_store: AnswerStore,
+        presence: Presence,
+        health_monitor: HealthMonitor,
+    ) -> None:
+        self.health_monitor = health_monitor
+        self._run, self._ledger, self._mesh = run, ledger, ledger.mesh
+        self._answer_store, self._presence = answer_store, presence
+        self.name = self._mesh.name
+        self.ready = False
+        self.busy: Collection[str] = ()
+        self.changed = Signals()
+        self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
+        self._outboxes: dict[str, deque[_Ballot]] = {}
+        self._posted = Signals()
+        self._mesh.serve(Ask, self.news)
+        self._mesh.serve(Claim, self.claim)
+
+    @property
+    def others(self) -> list[str]:
+        return [name for name in self._mesh.voters if name != self.name]
+
+    async def run(self, is_over: Callable[[RoundKey], bool]) -> None:
+        async def keep_in_touch(peer: str) -> None:
+            outbox = self._outboxes[peer] = deque()
+            try:
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(self.listen(peer, is_over))
+                    group.create_task(self.canvass(peer))
+            finally:
+                self._heard.pop(peer, None)
+                del self._outboxes[peer]
+                for ballot in outbox:
+                    ballot.count(False)
+
+        await self._mesh.with_each(lambda: self.others, keep_in_touch)
+
+    def alive(self) -> list[str]:
+        """This coordinator, and the others that have just said that they are ready."""
+        return [self.name, *(peer for peer, (at, _) in self._heard.items() if now() - at < GONE_S)]
+
+    def lagging(self) -> set[str]:
+        return self.health_monitor.lagging(self.alive())
+
+    def rank(self, study: str) -> int:
+        """This coordinator's turn to drive a study, by rendezvous hashing: a death moves only its share."""
+        order = sorted(self.alive(), key=lambda name: hashlib.sha256(f"{study}/{name}".encode()).digest())
+        return sorted(order, key=self.lagging().__contains__).index(self.name)
+
+    def busy_elsewhere(self, study: str) -> bool:
+        return any(study in busy for at, busy in self._heard.values() if now() - at < GONE_S)
+
+    async def news(self, ask: Ask) -> News:
+        if ask.run == self._run and ask.position == self._answer_store.position:
+            await self.changed.wait(BEAT_S)
+        await asyncio.sleep(GATHER_S)
+        await (presence := self._presence).in_step()
+        position, sighted = (ask.position, ask.sighted) if ask.run == self._run else (0, 0)
+        return News(
+            self._run,
+            self._answer_store.position,
+            self.ready,
+            tuple(self.busy),
+            self._answer_store.since(position),
+            presence.sightings(sighted, now()) if ask.sightings else {},
+            self.health_monitor.report(),
+            presence.account(now()) if ask.sightings else None,
+            presence.position if ask.sightings else sighted,
+        )
+
+    async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
+        run, position, sighted, sighted_at = "", 0, 0, now() - BEAT_S
+        while True:
+            asked_at = now()
+            ask = Ask(run, position, asked_at - sighted_at >= BEAT_S, sighted)
+            try:
+                news = await self._mesh.ask(peer, ask, NEWS_S)
+            except Unavailable as error:
+                self.health_monitor.miss(peer, str(error))
+                self._heard.pop(peer, None)
+                await asyncio.sleep(BEAT_S)
+                continue
+            run, position, sighted = news.run, news.position, news.sighted
+            self.health_monitor.hear(peer, news.report)
+            if news.ready:
+                self._heard[peer] = now(), news.busy
+                if news.account:
+                    self._presence.take_account(peer, news.account, now())
+            else:
+                self._heard.pop(peer, None)
+            if ask.sightings:
+                sighted_at = asked_at
+                self._presence.merge(news.sightings, asked_at)
+            for entry in news.entries:
+                if not is_over(entry.round):
+                    self._answer_store.settle(entry)
+
+    async def claim(self, claim: Claim) -> list[bool]:
+        """Agree to another coordinator's claims, each once its summary is here too."""
+        await asyncio.gather(*map(self._ledger.put_file, claim.summaries))
+        summaries = [_summary(entry) for entry in claim.entries]
+        lacking = await self._ledger.copy_files([*filter(None, summaries)], claim.holder)
+        return [
+            summary not in lacking and self._answer_store.claim(entry, now())
+            for entry, summary in zip(claim.entries, summaries, strict=True)
+        ]
+
+    async def agree(self, entry: AnswerEntry) -> bool:
+        """Whether a majority lets this answer have its key."""
+        agreed = self._answer_store.claim(entry, now())
+        if not agreed or not self.others:
+            return agreed
+        if len(self._outboxes) < (needed := self._mesh.majority - 1):
+            raise Unavailable("this coordinator is starting")
+        ballot = _Ballot(
+            entry, needed, len(self._outboxes) - needed, asyncio.get_running_loop().create_future()
+        )
+        for outbox in self._outboxes.values():
+            outbox.append(ballot)
+        self._posted.wake()
+        return await ballot.outcome
+
+    async def canvass(self, peer: str) -> None:
+        """Send claims in batches, decided or not, since any coordinator may have to close the round."""
+        outbox = self._outboxes[peer]
+        while True:
+            if not outbox:
+                await self._posted.wait(GONE_S)
+                await self._presence.in_step()
+            ballots, summaries = self._next_batch(outbox)
+            if not ballots:
+                continue
+            votes = [False] * len(ballots)
+            try:
+                claim = Claim(self.name, [ballot.entry for ballot in ballots], summaries)
+                votes = await self._mesh.ask(peer, claim, CLAIM_S)
+            except Unavailable:
+                pass
+            finally:  # also if the peer has just left the network
+                for ballot, vote in zip(ballots, votes, strict=True):
+                    ballot.count(vote)
+
+    def _next_batch(self, outbox: deque[_Ballot]) -> tuple[list[_Ballot], list[bytes]]:
+        """A peer that has fallen behind skips what was decided without it."""
+        ballots: list[_Ballot] = []
+        summaries, size = [], 0
+        while outbox and len(ballots) < CLAIMS_AT_ONCE and size < CLAIM_BYTES:
+            if (ballot := outbox.popleft()).outcome.done() and now() - ballot.began > GONE_S:
+                continue
+            ballots.append(ballot)
+            if (digest := _summary(ballot.entry)) and (content := self._ledger.file_at_hand(digest)):
+                summaries.append(content)
+                size += len(content)
+        return ballots, summaries
+
+
+def _summary(entry: AnswerEntry) -> str | None:
+    return entry.answer.summary if entry.answer else None

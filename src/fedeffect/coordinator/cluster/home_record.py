@@ -1,0 +1,119 @@
+"""What a coordinator keeps beside its data folder, so that no restore undoes it.
+
+record/networks/NAME   each ledger that this home has served
+record/revoked/        every revocation that it has seen
+"""
+
+import asyncio
+import hashlib
+import logging
+import ssl
+from pathlib import Path
+
+from msgspec import json
+
+from fedeffect import ledger
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.state import records
+from fedeffect.exact.message import sha256
+from fedeffect.identity.home import Home, write_file
+from fedeffect.ledger.tasks import pages
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+SAVE_EVERY_S, RETRY_S = 0.5, 5.0
+SERIALS_A_RECORD = 1000
+
+
+def ledger_folder(home: Home) -> Path:
+    return home.data / "ledger"
+
+
+def network_name(home: Home) -> str:
+    """The authority's root tells networks apart, since staging and production often share every name."""
+    root = ssl.PEM_cert_to_DER_cert((home.keys / "coordinators.pem").read_text())
+    return hashlib.sha256(root).hexdigest()[:16]
+
+
+def found(home: Home) -> None:
+    ledger.initialise(ledger_folder(home))
+    _networks(home).mkdir(parents=True, exist_ok=True)
+
+
+def restore(backup: Path, home: Home, *, adopt: bool) -> int:
+    """Refuses another network's backup, unless it seeds a new network with another number of coordinators."""
+    replicas, served = len(home.network().coordinators), _networks(home)
+
+    def accept(origin: ledger.Origin) -> None:
+        if adopt or not origin.timeline:
+            return
+        name = origin.timeline[0]
+        if name == network_name(home) or (served / name).exists():
+            return
+        if served.exists() or origin.replicas == replicas:
+            raise ledger.LedgerError(
+                f"{backup} is a backup of another network. To repair one coordinator, start it with an empty "
+                "data folder. If this network only has a new authority, add --adopt"
+            )
+
+    return ledger.restore(backup, ledger_folder(home), accept)
+
+
+def _networks(home: Home) -> Path:
+    return home.path / "record" / "networks"
+
+
+class HomeRecord:
+    """From its making on, the coordinator refuses what its home lists, whatever the ledger says."""
+
+    def __init__(self, home: Home, components: Components) -> None:
+        self._home, self._ledger, self._ledger_cache = home, components.ledger, components.ledger_cache
+        self._saved = home.revoked()
+        self._ledger_cache.roster.revoked.update(self._saved)
+
+    async def run(self) -> None:
+        await self._ledger.ready()
+        while True:
+            try:
+                await self._revoke_again()
+                break
+            except ledger.Unavailable:
+                await asyncio.sleep(SAVE_EVERY_S)
+        await self._note_network()
+        while True:
+            await asyncio.sleep(SAVE_EVERY_S if await self._save() else RETRY_S)
+
+    async def save_revocations(self) -> None:
+        await self._ledger_cache.sync()
+        await self._save()
+
+    async def _revoke_again(self) -> None:
+        """Tells the other coordinators of revocations that a restored ledger has lost."""
+        listed = (json.decode(v, type=api.Revocation) for _, v in await self._ledger.scan(records.REVOKED))
+        lost = sorted(self._saved.difference(*(revocation.serials for revocation in listed)))
+        for serials in pages(lost, SERIALS_A_RECORD):
+            value = records.encode(api.Revocation(serials=serials, reason="Revoked before a restore."))
+            await self._ledger.create(records.REVOKED + sha256(value), value)
+            log.warning("revoked again", extra={"serials": serials})
+
+    async def _note_network(self) -> None:
+        def write(path: Path) -> None:
+            if not path.exists():
+                path.parent.mkdir(parents=True, exist_ok=True)
+                write_file(path, b"")
+
+        try:
+            await asyncio.to_thread(write, _networks(self._home) / self._ledger.status().network)
+        except OSError as error:
+            log.error("cannot note the network in the home", extra={"cause": str(error)})
+
+    async def _save(self) -> bool:
+        try:
+            if new := self._ledger_cache.roster.revoked - self._saved:
+                await asyncio.to_thread(self._home.keep_revoked, new)
+                self._saved |= new
+        except OSError as error:
+            log.error("cannot keep revocations in the home", extra={"cause": str(error)})
+            return False
+        return True

@@ -1,0 +1,29 @@
+"""The parts of a coordinator that its driver and its services share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from fedeffect.coordinator.cluster.gossip import Gossip
+from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.scheduling.stages import Stages
+from fedeffect.coordinator.settings import Settings
+from fedeffect.coordinator.state.answer_store import AnswerStore
+from fedeffect.coordinator.state.ledger_cache import LedgerCache
+from fedeffect.coordinator.waiting import Throttle
+from fedeffect.ledger import Ledger
+
+SITES_A_PASS = 8
+"""Each call takes about half a millisecond (journal/coordinator-speed.md)."""
+
+
+@dataclass(frozen=True)
+class Components:
+    settings: Settings
+    ledger: Ledger
+    ledger_cache: LedgerCache
+    answer_store: AnswerStore
+    presence: Presence
+    gossip: Gossip
+    stages: Stages
+    calendar: Callable[[], float]
+    site_throttle: Throttle = field(default_factory=lambda: Throttle(SITES_A_PASS))

@@ -1,0 +1,1 @@
+"""Runs the planner and the combiner in worker processes, off the event loop."""

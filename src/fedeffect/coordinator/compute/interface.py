@@ -1,0 +1,50 @@
+"""The statistics as a coordinator uses them: files in, files out, and never on the event loop."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from fedeffect.coordinator.state.records import Round
+from fedeffect.estimation.messages.protocol import NonContributor
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.study.model import Question
+
+
+@dataclass(frozen=True)
+class EncodedStep:
+    """A step, encoded."""
+
+    step: str
+    request: bytes
+    memo: bytes
+    asked: tuple[str, ...] | None
+    final: bool
+
+
+class ComputeError(Exception):
+    """The statistics cannot be worked out from these summaries, here or on any other coordinator."""
+
+
+class Compute(Protocol):
+    """`summaries` maps sites to files in the ledger. Any call may raise `MissingFile` or `Unavailable`."""
+
+    async def first(
+        self, question: Question, registered: RegisteredSites | None = None, dry_run: bool = False
+    ) -> EncodedStep:
+        """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
+
+    async def next(self, round: Round, summaries: Mapping[str, str]) -> EncodedStep: ...
+
+    async def combine(
+        self, round: Round, summaries: Mapping[str, str], non_contributors: Sequence[NonContributor]
+    ) -> bytes:
+        """The estimate's canonical bytes."""
+
+    async def count(self, question: Question, summaries: Mapping[str, str]) -> tuple[dict[str, Any], Any]:
+        """For a dry run: the fields of each site's `SiteCount`, and the network's totals."""
+
+    async def summary_bytes(self, round: Round, site: str) -> int:
+        """The most that the site may send."""
+
+    async def inspect(self, round: Round, site: str, summary: str) -> int | None:
+        """Raises `BadSummary`, or returns the site's cohort size if this round tells it."""

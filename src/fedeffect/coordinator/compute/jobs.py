@@ -1,0 +1,98 @@
+"""What runs in a worker process. Summaries are read from disk one at a time, as they are wanted."""
+
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import threadpoolctl
+
+from fedeffect.coordinator.compute.interface import EncodedStep
+from fedeffect.coordinator.state.records import Round
+from fedeffect.estimation.combining.bundle import write_bundle
+from fedeffect.estimation.combining.estimate import dry_run as combining_dry_run
+from fedeffect.estimation.combining.estimate.assemble import combine
+from fedeffect.estimation.messages.protocol import NonContributor
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.estimation.planning.step import Step
+from fedeffect.exact.message import Message, sha256
+from fedeffect.study.model import Question
+
+NICENESS = 5
+Paths = Mapping[str, Path]
+
+
+class _Summaries(Mapping[str, Message]):
+    def __init__(self, paths: Paths) -> None:
+        self._paths = paths
+
+    def __getitem__(self, site: str) -> Message:
+        return _read(self._paths[site])
+
+    def __contains__(self, site: object) -> bool:
+        return site in self._paths
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._paths)
+
+    def __len__(self) -> int:
+        return len(self._paths)
+
+
+def begin() -> None:
+    """Yield the processor to the node's event loop, and never outlive the node."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    os.nice(NICENESS)
+    threadpoolctl.threadpool_limits(1)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def first(
+    question: Question, registered: RegisteredSites | None = None, dry_run: bool = False
+) -> EncodedStep:
+    return _plan(first_step(question, registered, dry_run))
+
+
+def following(round: Round, request: Path, memo: Path, summaries: Paths) -> EncodedStep:
+    step = Step(round.step, _read(request), round.asked, _read(memo), round.final)
+    return _plan(next_step(step, _Summaries(summaries)))
+
+
+def estimate(request: Path, summaries: Paths, non_contributors: Sequence[NonContributor]) -> bytes:
+    return combine(_read(request), _Summaries(summaries), non_contributors).encode()
+
+
+def count(question: Question, summaries: Paths) -> tuple[dict[str, Any], Any]:
+    return combining_dry_run.count(question, _Summaries(summaries))
+
+
+def bundle(out: Path, result: Path, request: Path, summaries: Paths, study: str, version: int) -> None:
+    contents = {site: _checked(path) for site, path in summaries.items()}
+    write_bundle(out, _checked(result), _checked(request), contents, study=study, version=version)
+
+
+def _plan(step: Step) -> EncodedStep:
+    return EncodedStep(step.name, step.request.encode(), step.memo.encode(), step.asked, step.final)
+
+
+def _read(path: Path) -> Message:
+    return Message.decode(_checked(path))
+
+
+def _checked(path: Path) -> bytes:
+    """A file is named by its hash. Fresh damage is a fault of this disk, and must not become a result."""
+    content = path.read_bytes()
+    if not path.name.startswith(sha256(content)):
+        raise OSError(f"{path} is damaged")
+    return content
+
+
+def _exit_with_parent() -> None:
+    parent = multiprocessing.parent_process()
+    assert parent is not None
+    parent.join()
+    os._exit(1)

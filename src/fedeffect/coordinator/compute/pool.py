@@ -1,0 +1,143 @@
+"""Worker processes that are started as they are needed, and replaced if they die or hang."""
+
+import asyncio
+import logging
+import multiprocessing
+import os
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fedeffect.coordinator.compute import jobs
+from fedeffect.ledger import Unavailable
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+AFTER_DEATH_S = 2.0
+"""So that a job which exhausts memory is not started again several times a second."""
+LOOK_S, IDLE_LOOKS = 0.25, 8
+"""A job is all computing, so a worker that uses no processor time over this many looks has hung.
+
+Looks are counted, and not seconds, so that a pause of the whole machine is not taken for a hang.
+"""
+
+
+class _Hung(Exception):
+    pass
+
+
+class _Worker:
+    """One process. Each has an executor of its own, so that ending it costs no other job."""
+
+    def __init__(self, start_method: str = "spawn") -> None:
+        others = set(multiprocessing.active_children())
+        self._executor = ProcessPoolExecutor(1, multiprocessing.get_context(start_method), jobs.begin)
+        self._executor.submit(os.getpid)
+        (self._process,) = set(multiprocessing.active_children()) - others
+        self._ticks = 0
+
+    async def run(self, job: Callable[..., T], *arguments: Any) -> T:
+        result = asyncio.wrap_future(self._executor.submit(job, *arguments))
+        idle_looks = 0
+        while not (await asyncio.wait([result], timeout=LOOK_S))[0]:
+            idle_looks = 0 if self._is_working() else idle_looks + 1
+            if idle_looks == IDLE_LOOKS:
+                result.cancel()
+                raise _Hung
+        return result.result()
+
+    def end(self) -> None:
+        """Jobs have no effect until a stage is written, so nothing is lost."""
+        self._process.kill()
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def _is_working(self) -> bool:
+        """Whether it has used the processor since the last look, or is waiting for one or for its disk."""
+        try:
+            state, *fields = Path(f"/proc/{self._process.pid}/stat").read_text().rpartition(")")[2].split()
+        except OSError:
+            return True  # it has died, which its executor is about to report
+        before, self._ticks = self._ticks, int(fields[10]) + int(fields[11])
+        return state in "RD" or self._ticks > before
+
+
+_forked: list[_Worker] = []
+
+
+def fork_first_worker() -> None:
+    """For `ProcessPool.warm`. It has no code to load, as a spawned one has.
+
+    Call it before any work has begun.
+    """
+    with suppress(OSError):  # such as a full disk, which the node itself will report and wait out
+        _forked.append(_Worker("fork"))
+
+
+class ProcessPool:
+    def __init__(self, size: int) -> None:
+        # After kill -9, multiprocessing's helper tidies up, and would say so in the middle of a JSON log.
+        os.environ.setdefault("PYTHONWARNINGS", "ignore:resource_tracker")
+        self._places = asyncio.Semaphore(size)
+        self._idle: list[_Worker] = []
+        self._jobs: set[asyncio.Task[Any]] = set()
+        self._workers: set[_Worker] = set()
+        self.deaths = 0
+        """Since a job last succeeded."""
+
+    def warm(self) -> None:
+        self._idle.append(self._start(_forked.pop() if _forked else None))
+
+    async def run(self, job: Callable[..., T], *arguments: Any) -> T:
+        """A caller that gives up leaves its job running, since the worker is busy until it ends."""
+        await self._places.acquire()
+        self._jobs.add(task := asyncio.create_task(self._attempt(job, *arguments)))
+        task.add_done_callback(self._finished)
+        return await asyncio.shield(task)
+
+    def close(self) -> None:
+        for task in self._jobs:
+            task.cancel()
+        while self._workers:
+            self._workers.pop().end()
+
+    def _finished(self, task: "asyncio.Task[Any]") -> None:
+        self._jobs.discard(task)
+        self._places.release()
+        if not task.cancelled():
+            task.exception()
+
+    def _start(self, forked: _Worker | None = None) -> _Worker:
+        self._workers.add(worker := forked or _Worker())
+        return worker
+
+    async def _attempt(self, job: Callable[..., T], *arguments: Any) -> T:
+        worker = self._idle.pop() if self._idle else self._start()
+        try:
+            result = await worker.run(job, *arguments)
+        except _Hung:
+            log.error("a worker process hung, and is replaced")
+            self._drop(worker, *self._idle)  # whatever stopped one has probably stopped them all
+            raise Unavailable("a worker process hung") from None
+        except BrokenProcessPool as error:
+            log.error("a worker process died; is this machine short of memory?")
+            self._drop(worker)
+            self.deaths += 1
+            await asyncio.sleep(AFTER_DEATH_S)
+            raise Unavailable("a worker process died") from error
+        except (OSError, MemoryError) as error:
+            raise Unavailable(f"a worker could not finish: {error!r}") from error
+        finally:
+            if worker in self._workers:
+                self._idle.append(worker)
+        self.deaths = 0
+        return result
+
+    def _drop(self, *workers: _Worker) -> None:
+        for worker in workers:
+            worker.end()
+        self._workers.difference_update(workers)
+        self._idle = [worker for worker in self._idle if worker in self._workers]

@@ -1,0 +1,127 @@
+"""Runs the statistics in worker processes, so that no reader waits for a planner or a combiner."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeVar
+
+from fedeffect.coordinator.async_cache import AsyncCache
+from fedeffect.coordinator.compute import jobs
+from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
+from fedeffect.coordinator.compute.pool import ProcessPool
+from fedeffect.coordinator.state.records import Round
+from fedeffect.estimation.messages.protocol import BadSummary, NonContributor
+from fedeffect.estimation.messages.summaries import check_summary, cohort_rows, summary_bytes
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.ledger import Ledger, Unavailable
+from fedeffect.study.model import Question, StudyError
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+REQUEST_CACHE_BYTES = 16 << 20
+PLAN_CACHE_BYTES = 16 << 20
+ESTIMATE_CACHE_BYTES = 8 << 20
+SIZES_CACHED = 10_000
+DEATHS_IN_A_ROW = 5
+"""A coordinator with no other to take its studies over then fails them, rather than try for ever."""
+QUICK_CHECK_BYTES = 64 << 10
+"""A summary this small is checked in about a millisecond, and a trip to a thread would cost as much."""
+
+
+class Workers:
+    """The real `Compute`. Plans and estimates follow from hashes, so a repeated study reuses them."""
+
+    def __init__(self, ledger: Ledger, pool: ProcessPool) -> None:
+        self._ledger, self._pool, self._framing = ledger, pool, asyncio.Lock()
+        self._requests: AsyncCache[tuple[Message, int]] = AsyncCache(
+            REQUEST_CACHE_BYTES, lambda pair: pair[1]
+        )
+        self._sizes: AsyncCache[int] = AsyncCache(SIZES_CACHED, lambda _: 1)
+        self._plans: AsyncCache[EncodedStep] = AsyncCache(
+            PLAN_CACHE_BYTES, lambda plan: len(plan.request) + len(plan.memo)
+        )
+        self._estimates: AsyncCache[bytes] = AsyncCache(ESTIMATE_CACHE_BYTES, len)
+
+    async def first(
+        self, question: Question, registered: RegisteredSites | None = None, dry_run: bool = False
+    ) -> EncodedStep:
+        """In a thread, as it only frames the question, and a submission waits for it."""
+        async with self._framing:  # threads would only share the interpreter, and repeat each other's work
+            return await asyncio.to_thread(jobs.first, question, registered, dry_run)
+
+    async def next(self, round: Round, summaries: Mapping[str, str]) -> EncodedStep:
+        async def plan() -> EncodedStep:
+            request, memo = (
+                await self._ledger.file_path(round.request),
+                await self._ledger.file_path(round.memo),
+            )
+            return await self._run(
+                jobs.following, round, request, memo, await self._ledger.file_paths(summaries)
+            )
+
+        return await self._plans.get(sha256(canonical_json([round, summaries])), plan)
+
+    async def combine(
+        self, round: Round, summaries: Mapping[str, str], non_contributors: Sequence[NonContributor]
+    ) -> bytes:
+        paths = await self._ledger.file_paths(summaries)  # even for a repeat: a lost one must be asked for
+
+        async def estimate() -> bytes:
+            return await self._run(
+                jobs.estimate, await self._ledger.file_path(round.request), paths, non_contributors
+            )
+
+        return await self._estimates.get(
+            sha256(canonical_json([round.request, summaries, non_contributors])), estimate
+        )
+
+    async def count(self, question: Question, summaries: Mapping[str, str]) -> tuple[dict[str, Any], Any]:
+        return await self._run(jobs.count, question, await self._ledger.file_paths(summaries))
+
+    async def summary_bytes(self, round: Round, site: str) -> int:
+        """A request alone decides its summaries' shape, so the first site's size serves for all."""
+
+        async def size() -> int:
+            return await asyncio.to_thread(summary_bytes, await self._request(round), site)
+
+        return await self._sizes.get(round.request, size)
+
+    async def inspect(self, round: Round, site: str, summary: str) -> int | None:
+        """In this process: it is quick, and an upload must not queue behind a planner."""
+        request, content = await self._request(round), await self._ledger.read_file(summary)
+        if len(content) <= QUICK_CHECK_BYTES:
+            return _inspect(round, request, site, content)
+        return await asyncio.to_thread(_inspect, round, request, site, content)
+
+    async def _request(self, round: Round) -> Message:
+        async def read() -> tuple[Message, int]:
+            content = await self._ledger.read_file(round.request)
+            return Message.decode(content), len(content)
+
+        return (await self._requests.get(round.request, read))[0]
+
+    async def _run(self, job: Callable[..., T], *arguments: Any) -> T:
+        try:
+            return await self._pool.run(job, *arguments)
+        except Unavailable as error:
+            if self._pool.deaths >= DEATHS_IN_A_ROW and len(self._ledger.status().replicas) == 1:
+                raise ComputeError("the coordinator's workers keep dying; is it short of memory?") from error
+            raise
+        except StudyError:
+            raise
+        except Exception as error:
+            log.exception("the statistics failed")
+            raise ComputeError(str(error) or type(error).__name__) from error
+
+
+def _inspect(round: Round, request: Message, site: str, content: bytes) -> int | None:
+    try:
+        summary = Message.decode(content)
+        check_summary(request, site, summary)
+        return cohort_rows(summary) if round.counts_cohorts else None
+    except (BadSummary, MemoryError):
+        raise
+    except Exception as error:  # the bytes are a stranger's, so whatever they trip is their fault
+        raise BadSummary(str(error) or type(error).__name__) from error

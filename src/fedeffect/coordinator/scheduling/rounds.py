@@ -1,0 +1,209 @@
+"""The rules of a round, as pure functions: when it closes, and what closing it records.
+
+Nothing here reads a clock, a disk or a socket. Whether a silent site is still worth waiting for is
+decided in `stragglers`.
+"""
+
+import math
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.coordinator.state.records import Answer, Participant, Participants, Round
+from fedeffect.estimation.messages.protocol import NonContributor
+from fedeffect.study.model import Coverage
+from fedeffect.study.spelling import some_of
+from fedeffect.wire.api import Need, Refusal
+
+EVERY_SITE = Coverage(wait_s=math.inf)
+"""The rule of a study that states none."""
+
+PLANNING_SHARE = 0.5
+"""Only Score needs everyone. An earlier round can close once it has heard from this share of patients."""
+
+ABSENT = "It had not answered when this version was published."
+OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
+WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
+MAX_NAMED = 8
+
+
+@dataclass(frozen=True)
+class Verdict:
+    action: Literal["wait", "close", "fail"]
+    reason: str | None = None
+
+
+WAIT, CLOSE = Verdict("wait"), Verdict("close")
+
+
+def asked(round: Round, participants: Participants) -> Collection[str]:
+    return (
+        participants.keys() if round.asked is None else [site for site in round.asked if site in participants]
+    )
+
+
+def decide(
+    rule: Coverage, round: Round, participants: Participants, answers: Mapping[str, Answer], age_s: float
+) -> Verdict:
+    """What to do about an open round that no healthy site is still working on.
+
+    Only the first and the last round can fail a study. A refusal in between says that the site is
+    too small for that round, and it may still be scored.
+    """
+    silent = {site for site in asked(round, participants) if site not in answers}
+    rows = _rows(participants, answers)
+    refused = {site: a.refusal.reason for site, a in answers.items() if a.refusal is not None}
+    if round.counts_cohorts and (shortfall := _shortfall(rule, rows, refused)):
+        return Verdict("fail", f"The coverage rule cannot be met: {shortfall}. {_causes(refused)}")
+    if not silent:
+        return CLOSE
+    if round.final or not answers:  # models are given up only for sites that the estimate can do without
+        met = _shortfall(rule, rows, silent | refused.keys()) is None
+        return CLOSE if met and rule.wait_s <= age_s and rule.wait_s < math.inf else WAIT
+    if round.counts_cohorts and len(refused) == len(answers):
+        return WAIT
+    heard = _share(sum(rows.values()) - sum(rows[site] for site in silent), sum(rows.values()))
+    return CLOSE if heard >= min(rule.min_patient_share, PLANNING_SHARE) else WAIT
+
+
+def need(
+    rule: Coverage,
+    round: Round,
+    participants: Participants,
+    answers: Mapping[str, Answer],
+    able: Collection[str],
+) -> Need:
+    """What it is worth for the `able` sites to answer, in a study that has had to wait."""
+    if decide(rule, round, participants, answers, math.inf) != WAIT:
+        return "usual"
+    hoped = {**answers, **dict.fromkeys(able, Answer())}
+    return "spare" if decide(rule, round, participants, hoped, math.inf) == WAIT else "blocking"
+
+
+def version_gap_s(sites: int, version: int) -> float:
+    """The least time between a version and the next, unless the next completes the study.
+
+    A version's size and the number of late sites both grow with the network, and every version is kept for
+    good. So the gap is nothing much at 40 sites. At 1,000 it starts at 100 s and more than doubles, so
+    that a week of sites returning one by one makes a dozen versions.
+    """
+    return (sites / 100) ** 2 * (version - 1) * math.pow(1 + sites / 1000, version - 2)
+
+
+def close(
+    participants: Participants, answers: Mapping[str, Answer], extract_dates: Mapping[str, str | None]
+) -> Participants:
+    """The participant list after a round.
+
+    A site's extract date is the one that it had when it first answered.
+    """
+    closed = {}
+    for site, participant in participants.items():
+        if (answer := answers.get(site)) is None:
+            closed[site] = replace(participant, answer=None)
+            continue
+        date = (
+            participant.extract_date if participant.pin else extract_dates.get(site, participant.extract_date)
+        )
+        closed[site] = Participant(
+            _cohort_rows(participant, answer), date, participant.pin or answer.pin, answer
+        )
+    return closed
+
+
+def missed(round: Round, participants: Participants) -> set[str]:
+    """The sites that a closed round asked in vain, for any reason but what their rows hold."""
+    answers = ((site, participants[site].answer) for site in asked(round, participants))
+    return {site for site, a in answers if a is None or (a.refusal and a.refusal.status == "declined")}
+
+
+def summaries(participants: Participants) -> dict[str, str]:
+    """The one summary of each site that sent one, in name order."""
+    answers = ((site, participants[site].answer) for site in sorted(participants))
+    return {site: answer.summary for site, answer in answers if answer and answer.summary}
+
+
+def non_contributors(participants: Participants, outdated: Collection[str] = ()) -> list[NonContributor]:
+    """Every other site, with its reason: between them, the two lists leave nobody out."""
+    listed = []
+    for site, participant in sorted(participants.items()):
+        if participant.answer is None:
+            reason = OUTDATED if site in outdated else ABSENT
+            listed.append(NonContributor(site=site, status="absent", reason=reason, rows=participant.rows))
+        elif (refusal := participant.answer.refusal) is not None:
+            listed.append(
+                NonContributor(site=site, status=refusal.status, reason=refusal.reason, rows=participant.rows)
+            )
+    return listed
+
+
+class _Entry(msgspec.Struct, gc=False):
+    site: str
+    status: str
+    reason: str | None
+
+
+class _Entries(msgspec.Struct):
+    sites: tuple[_Entry, ...] = ()
+
+
+def set_aside(answers: Mapping[str, Answer], estimate: bytes) -> dict[str, Answer]:
+    """The sites whose summaries the estimate could not use, as the refusals that they amount to."""
+    return {
+        entry.site: replace(
+            answer, summary=None, refusal=Refusal(status="not_estimable", reason=entry.reason)
+        )
+        for entry in msgspec.json.decode(estimate, type=_Entries).sites
+        if entry.status == "not_estimable" and entry.reason and (answer := answers[entry.site]).summary
+    }
+
+
+def _rows(participants: Participants, answers: Mapping[str, Answer]) -> dict[str, int]:
+    return {site: _cohort_rows(participant, answers.get(site)) for site, participant in participants.items()}
+
+
+def _cohort_rows(participant: Participant, answer: Answer | None) -> int:
+    """A site that cannot tell its cohort may code its columns otherwise, which would make its bound false."""
+    if answer is not None and answer.cohort_rows is not None:
+        return answer.cohort_rows
+    is_unsound = (
+        answer is not None and answer.refusal is not None and answer.refusal.status == "not_estimable"
+    )
+    return max(participant.rows, participant.table_rows) if is_unsound else participant.rows
+
+
+def _share(part: int, whole: int) -> float:
+    return part / whole if whole else 1.0
+
+
+def _shortfall(rule: Coverage, rows: Mapping[str, int], without: Collection[str]) -> str | None:
+    """How the rule is broken if just these sites do not contribute.
+
+    A site that is known to have too few eligible patients to count is no part of the share of sites.
+    """
+    sites = len(rows) - len(without)
+    counted = sites + sum(rows[site] > 0 for site in without)
+    patients = _share(sum(n for site, n in rows.items() if site not in without), sum(rows.values()))
+    if sites == 0:
+        return "no site can contribute"
+    if required := [site for site in rule.required if site in without]:
+        return f"it requires {some_of(required, MAX_NAMED)}"
+    if sites / counted < rule.min_site_share:
+        return f"{sites} of {counted} sites can contribute, and it needs {100 * rule.min_site_share:.10g}%"
+    if patients < rule.min_patient_share:
+        return (
+            f"the sites that can contribute hold {math.floor(patients * 1000) / 10:g}% of patients, "
+            f"and it needs {100 * rule.min_patient_share:.10g}%"
+        )
+    return None
+
+
+def _causes(refused: Mapping[str, str]) -> str:
+    sites_by_reason: dict[str, list[str]] = {}
+    for site, reason in sorted(refused.items()):
+        sites_by_reason.setdefault(reason, []).append(site)
+    causes = (f"{some_of(sites, MAX_NAMED)}: {reason}" for reason, sites in sites_by_reason.items())
+    return some_of(causes, MAX_NAMED, " ")

@@ -1,0 +1,30 @@
+"""A study of a series takes the shared models straight from the study of its `fit_cohort`.
+
+It could run that study's rounds again. But a round that closed without one straggler would give other models,
+and every site would have to fit them afresh.
+"""
+
+from collections.abc import Mapping
+
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.active_study import ActiveStudy
+from fedeffect.coordinator.state.records import Stage
+from fedeffect.ledger import Ledger
+from fedeffect.wire.api import PROTOCOL
+
+
+def awaits_models(active: ActiveStudy, others: Mapping[str, ActiveStudy]) -> bool:
+    """Whether the wider study is still planning."""
+    wider = others.get(active.submitted.wider or "")
+    return wider is not None and not (wider.stage.round and wider.stage.round.final)
+
+
+async def wider_stage(ledger: Ledger, active: ActiveStudy) -> Stage | None:
+    """The wider study's, if it has reached Score and its request is still kept."""
+    if (study := active.submitted.wider) is None:
+        return None
+    _, stage = records.latest_stage(
+        await ledger.view_of(f"{records.STAGES}{study}/"), study, active.submitted
+    )
+    is_kept = stage.format == PROTOCOL and stage.state in ("pending", "published")
+    return stage if is_kept and stage.round and stage.round.final else None

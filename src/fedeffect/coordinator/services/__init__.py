@@ -1,0 +1,1 @@
+"""The answers to each kind of caller, with no HTTP in them."""

@@ -1,0 +1,119 @@
+"""What readers and operators can ask about the network itself."""
+
+import logging
+from importlib.metadata import version
+from typing import Literal
+
+from msgspec.structs import replace
+
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.waiting import now
+from fedeffect.exact.message import sha256
+from fedeffect.ledger import Unavailable, View
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+CERTIFICATES = "certificate/"
+"""`certificate/SITE/SERIAL` is an empty record: the site has registered with that certificate."""
+
+TROUBLES: dict[api.Trouble | None, str] = {
+    "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
+    "disk_full": "Its disk is full.",
+    "disk": "It cannot use its disk. Its own log says why.",
+    "policy": "Its policy file has a mistake. `fedeffect site check` at the hospital says where.",
+}
+
+
+class NetworkService:
+    def __init__(self, components: Components) -> None:
+        self._components, self._ledger_cache = components, components.ledger_cache
+        self._release = version("fedeffect")
+
+    async def columns(self) -> api.Catalogue:
+        await self._ledger_cache.sync()
+        return self._ledger_cache.roster.columns.catalogue
+
+    async def sites(self) -> api.Sites:
+        revoked = self._revoked_sites(await self._ledger_cache.sync())
+        listed = map(self._site_health, sorted(self._ledger_cache.roster.sites))
+        return api.Sites(
+            sites=tuple(
+                replace(each, state="revoked") if each.site in revoked and each.state != "withdrawn" else each
+                for each in listed
+            )
+        )
+
+    def ping(self) -> None:
+        """Callers ping when a call is late. If the others have just fallen silent, that is why."""
+        components = self._components
+        if not components.gossip.ready:
+            raise Unavailable(components.ledger.status().waiting_for or "this coordinator is starting")
+        if not components.ledger.mesh.has_prompt_majority(components.presence.beat_s / 2):
+            raise Unavailable("the other coordinators have fallen silent")
+
+    async def health(self) -> api.Health:
+        health = await self.coordinators()
+        if health.coordinator in health.sick:
+            raise Unavailable(f"{health.coordinator} is not healthy: {health.sick[health.coordinator]}")
+        return health
+
+    async def coordinators(self) -> api.Health:
+        await self._ledger_cache.sync()
+        gossip, mesh = self._components.gossip, self._components.ledger.mesh
+        return api.Health(
+            coordinator=gossip.name,
+            release=self._release,
+            replicas=len(gossip.others) + 1,
+            reachable=tuple(sorted(gossip.alive())),
+            sites_online=self.sites_online(),
+            pending_studies=len(self._ledger_cache.pending),
+            sick=gossip.health_monitor.sick(),
+            joining=tuple(name for name in mesh.wanted if name not in mesh.voters),
+            leaving=tuple(name for name in mesh.voters if name not in mesh.wanted),
+        )
+
+    async def revoke(self, revocation: api.Revocation, by: str) -> None:
+        value = records.encode(revocation)
+        await self._components.ledger.create(records.REVOKED + sha256(value), value)
+        log.warning("revoked", extra={"serials": revocation.serials, "by": by})
+
+    async def revoked(self) -> api.Revoked:
+        await self._ledger_cache.sync()
+        return api.Revoked(serials=tuple(sorted(self._ledger_cache.roster.revoked)))
+
+    async def note_certificate(self, site: str, serial: str) -> None:
+        await self._components.ledger.create(f"{CERTIFICATES}{site}/{serial}", b"")
+
+    def _revoked_sites(self, view: View) -> set[str]:
+        """Those that have used no other certificates than revoked ones."""
+        revoked = self._ledger_cache.roster.revoked
+        used = [key.split("/")[1:] for key in view.keys(CERTIFICATES)] if revoked else []
+        return {site for site, _ in used} - {site for site, serial in used if serial not in revoked}
+
+    def sites_online(self) -> int:
+        return sum(self._state(site) == "online" for site in self._ledger_cache.roster.sites)
+
+    def _state(self, site: str) -> Literal["online", "stuck", "offline", "withdrawn"]:
+        if site in self._ledger_cache.roster.withdrawn:
+            return "withdrawn"
+        if not self._components.presence.is_online(site, now()):
+            return "offline"
+        return "stuck" if self._components.presence.workload(site).trouble else "online"
+
+    def _site_health(self, site: str) -> api.SiteHealth:
+        presence, member = self._components.presence, self._ledger_cache.roster.sites[site]
+        workload, silent_s = presence.workload(site), presence.silent_s(site, now())
+        return api.SiteHealth(
+            site=site,
+            state=(state := self._state(site)),
+            rows=member.rows,
+            extract_date=member.extract_date,
+            silent_s=None if silent_s is None else round(silent_s, 1),
+            computing=len(workload.computing) + len(workload.sending),
+            queued=workload.queued + len(workload.stuck),
+            held=len(workload.held),
+            protocol=workload.protocol,
+            reason=TROUBLES[workload.trouble] if state == "stuck" else None,
+        )

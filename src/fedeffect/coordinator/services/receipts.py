@@ -1,0 +1,72 @@
+"""What the network holds from one site, so that a site which has lost part of its record can account for it.
+
+Every round's participant list is kept for good, and names each site's answer. So nothing more is stored for
+this.
+"""
+
+import asyncio
+from bisect import bisect_left
+from itertools import pairwise
+
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.archive import ArchiveEntry
+from fedeffect.coordinator.state.ledger_cache import LedgerCache
+from fedeffect.coordinator.state.records import Answer, Round
+from fedeffect.ledger import View
+from fedeffect.wire import api
+
+PAGE = 200
+
+
+def is_finished(ledger_cache: LedgerCache, site: str, study: str) -> bool:
+    """Whether the study will never ask the site for more."""
+    if (active := ledger_cache.active.get(study)) is not None:
+        return site not in active.participants or (
+            active.published and active.participants[site].answer is not None
+        )
+    return study not in ledger_cache.lines or ledger_cache.lines[study].closed
+
+
+def horizon(ledger_cache: LedgerCache, site: str) -> str | None:
+    """The oldest study that may yet ask the site for more, or else the newest of all."""
+    studies = [
+        *ledger_cache.pending,
+        *(study for study, active in ledger_cache.active.items() if site in active.silent),
+    ]
+    lines = [ledger_cache.lines[study] for study in studies] + ledger_cache.order[-1:]
+    return min(lines, key=lambda line: line.place).id if lines else None
+
+
+async def received_from(ledger_cache: LedgerCache, site: str, since: str | None) -> api.Received:
+    """From the study `since` on, or from the first if the ledger has no such study."""
+    view = await ledger_cache.sync()
+    first = ledger_cache.lines[since].place if since and since in ledger_cache.lines else 0
+    start = bisect_left(ledger_cache.order, first, key=lambda line: line.place)
+    lines = ledger_cache.order[start : start + PAGE + 1]
+    found = await asyncio.gather(*(_in_study(ledger_cache, view, site, line) for line in lines[:PAGE]))
+    answers = tuple(answer for each in found for answer in each)
+    return api.Received(answers=answers, next=lines[PAGE].id if len(lines) > PAGE else None)
+
+
+async def _in_study(
+    ledger_cache: LedgerCache, view: View, site: str, line: ArchiveEntry
+) -> list[api.ReceivedAnswer]:
+    found: list[tuple[Round, Answer | None]] = []
+    stages = [records.decode_stage(value) for _, value in view.scan(f"{records.STAGES}{line.id}/")]
+    for opening, closing in pairwise(stages):
+        if opening.round and closing.participant_list != opening.participant_list:
+            participant = (await ledger_cache.participants(closing.participant_list)).get(site)
+            found.append((opening.round, participant.answer if participant else None))
+    if (active := await ledger_cache.current(line.id)) and active.stage.round:
+        found.append((active.stage.round, active.answers.get(site)))
+    sent: dict[tuple[int, str | None], api.ReceivedAnswer] = {}
+    for round, answer in found:
+        if answer and (answer.summary or answer.pin):  # any other may be the coordinators' own stand-in
+            sent[round.number, answer.summary] = api.ReceivedAnswer(
+                study=line.id,
+                round=round.number,
+                analyst=line.owner,
+                summary=answer.summary,
+                note=answer.refusal.reason if answer.refusal else round.step,
+            )
+    return list(sent.values())

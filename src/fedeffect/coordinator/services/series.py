@@ -1,0 +1,179 @@
+"""Series of studies. Each member is an ordinary study, and `series/ID` only lists them.
+
+That record is written first, and each member's id follows from it. So a submission that is cut short
+shows which members it lacks, and repeating it queues just those.
+"""
+
+import msgspec
+
+from fedeffect.coordinator.async_cache import AsyncCache
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.services.studies import StudyService
+from fedeffect.coordinator.state import records
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.study.model import StudyError
+from fedeffect.study.series import SeriesMember, parse_series
+from fedeffect.study.spelling import some_of
+from fedeffect.wire import api
+
+SERIES = "series/"
+FIGURES_CACHED = 5000
+MOST_NAMED = 8  # sites in one sentence
+
+_BY_URGENCY: tuple[api.MemberState, ...] = ("pending", "unsubmitted", "failed", "cancelled", "published")
+
+
+class _Entry(msgspec.Struct, frozen=True):
+    name: str
+    changes: tuple[str, ...]
+    measure: str
+
+
+class _Listed(records.StoredRecord, frozen=True, kw_only=True):
+    """`studies` is a hash of what the members ask, by which a key that is used again is checked."""
+
+    owner: str
+    key: str
+    title: str
+    dry_run: bool
+    time: float
+    studies: str
+    members: tuple[_Entry, ...]
+
+
+class _Site(msgspec.Struct, gc=False):
+    status: str
+
+
+class _Estimands(msgspec.Struct):
+    risk_ratio: api.Span | None = None
+
+
+class _Headline(msgspec.Struct):
+    """The little of an estimate that a comparison shows."""
+
+    rows: int
+    effect: api.Span
+    estimands: _Estimands
+    warnings: tuple[str, ...]
+    sites: tuple[_Site, ...]
+
+
+class SeriesService:
+    def __init__(self, components: Components, studies: StudyService) -> None:
+        self._components, self._studies = components, studies
+        self._figures: AsyncCache[api.Figures] = AsyncCache(FIGURES_CACHED, lambda _: 1)
+
+    async def submit(self, owner: str, submission: api.Submission) -> api.Series:
+        id = api.SERIES_PREFIX + records.study_id(owner, submission.key)
+        try:
+            members = parse_series(submission.study)
+        except StudyError as error:
+            raise Denied(400, str(error)) from error
+        listed = _Listed(
+            owner=owner,
+            key=submission.key,
+            title=submission.study.get("title", ""),
+            dry_run=submission.dry_run,
+            time=self._components.calendar(),
+            studies=sha256(canonical_json({member.name: member.study for member in members})),
+            members=tuple(_Entry(each.name, each.changes, each.measure) for each in members),
+        )
+        if (value := (await self._components.ledger_cache.sync()).get(SERIES + id)) is None:
+            await self._check(members)
+            if len(value := records.encode(listed)) > MAX_VALUE_BYTES:
+                raise Denied(413, f"The series is larger than the limit of {MAX_VALUE_BYTES >> 10} KiB.")
+            value = await self._components.ledger.create(SERIES + id, value)
+        stored = msgspec.json.decode(value, type=_Listed)
+        if (stored.studies, stored.dry_run) != (listed.studies, listed.dry_run):
+            raise Denied(
+                409, f"The key {submission.key!r} already names another series, {id}. Use a new key."
+            )
+        for member in members:
+            study = msgspec.to_builtins(member.study)
+            one = api.Submission(key=_key(id, member.name), study=study, dry_run=submission.dry_run)
+            wider = member.wider and records.study_id(owner, _key(id, member.wider))
+            try:
+                await self._studies.submit(owner, one, id, None if submission.dry_run else wider)
+            except Denied as error:
+                rest = f"Series {id} is partly queued. Submit it again with the key {submission.key!r}."
+                raise Denied(error.status, f"In {member.name!r}: {error} {rest}") from error
+        return await self.show(id)
+
+    async def show(self, id: str) -> api.Series:
+        if (value := (view := await self._components.ledger_cache.sync()).get(SERIES + id)) is None:
+            raise Denied(404, f"There is no series {id!r}.")
+        listed, members = msgspec.json.decode(value, type=_Listed), []
+        for entry in listed.members:
+            study = records.study_id(listed.owner, _key(id, entry.name))
+            member = api.Member(
+                name=entry.name,
+                study=study,
+                state="unsubmitted",
+                changes=entry.changes,
+                measure=entry.measure,
+            )
+            if view.get(records.STUDIES + study) is not None:
+                stage = self._studies.found(view, study).latest
+                figures = await self._read(stage.result, listed.dry_run) if stage.result else None
+                member = msgspec.structs.replace(
+                    member, state=stage.state, reason=stage.reason, version=stage.version, figures=figures
+                )
+            members.append(member)
+        return api.Series(
+            series=id,
+            state=min((member.state for member in members), key=_BY_URGENCY.index),
+            title=listed.title,
+            owner=listed.owner,
+            key=listed.key,
+            submitted=listed.time,
+            dry_run=listed.dry_run,
+            members=tuple(members),
+        )
+
+    async def _check(self, members: list[SeriesMember]) -> None:
+        """All of them, before any is queued."""
+        for member in members:
+            try:
+                await self._studies.check(member.study)
+            except StudyError as error:
+                raise Denied(400, f"In {member.name!r}: {error}") from error
+
+    async def _read(self, result: str, is_dry_run: bool) -> api.Figures:
+        async def read() -> api.Figures:
+            content = await self._components.ledger.read_file(result)
+            return _counted(content) if is_dry_run else _estimated(content, result)
+
+        return await self._figures.get(result, read)
+
+
+def _key(series: str, name: str) -> str:
+    return f"{series}/{name}"
+
+
+def _counted(content: bytes) -> api.Figures:
+    sites = records.Counted.decode(content).sites
+    rows = [site.rows or 0 for site in sites if site.status == "included"]
+    uncounted: dict[str, list[str]] = {}
+    for site in sites:
+        if site.status != "included":
+            uncounted.setdefault(site.reason or site.status, []).append(site.site)
+    warnings = tuple(
+        f"Not counted at {some_of(names, MOST_NAMED)}: {reason}" for reason, names in uncounted.items()
+    )
+    return api.Figures(rows=sum(rows), contributed=len(rows), sites=len(sites), warnings=warnings)
+
+
+def _estimated(content: bytes, digest: str) -> api.Figures:
+    headline = msgspec.json.decode(content, type=_Headline)
+    return api.Figures(
+        rows=headline.rows,
+        contributed=sum(site.status in ("included", "discordant") for site in headline.sites),
+        sites=len(headline.sites),
+        effect=headline.effect,
+        risk_ratio=headline.estimands.risk_ratio,
+        warnings=headline.warnings,
+        digest=digest,
+    )

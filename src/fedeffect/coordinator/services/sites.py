@@ -1,0 +1,304 @@
+"""What a site can ask of a coordinator. `site` is always the name in the caller's certificate."""
+
+import asyncio
+import hashlib
+import logging
+from collections import Counter
+from collections.abc import AsyncIterable, AsyncIterator, Callable
+from contextlib import ExitStack
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.coordinator.cluster.presence import hold_among
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.compute.interface import Compute
+from fedeffect.coordinator.services import receipts
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.active_study import ActiveStudy
+from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
+from fedeffect.coordinator.state.records import Answer, SiteMembership
+from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.estimation.messages.cohort.pairs import Pairs
+from fedeffect.estimation.messages.cohort.standing import ColumnProfile
+from fedeffect.estimation.messages.protocol import BadSummary
+from fedeffect.ledger import Unavailable
+from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
+CLOSED = api.Receipt(outcome="closed")
+CHECKS_AT_ONCE = 4
+IDLE_SYNC_S = 0.5
+"""An idle poll shares any view this recent. With none, a coordinator that has fallen behind would keep
+its sites idle instead of sending them elsewhere."""
+
+
+class SiteService:
+    def __init__(self, components: Components, compute: Compute) -> None:
+        self._components, self._ledger_cache, self._compute = components, components.ledger_cache, compute
+        self._checks = asyncio.Semaphore(CHECKS_AT_ONCE)
+        self.work_changed = Signals()
+
+    async def register(self, site: str, registration: api.Registration) -> api.Registered:
+        columns = msgspec.Raw(msgspec.json.encode(registration.columns))
+        try:
+            profile = msgspec.convert(registration.profile, dict[str, ColumnProfile])
+            if pairs := msgspec.convert(registration.pairs, Pairs | None):
+                pairs.counts()
+        except (msgspec.ValidationError, ValueError) as error:
+            raise Denied(400, f"The standing profile of {site} is not well formed: {error}") from None
+        member = SiteMembership(
+            rows=registration.rows,
+            extract_date=registration.extract_date,
+            columns=columns,
+            pairs=msgspec.Raw(msgspec.json.encode(pairs)),
+            profile={
+                column.name: msgspec.Raw(msgspec.json.encode(profile.get(column.name)))
+                for column in registration.columns
+            },
+            rejoin=registration.rejoin,
+        )
+        if len(records.encode(member)) > MAX_VALUE_BYTES:
+            raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
+        await self._ledger_cache.sync()
+        roster = self._ledger_cache.roster
+        if site not in roster.sites and len(roster.sites) - len(roster.withdrawn) >= api.MAX_SITES:
+            raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
+        await self._record(
+            site, lambda: roster.sites[site] if roster.keeps_out(site, member.rejoin) else member
+        )
+        return api.Registered(withdrawn=site in roster.withdrawn)
+
+    async def withdraw(self, site: str, *, by_operator: bool = False) -> None:
+        await self._ledger_cache.sync()
+        if site not in (roster := self._ledger_cache.roster).sites:
+            raise Denied(404, f"No site named {site!r} has registered.")
+
+        def withdrawn() -> SiteMembership:
+            is_operators = by_operator and not roster.keeps_out(site, None)
+            return replace(roster.sites[site], withdrawn=True, by_operator=is_operators)
+
+        await self._record(site, withdrawn)
+        self.work_changed.wake(site)
+
+    async def poll(self, site: str, poll: api.Poll) -> api.Work:
+        """Held until there is news. That its own answer was taken is no news to a site."""
+        with self._components.presence.polled(site, poll, now()):
+            return await self._news(site, poll)
+
+    async def _news(self, site: str, poll: api.Poll) -> api.Work:
+        presence, began = self._components.presence, now()
+        await presence.hold_if_busy(site)
+        await self._components.site_throttle()
+        work = self._work(site, poll)
+        if _takes_away(work, poll) or now() - self._ledger_cache.synced_at > IDLE_SYNC_S:
+            with presence.attending(site, now()):
+                await presence.in_step()
+                await self._ledger_cache.sync()
+            work = self._work(site, poll)
+        known = work if work.cursor == poll.cursor else None
+        while (
+            known
+            and (work.tasks, work.registered) == (known.tasks, known.registered)
+            and (left_s := began + self._hold_s(work) - now()) > 0.002
+        ):
+            await self.work_changed.wait(min(left_s, hold_among(0)) if work.tasks else left_s, site)
+            await self._components.site_throttle()
+            known = replace(known, tasks=tuple(t for t in known.tasks if not self._has_answered(site, t)))
+            work = self._work(site, poll)
+        return work
+
+    def _hold_s(self, work: api.Work) -> float:
+        """The last few sites that rounds wait for are heard more often, to tell stragglers among them."""
+        if all(task.late or task.need == "spare" for task in work.tasks):
+            return self._components.presence.hold_s
+        pending = (self._ledger_cache.active.get(study) for study in self._ledger_cache.pending)
+        return min(
+            hold_among(sum(len(active.silent) for active in pending if active)),
+            self._components.presence.hold_s,
+        )
+
+    def _has_answered(self, site: str, task: api.Task) -> bool:
+        active = self._ledger_cache.active.get(task.study)
+        return (
+            active is not None
+            and active.key == (task.study, task.round, task.request)
+            and site in active.answers
+        )
+
+    async def received(self, site: str, enquiry: api.Enquiry) -> api.Received:
+        with self._components.presence.attending(site, now()):
+            return await receipts.received_from(self._ledger_cache, site, enquiry.since)
+
+    async def request(self, site: str, round: RoundKey) -> str:
+        """The file that holds an open round's request."""
+        if await self._open_round(site, round) is None:
+            raise Denied(404, f"Round {round.number} of study {round.study} is not open to {site}.")
+        return round.request
+
+    async def summarise(
+        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None
+    ) -> api.Receipt:
+        """The time that its bytes take to arrive is the site's. The rest is this coordinator's."""
+
+        async def arriving() -> AsyncIterator[bytes]:
+            async for chunk in content:
+                yield chunk
+            stack.enter_context(self._components.presence.attending(site, now()))
+
+        with ExitStack() as stack:
+            return await self._take(site, round, arriving(), pin)
+
+    async def refuse(self, site: str, round: RoundKey, refusal: api.Refusal, pin: str | None) -> api.Receipt:
+        answer = Answer(None, refusal, refusal.cohort_rows, pin)
+        with self._components.presence.attending(site, now()):
+            if await self._open_round(site, round) is None:
+                return await self._compare(site, round, answer)
+            return await self._settle(site, round, answer)
+
+    async def _take(
+        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None
+    ) -> api.Receipt:
+        active = await self._open_round(site, round)
+        if active is None or active.stage.round is None or site in active.answers:
+            digest = hashlib.sha256()
+            async for chunk in _at_most(api.MAX_SUMMARY_BYTES, content, site):
+                digest.update(chunk)
+            return await self._compare(site, round, Answer(summary=digest.hexdigest()))
+        if pin is not None and active.participants[site].pin not in (None, pin):
+            raise Denied(409, f"{site} answered earlier rounds from another version of its table.")
+        limit = min(await self._compute.summary_bytes(active.stage.round, site), api.MAX_SUMMARY_BYTES)
+        summary = await self._components.ledger.put_file(_at_most(limit, content, site))
+        try:
+            async with self._checks:
+                cohort_rows = await self._compute.inspect(active.stage.round, site, summary)
+        except BadSummary as error:
+            log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
+            raise Denied(400, f"The summary of {site} was refused: {error}") from error
+        return await self._settle(site, round, Answer(summary, None, cohort_rows, pin))
+
+    async def _record(self, site: str, wanted: Callable[[], SiteMembership]) -> None:
+        """What is `wanted` is decided again whenever another record wins the race."""
+        roster = self._ledger_cache.roster
+        while (member := wanted()) != roster.sites.get(site):
+            key = roster.next_key(site)
+            roster.apply(key, await self._components.ledger.create(key, records.encode(member)))
+            log.info("withdrawn" if member.withdrawn else "registered", extra={"site": site})
+
+    def _work(self, site: str, poll: api.Poll) -> api.Work:
+        ledger_cache = self._ledger_cache
+        registered = site in ledger_cache.roster.sites and site not in ledger_cache.roster.withdrawn
+        wanted = (
+            [active for active in ledger_cache.active.values() if site in active.silent] if registered else []
+        )
+        wanted = [active for active in wanted if active.stage.format == poll.protocol]
+        tasks = tuple(active.task(site) for active in _listed(wanted, poll))
+        finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
+        cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered))).hexdigest()[:16]
+        return api.Work(
+            cursor=cursor,
+            tasks=tasks,
+            finished=finished,
+            registered=registered,
+            protocol=api.PROTOCOL,
+            horizon=receipts.horizon(ledger_cache, site),
+        )
+
+    async def _open_round(self, site: str, round: RoundKey) -> ActiveStudy | None:
+        """A round that this coordinator knows to be open needs no fresh view: answers are only soft."""
+        active = self._ledger_cache.active.get(round.study)
+        if active is None or active.key != round or not self._ledger_cache.is_current(active):
+            await self._ledger_cache.sync()
+            active = await self._ledger_cache.current(round.study)
+        if active is None or active.key != round or site in self._ledger_cache.roster.withdrawn:
+            return None
+        return active if site in active.silent or site in active.answers else None
+
+    async def _settle(self, site: str, round: RoundKey, answer: Answer) -> api.Receipt:
+        answer_store = self._components.answer_store
+        if await self._is_wanted(site, round):
+            held = answer_store.entries(round).get(site)
+            entry = AnswerEntry(round, site, answer, held.revision + 1 if held else 0)
+            agreed = await self._components.gossip.agree(entry)
+            if await self._is_wanted(site, round):
+                if not agreed:
+                    raise Unavailable("a majority of coordinators has not taken this answer yet")
+                answer_store.settle(entry)
+                return ACCEPTED
+        return await self._compare(site, round, answer)
+
+    async def _is_wanted(self, site: str, round: RoundKey) -> bool:
+        active = await self._open_round(site, round)
+        return active is not None and site in active.silent
+
+    async def _compare(self, site: str, round: RoundKey, answer: Answer) -> api.Receipt:
+        """The receipt for an answer that is not wanted, because the round has one or is over."""
+        active = await self._open_round(site, round)
+        if active is not None and site in active.silent:
+            raise Unavailable("the stored answer was lost meanwhile; send it again")
+        held = active.answers[site] if active else await self._counted_answer(site, round)
+        if held is None:
+            return CLOSED
+        if not held.says_the_same(answer):
+            log.warning(
+                "conflicting answer refused",
+                extra={"site": site, "study": round.study, "round": round.number},
+            )
+            raise Denied(
+                409,
+                f"{site} has already answered round {round.number} of study {round.study} with other bytes.",
+            )
+        return DUPLICATE
+
+    async def _counted_answer(self, site: str, round: RoundKey) -> Answer | None:
+        """From the participant list that closed the round: the next stage's, or the latest version's."""
+        view = await self._ledger_cache.sync()
+        opened = view.get(records.stage_key(round.study, round.number))
+        planned = records.decode_stage(opened).round if opened else None
+        if planned is None or (planned.number, planned.request) != (round.number, round.request):
+            return None
+        number = self._ledger_cache.lines[round.study].number if planned.final else round.number + 1
+        closed = view.get(records.stage_key(round.study, number))
+        stage = records.decode_stage(closed) if closed and number > round.number else None
+        if stage is None or stage.state in ("failed", "cancelled"):
+            return None
+        participant = (await self._ledger_cache.participants(stage.participant_list)).get(site)
+        return participant.answer if participant else None
+
+
+def _takes_away(work: api.Work, poll: api.Poll) -> bool:
+    """Whether the site would drop something, which it must not do on the word of a stale coordinator."""
+    listed = {(task.study, task.round) for task in work.tasks}
+    is_stopped = any((each.study, each.round) not in listed for each in poll.activity)
+    return work.cursor != poll.cursor and (is_stopped or bool(work.finished) or not work.registered)
+
+
+def _listed(wanted: list[ActiveStudy], poll: api.Poll) -> list[ActiveStudy]:
+    """Oldest first. If there are too many, analysts take turns, and those held for approval count apart."""
+    wanted.sort(key=lambda active: (active.published, active.submitted.place))
+    if len(wanted) <= api.MAX_TASKS:
+        return wanted
+    held = {activity.study for activity in poll.activity if activity.state == "held"}
+    taken: Counter[tuple[str, bool]] = Counter()
+    turns: dict[str, tuple[bool, int]] = {}
+    for active in wanted:
+        taken[queue := (active.submitted.owner, active.id in held)] += 1
+        turns[active.id] = active.published, taken[queue]
+    in_turn = sorted(turns, key=turns.__getitem__)
+    chosen = {*[study for study in in_turn if study in held][: api.MAX_HELD_TASKS]}
+    chosen.update([study for study in in_turn if study not in held][: api.MAX_TASKS])
+    return [active for active in wanted if active.id in chosen]
+
+
+async def _at_most(limit: int, content: AsyncIterable[bytes], site: str) -> AsyncIterator[bytes]:
+    size = 0
+    async for chunk in content:
+        size += len(chunk)
+        if size > limit:
+            log.warning("summary refused", extra={"site": site, "cause": "too large"})
+            raise Denied(413, f"The summary of {site} was refused: this round allows {limit} bytes.")
+        yield chunk

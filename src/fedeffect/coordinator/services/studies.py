@@ -1,0 +1,281 @@
+"""What analysts can ask of a coordinator. Every answer comes from a view that a majority vouches for."""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+from itertools import islice
+
+import msgspec
+from cachetools import LRUCache
+
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.compute.interface import Compute
+from fedeffect.coordinator.scheduling.delays import delays
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.archive import ArchiveEntry
+from fedeffect.coordinator.state.ledger_cache import PAGE
+from fedeffect.coordinator.state.records import ParticipantList, Stage, Submitted
+from fedeffect.coordinator.waiting import now
+from fedeffect.exact.message import canonical_json
+from fedeffect.identity.pki import Identity
+from fedeffect.ledger import View
+from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.study.check import check_columns, check_sites
+from fedeffect.study.model import Study, StudyError
+from fedeffect.study.parse import folded, parse_study
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+FOUND_BYTES = 8 << 20
+
+
+@dataclass(frozen=True)
+class StudyLookup:
+    """A study as of one view: its latest stage, and the stage of the version that was asked for."""
+
+    id: str
+    submitted: Submitted
+    number: int
+    latest: Stage
+    shown: Stage
+
+
+class StudyService:
+    def __init__(self, components: Components, compute: Compute) -> None:
+        self._components, self._ledger_cache, self._compute = components, components.ledger_cache, compute
+        self._submitting: dict[str, str] = {}
+        self._latest: LRUCache[str, StudyLookup] = LRUCache(
+            FOUND_BYTES, lambda f: len(f.submitted.study) + 2048
+        )
+
+    async def submit(
+        self, owner: str, submission: api.Submission, series: str | None = None, wider: str | None = None
+    ) -> StudyLookup:
+        id = records.study_id(owner, submission.key)
+        try:
+            study = parse_study(submission.study)
+            if (await self._ledger_cache.sync()).get(records.STUDIES + id) is None:
+                await self._queue(id, owner, study, submission.dry_run, series, wider)
+        except StudyError as error:
+            raise Denied(400, str(error)) from error
+        found = await self.find(id)
+        stored = folded(_definition(found))
+        if (stored, found.submitted.dry_run) != (study, submission.dry_run):
+            raise Denied(409, f"The key {submission.key!r} already names another study, {id}. Use a new key.")
+        return found
+
+    async def find(self, study: str, version: int | None = None) -> StudyLookup:
+        return self.found(await self._ledger_cache.sync(), study, version)
+
+    async def wait(self, study: str, version: int | None, wait_s: float, after: int) -> StudyLookup:
+        """As `find`, once the study has a version later than `after` or never will, or time is up."""
+        until = now() + min(wait_s, api.MAX_WAIT_S)
+        while True:
+            found = self.found(await self._ledger_cache.sync_study(study), study, version)
+            if found.latest.closed or found.latest.version > after or now() >= until - 0.002:
+                return found
+            if self._ledger_cache.lines[study].number == found.number:
+                await self._ledger_cache.changed.wait(until - now(), study)
+
+    async def list(
+        self, limit: int, before: int | None, owner: str | None, state: str | None, search: str = ""
+    ) -> api.Listing:
+        view = await self._ledger_cache.sync()
+        matching = (
+            line
+            for line in self._ledger_cache.newest_first()
+            if (before is None or line.place < before)
+            and owner in (None, line.owner)
+            and state in (None, line.state)
+        )
+        if words := search.casefold().split():
+            lines = await _search(view, [*matching], words, limit + 1)
+        else:
+            lines = [*islice(matching, limit + 1)]
+        studies = tuple(self.status(self.found(view, line.id, None)) for line in lines[:limit])
+        return api.Listing(studies=studies, before=lines[limit - 1].place if len(lines) > limit else None)
+
+    async def cancel(self, caller: Identity, study: str) -> StudyLookup:
+        while not (found := await self._owned(caller, study)).latest.closed and not found.latest.version:
+            stage = found.latest.ended("cancelled", f"It was cancelled by {caller.name}.")
+            await self._components.stages.write(study, found.number, stage)
+        if found.latest.state == "published":
+            raise Denied(
+                409, f"Study {study} has published, and its estimate stands. You can close it instead."
+            )
+        return found
+
+    async def close(self, caller: Identity, study: str) -> StudyLookup:
+        while not (found := await self._owned(caller, study)).latest.closed:
+            if found.latest.state == "pending":
+                raise Denied(409, f"Study {study} has not published yet. You can cancel it instead.")
+            await self._components.stages.write(study, found.number, found.latest.ended("published"))
+        return found
+
+    async def export(self, caller: Identity, study: str, version: int | None, nonce: str) -> StudyLookup:
+        """The version to export, once the export is in the log."""
+        found = await self.published(study, version)
+        if caller.role != "auditor" and caller != Identity("analyst", found.submitted.owner):
+            raise Denied(
+                403, f"Only {found.submitted.owner}, who owns study {study}, or an auditor may export it."
+            )
+        line = api.Export(
+            role=caller.role, name=caller.name, version=found.shown.version, time=self._components.calendar()
+        )
+        await self._components.ledger.create(f"{records.EXPORTS}{study}/{nonce}", records.encode(line))
+        log.info("export", extra={"study": study, "version": line.version, "by": caller.name})
+        return found
+
+    async def exports(self, study: str) -> api.Exports:
+        view = await self._ledger_cache.sync()
+        _find(view, study, None)
+        lines = (msgspec.json.decode(v, type=api.Export) for _, v in view.scan(f"{records.EXPORTS}{study}/"))
+        return api.Exports(exports=tuple(sorted(lines, key=lambda line: line.time)))
+
+    async def published(self, study: str, version: int | None) -> StudyLookup:
+        found = await self.find(study, version)
+        if not found.shown.version:
+            what = "a dry run" if found.submitted.dry_run else found.latest.state
+            raise Denied(409, f"Study {study} is {what}, so it has no estimate.")
+        return found
+
+    def status(self, found: StudyLookup) -> api.Status:
+        stage, submitted = found.latest, found.submitted
+        waiting_for, progress = self._progress(found) if stage.state == "pending" else ((), None)
+        return api.Status(
+            study=found.id,
+            state=stage.state,
+            title=submitted.title,
+            owner=submitted.owner,
+            submitted=submitted.time,
+            dry_run=submitted.dry_run,
+            waiting_for=waiting_for,
+            reason=stage.reason,
+            progress=progress,
+            versions=stage.version,
+            closed=stage.closed,
+            missed_planning=stage.missed_planning,
+            series=submitted.series,
+        )
+
+    def found(self, view: View, study: str, version: int | None = None) -> StudyLookup:
+        """The ledger cache has every stage of the view, so a study that has not moved there needs no
+        look-up."""
+        if version is not None:
+            return _find(view, study, version)
+        found = self._latest.get(study)
+        if found is None or found.number != self._ledger_cache.lines[study].number:
+            found = self._latest[study] = _find(view, study, None)
+        return found
+
+    def _progress(self, found: StudyLookup) -> tuple[tuple[str, ...], api.Progress]:
+        active = self._ledger_cache.active.get(found.id)
+        if active is None or active.stage.round is None:
+            sites = (
+                active.participants
+                if active
+                else self._ledger_cache.roster.participants(_definition(found).question())
+            )
+            return tuple(sorted(sites)), api.Progress(step="queued", asked=len(sites))
+        round, answered = active.stage.round, len(active.answers)
+        progress = api.Progress(
+            step=round.step,
+            round=round.number,
+            answered=answered,
+            asked=answered + len(active.silent),
+            delays=delays(self._components, active),
+        )
+        return tuple(sorted(active.silent)), progress
+
+    async def check(self, study: Study) -> None:
+        """Raises StudyError or Denied unless the network can take it."""
+        roster = self._ledger_cache.roster
+        if not roster.members():
+            raise Denied(409, "No site has joined the network yet.")
+        check_sites(study, roster.members(), roster.withdrawn)
+        check_columns(study.question(), roster.columns.offered_to(study))
+        await self._compute.first(study.question())
+        if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
+            raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
+
+    async def _queue(
+        self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None
+    ) -> None:
+        await self.check(study)
+        participants, definition = (
+            self._ledger_cache.roster.participants(study.question()),
+            canonical_json(study),
+        )
+        self._check_room(id, owner)
+        place = (len(self._ledger_cache.lines) << 20) + int(id[:5], 16)
+        self._submitting[id] = owner
+        try:
+            participant_list = await self._components.ledger.put_file(
+                records.encode(ParticipantList(participants=participants))
+            )
+            submitted = Submitted(
+                owner=owner,
+                title=study.title,
+                study=msgspec.Raw(definition),
+                dry_run=dry_run,
+                participant_list=participant_list,
+                place=place,
+                time=self._components.calendar(),
+                series=series,
+                wider=wider,
+            )
+            await self._components.ledger.create(
+                records.STUDIES + id, records.encode(submitted), [participant_list]
+            )
+        finally:
+            self._submitting.pop(id, None)
+        log.info("submitted", extra={"study": id, "owner": owner})
+
+    def _check_room(self, id: str, owner: str) -> None:
+        owners = {study: line.owner for study, line in self._ledger_cache.pending.items()} | self._submitting
+        owners.pop(id, None)
+        if len(owners) >= api.MAX_PENDING_STUDIES:
+            raise Denied(429, f"The queue is full, with {len(owners)} pending studies. Try again later.")
+        if (own := sum(other == owner for other in owners.values())) >= api.MAX_PENDING_STUDIES_EACH:
+            raise Denied(429, f"You have {own} pending studies, which is the limit. Wait, or cancel some.")
+
+    async def _owned(self, caller: Identity, study: str) -> StudyLookup:
+        found = await self.find(study)
+        if caller.role != "operator" and caller.name != found.submitted.owner:
+            raise Denied(403, f"Study {study} belongs to {found.submitted.owner}.")
+        return found
+
+
+async def _search(view: View, lines: list[ArchiveEntry], words: list[str], most: int) -> list[ArchiveEntry]:
+    """The first studies whose id, owner and title hold every word. Titles are on disk, so it takes turns."""
+    found: list[ArchiveEntry] = []
+    for count, line in enumerate(lines, 1):
+        if (value := view.get(records.STUDIES + line.id)) is not None:
+            text = f"{line.id} {line.owner} {records.decode_submitted(value).title}".casefold()
+            if all(word in text for word in words):
+                found.append(line)
+        if len(found) == most:
+            break
+        if count % PAGE == 0:
+            await asyncio.sleep(0)
+    return found
+
+
+def _definition(found: StudyLookup) -> Study:
+    return msgspec.json.decode(found.submitted.study, type=Study)
+
+
+def _find(view: View, study: str, version: int | None) -> StudyLookup:
+    if (value := view.get(records.STUDIES + study)) is None:
+        raise Denied(404, f"There is no study {study!r}.")
+    submitted = records.decode_submitted(value)
+    number, latest = records.latest_stage(view, study, submitted)
+    shown: Stage | None = latest
+    if version is not None and (version != latest.version or version == 0):
+        shown = records.stage_of_version(view, study, version) if version > 0 else None
+    if shown is None:
+        has = f"its latest is {latest.version}" if latest.version else f"it is {latest.state}"
+        raise Denied(404, f"Study {study} has no version {version}: {has}.")
+    return StudyLookup(study, submitted, number, latest, shown)

@@ -1,0 +1,118 @@
+"""The answers to open rounds. Every coordinator holds them all, so any of them can close any round.
+
+An answer is *claimed* on a majority before it is *settled* and acknowledged, so two different answers
+under one key cannot both be accepted. The answer store is not the ledger: if every copy of an answer is lost,
+its site is asked again. What counts in the end is the participant list, which is written once.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+from fedeffect.coordinator.state.records import Answer
+
+CLAIM_S = 10.0
+"""A claim that nobody settles lapses, so that a site whose upload died half-way is not locked out."""
+
+
+class RoundKey(NamedTuple):
+    """The request is part of it because a ledger restored from a backup may plan a round afresh."""
+
+    study: str
+    number: int
+    request: str
+
+
+class AnswerEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A later `revision` replaces an earlier one. No answer means that its summary's file was lost."""
+
+    round: RoundKey
+    site: str
+    answer: Answer | None
+    revision: int = 0
+
+    def outranks(self, other: "AnswerEntry") -> bool:
+        if self.revision != other.revision:
+            return self.revision > other.revision
+        return msgspec.json.encode(self.answer) > msgspec.json.encode(other.answer)
+
+
+class AnswerLog(Protocol):
+    """Keeps settled entries over a restart, as well as it can."""
+
+    def read(self) -> Iterable[AnswerEntry]: ...
+
+    def add(self, entry: AnswerEntry) -> None: ...
+
+    def drop(self, round: RoundKey) -> None: ...
+
+
+class AnswerStore:
+    def __init__(self, answer_log: AnswerLog, on_change: Callable[[AnswerEntry], None]) -> None:
+        self._answer_log, self._on_change = answer_log, on_change
+        self._rounds: dict[RoundKey, dict[str, AnswerEntry]] = {}
+        self._claims: dict[tuple[RoundKey, str], tuple[Answer, float]] = {}
+        self._log: list[tuple[int, AnswerEntry]] = []
+        self.position = 0
+        for entry in answer_log.read():
+            self._keep(entry)
+
+    def entries(self, round: RoundKey) -> Mapping[str, AnswerEntry]:
+        return self._rounds.get(round, {})
+
+    def claim(self, entry: AnswerEntry, now: float) -> bool:
+        """Whether this coordinator lets the answer have its key."""
+        assert entry.answer is not None
+        held = self.entries(entry.round).get(entry.site)
+        if held is not None and held.answer is not None:
+            return held.answer.says_the_same(entry.answer)
+        key = entry.round, entry.site
+        rival, at = self._claims.get(key, (entry.answer, now))
+        if not rival.says_the_same(entry.answer) and now - at < CLAIM_S:
+            return False
+        self._claims[key] = entry.answer, now
+        return True
+
+    def settle(self, entry: AnswerEntry) -> None:
+        if self._keep(entry):
+            self._claims.pop((entry.round, entry.site), None)
+            self._answer_log.add(entry)
+            self._on_change(entry)
+
+    def lose(self, round: RoundKey, digests: Iterable[str]) -> None:
+        """Ask again for the summaries that no coordinator can find."""
+        lost = set(digests)
+        for entry in list(self.entries(round).values()):
+            if entry.answer is not None and entry.answer.summary in lost:
+                self.settle(AnswerEntry(round, entry.site, None, entry.revision + 1))
+
+    def since(self, position: int) -> list[AnswerEntry]:
+        later = self._log[bisect_right(self._log, position, key=lambda e: e[0]) :]
+        return [entry for _, entry in later if entry.round in self._rounds]
+
+    def files(self) -> Iterator[str]:
+        settled = (entry.answer for entries in self._rounds.values() for entry in entries.values())
+        for answer in (*settled, *(answer for answer, _ in self._claims.values())):
+            if answer is not None and answer.summary is not None:
+                yield answer.summary
+
+    def prune(self, is_over: Callable[[RoundKey], bool], now: float) -> None:
+        self._claims = {key: claim for key, claim in self._claims.items() if now - claim[1] < CLAIM_S}
+        if over := [key for key in self._rounds if is_over(key)]:
+            for key in over:
+                del self._rounds[key]
+                self._answer_log.drop(key)
+            if len(self._log) > 2 * sum(map(len, self._rounds.values())):  # or each round would copy it all
+                self._log = [(at, entry) for at, entry in self._log if entry.round in self._rounds]
+
+    def _keep(self, entry: AnswerEntry) -> bool:
+        entries = self._rounds.setdefault(entry.round, {})
+        held = entries.get(entry.site)
+        if held is not None and (held == entry or not entry.outranks(held)):
+            return False
+        entries[entry.site] = entry
+        self.position += 1
+        self._log.append((self.position, entry))
+        return True

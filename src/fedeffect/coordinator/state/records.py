@@ -1,0 +1,181 @@
+"""What coordinators store in the ledger. A field keeps the stored name that its first release gave it.
+
+    site/NAME/N      a site's Nth registration or withdrawal
+    revoked/HASH     certificates that are refused
+    study/ID         a submission
+    series/ID        the studies that were submitted in one file
+    stage/ID/N       the study's Nth stage
+    tidied/ID        its earlier rounds' files have been let go
+    export/ID/NONCE  one export of a bundle
+
+Each stage is the study's whole state, and is written once. So every race (two drivers, or a
+cancellation against a publication) is a race for one key, and the loser simply reads the winner.
+Whatever grows with the number of sites is in a file, which the record names by its hash.
+"""
+
+from typing import TYPE_CHECKING, Any, Literal
+
+import msgspec
+
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.wire.api import PROTOCOL, Refusal, SiteCount, State
+
+if TYPE_CHECKING:  # workers read these records, and the ledger would bring them an HTTP server
+    from fedeffect.ledger import View
+
+SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
+TIDIED = "tidied/"
+
+
+class StoredRecord(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+
+
+class Counted(msgspec.Struct, frozen=True):
+    """A dry run's result. Releases up to 0.2.0 stored the list of sites alone."""
+
+    sites: tuple[SiteCount, ...]
+    totals: Any = None
+
+    @classmethod
+    def decode(cls, content: bytes) -> "Counted":
+        stored = msgspec.json.decode(content, type=Counted | tuple[SiteCount, ...])
+        return stored if isinstance(stored, Counted) else cls(stored)
+
+
+class SiteMembership(StoredRecord, frozen=True, kw_only=True):
+    """`columns` stays undecoded, as most sites declare the same ones, and `profile` until a study needs it.
+
+    A withdrawal `by_operator` ends when the site next registers. The site's own needs a new `rejoin`.
+    """
+
+    rows: int
+    extract_date: str | None
+    columns: msgspec.Raw
+    profile: dict[str, msgspec.Raw] = {}
+    pairs: msgspec.Raw = msgspec.Raw(b"null")
+    withdrawn: bool = False
+    by_operator: bool = False
+    rejoin: str | None = None
+
+
+class Submitted(StoredRecord, frozen=True, kw_only=True):
+    """`place` orders the queue without a clock; `time` is only ever shown, or used to close old studies."""
+
+    owner: str
+    title: str
+    study: msgspec.Raw
+    dry_run: bool
+    participant_list: str = msgspec.field(name="roll")
+    place: int
+    time: float
+    series: str | None = None
+    wider: str | None = None
+    """The study of the same series that asks the same of its `fit_cohort`."""
+
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """A site's one answer to one round: a summary's hash, or a refusal."""
+
+    summary: str | None = None
+    refusal: Refusal | None = None
+    cohort_rows: int | None = None
+    pin: str | None = None
+
+    def says_the_same(self, other: "Answer") -> bool:
+        return (self.summary, self.refusal) == (other.summary, other.refusal)
+
+
+class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """A site in a study. `rows` is its cohort's size once that is known, and a bound on it until then."""
+
+    rows: int
+    extract_date: str | None = None
+    pin: str | None = None
+    answer: Answer | None = None
+    table_rows: int = 0
+    """Its whole table's, for as long as `rows` is only a bound."""
+
+
+Participants = dict[str, Participant]
+
+
+class ParticipantList(StoredRecord, frozen=True, kw_only=True):
+    """A file: every site in the study, with its answer to the round that has just closed."""
+
+    participants: Participants = msgspec.field(name="seats")
+
+
+class Round(msgspec.Struct, frozen=True):
+    """Stage N opens round N. `request` and `memo` are files."""
+
+    number: int
+    step: str
+    request: str
+    memo: str
+    asked: tuple[str, ...] | None
+    final: bool
+
+    @property
+    def counts_cohorts(self) -> bool:
+        """Whether every site is asked, and its answer tells its cohort's size or why it has none."""
+        return self.final or self.step == "profile"
+
+
+class Stage(msgspec.Struct, frozen=True, kw_only=True):
+    """`age_s` is the time since submission that coordinators have seen pass, on their own timers.
+
+    `result` is a file: the estimate, or a dry run's counts. A published study keeps its last round
+    open to late sites until it is `closed`. `format` is the protocol of the round's request.
+    """
+
+    format: int = 1
+    state: State
+    participant_list: str = msgspec.field(name="roll")
+    age_s: float = 0.0
+    round: Round | None = None
+    version: int = 0
+    result: str | None = None
+    closed: bool = False
+    reason: str | None = None
+    missed_planning: tuple[str, ...] = ()
+    """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
+
+    def ended(self, state: State, reason: str | None = None) -> "Stage":
+        return msgspec.structs.replace(self, state=state, reason=reason, closed=True)
+
+
+def study_id(owner: str, key: str) -> str:
+    """An id that follows from the key makes a repeated submission a race for the same record."""
+    return sha256(canonical_json([owner, key]))[:20]
+
+
+def stage_key(study: str, number: int) -> str:
+    return f"{STAGES}{study}/{number:06d}"
+
+
+def encode(record: msgspec.Struct) -> bytes:
+    return msgspec.json.encode(record, order="deterministic")
+
+
+decode_submitted = msgspec.json.Decoder(Submitted).decode
+
+
+def decode_stage(value: bytes) -> Stage:
+    """A coordinator that an upgrade has left behind stops here, before it can misjudge a round."""
+    stage = msgspec.json.decode(value, type=Stage)
+    if stage.format > PROTOCOL:
+        raise RuntimeError("The other coordinators have moved to a later release. Upgrade this one.")
+    return stage
+
+
+def latest_stage(view: "View", study: str, submitted: Submitted) -> tuple[int, Stage]:
+    """The study's current stage and its number. Stage 0 is the queue, and has no record."""
+    for key, value in view.scan(f"{STAGES}{study}/", limit=1, reverse=True):
+        return int(key.rpartition("/")[2]), decode_stage(value)
+    return 0, Stage(state="pending", participant_list=submitted.participant_list)
+
+
+def stage_of_version(view: "View", study: str, version: int) -> Stage | None:
+    stages = (decode_stage(value) for _, value in view.scan(f"{STAGES}{study}/"))
+    return next((stage for stage in stages if stage.version == version and stage.result), None)

@@ -1,0 +1,195 @@
+"""The network's members as the ledger has them: each site's latest registration, and revocations."""
+
+import asyncio
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import suppress
+from functools import cache, partial
+
+import msgspec
+from cachetools import LRUCache
+
+from fedeffect.caching import cached_property
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.records import Participant, Participants, SiteMembership
+from fedeffect.estimation.messages.cohort.description import Description
+from fedeffect.estimation.messages.cohort.pairs import Pairs
+from fedeffect.estimation.messages.cohort.standing import ColumnProfile
+from fedeffect.estimation.planning.cohort.bound import bounding_columns, most_rows
+from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.study.check import Catalog, Offer
+from fedeffect.study.model import Question, StudyError
+from fedeffect.study.table import fold
+from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
+
+_QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
+_BOUNDS_KEPT = 128  # for each site
+
+
+class OfferedColumns:
+    """What the current members offer. Sites that declare the same columns are handled as one."""
+
+    def __init__(self, members: dict[str, SiteMembership]) -> None:
+        declared: dict[bytes, list[str]] = {}
+        for site, member in members.items():
+            declared.setdefault(bytes(member.columns), []).append(site)
+        self._sites = sorted(members)
+        self._declared = declared
+
+    def declarations(self) -> Iterator[tuple[list[Column], list[str]]]:
+        """Each distinct list of columns, with the sites that declare it."""
+        for declaration, sites in self._declared.items():
+            yield msgspec.json.decode(declaration, type=list[Column]), sites
+
+    @cached_property
+    def _offers(self) -> dict[str, dict[Offer, list[str]]]:
+        offers: dict[str, dict[Offer, list[str]]] = {}
+        for columns, sites in self.declarations():
+            for column in columns:
+                offer = Offer(column.kind, column.levels, column.complete)
+                offers.setdefault(fold(column.name), {}).setdefault(offer, []).extend(sites)
+        return offers
+
+    @property
+    def catalog(self) -> Catalog:
+        return self._offers
+
+    def offered_to(self, question: Question) -> Catalog:
+        """By the sites that the question includes."""
+        if question.sites is msgspec.UNSET:
+            return self._offers
+        kept = {
+            column: [offer for offer, sites in offers.items() if any(map(question.includes, sites))]
+            for column, offers in self._offers.items()
+        }
+        return {column: offers for column, offers in kept.items() if offers}
+
+    @cached_property
+    def catalogue(self) -> Catalogue:
+        columns = []
+        for name, offers in sorted(self._offers.items()):
+            holders = {site for sites in offers.values() for site in sites}
+            columns.append(
+                OfferedColumn(
+                    name=name,
+                    kinds=tuple(sorted({offer.kind for offer in offers} - {"blank"})) or ("blank",),
+                    sites=len(holders),
+                    missing_at=tuple(site for site in self._sites if site not in holders),
+                    levels=tuple(sorted({level for offer in offers for level in offer.levels})),
+                )
+            )
+        return Catalogue(columns=tuple(columns))
+
+
+class _Described(msgspec.Struct):
+    description: Description
+
+
+def _standing(member: SiteMembership) -> RegisteredSite:
+    """A column is decoded when a study first needs it. Only its description is kept."""
+
+    def profile(column: str) -> ColumnProfile | None:
+        raw = member.profile.get(column)
+        return None if raw is None else msgspec.json.decode(raw, type=ColumnProfile | None)
+
+    @cache
+    def description(column: str) -> Description | None:
+        found = msgspec.json.decode(member.profile.get(column, b"null"), type=_Described | None)
+        return found.description if found else None
+
+    return RegisteredSite(member.rows, member.profile.keys() or None, description, profile)
+
+
+def _bounded(question: Question) -> Hashable:
+    """All of a question that its bounds depend on."""
+    return question.cohort, question.treatment, *(question.derived or {}).items()
+
+
+class Roster:
+    def __init__(self) -> None:
+        self.sites: dict[str, SiteMembership] = {}
+        self.withdrawn: set[str] = set()
+        self.revoked: set[str] = set()
+        self.on_revocation: Callable[[], None] = lambda: None
+        self._numbers: dict[str, int] = {}
+        self._rejoins: set[tuple[str, str | None]] = set()
+        self._columns: OfferedColumns | None = None
+        self._standing: dict[str, RegisteredSite] = {}
+        self._registered: RegisteredSites | None = None
+        self._bounds: dict[str, LRUCache[Hashable, int]] = {}
+
+    def apply(self, key: str, value: bytes) -> None:
+        """Take in a record. They may come in any order, and more than once."""
+        if key.startswith(records.REVOKED):
+            self.revoked.update(msgspec.json.decode(value, type=Revocation).serials)
+            self.on_revocation()
+            return
+        _, site, number = key.split("/")
+        member = msgspec.json.decode(value, type=SiteMembership)
+        self._rejoins.add((site, member.rejoin))
+        if int(number) > self._numbers.get(site, 0):
+            self._numbers[site] = int(number)
+            self.sites[site] = member
+            (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
+            self._columns = None
+            self._standing[site], self._registered = _standing(member), None
+            self._bounds[site] = LRUCache(_BOUNDS_KEPT)
+
+    def keeps_out(self, site: str, rejoin: str | None) -> bool:
+        """Only a hospital's fresh choice ends its own withdrawal. An old disk repeats an old choice."""
+        has_left = site in self.withdrawn and not self.sites[site].by_operator
+        return has_left and (rejoin is None or (site, rejoin) in self._rejoins)
+
+    def next_key(self, site: str) -> str:
+        return f"{records.SITES}{site}/{self._numbers.get(site, 0) + 1:08d}"
+
+    def members(self) -> dict[str, SiteMembership]:
+        return {site: member for site, member in self.sites.items() if not member.withdrawn}
+
+    def participants(self, question: Question) -> Participants:
+        """Each has its whole table's rows, until it tells its cohort's size or is `bounded`."""
+        return {
+            site: Participant(member.rows, member.extract_date, table_rows=member.rows)
+            for site, member in self.members().items()
+            if question.includes(site)
+        }
+
+    def bounded(self, question: Question, site: str) -> Participant:
+        """With the most rows that the question's cohort can have there.
+
+        Cohorts and absences recur, so the bounds are kept. A new one takes a millisecond.
+        """
+        member, known = self.sites[site], self._bounds[site]
+        if (rows := known.get(key := _bounded(question))) is None:
+            profiles = self._standing[site].profiles(bounding_columns(question))
+            pairs = partial(msgspec.json.decode, member.pairs, type=Pairs | None)
+            rows = known[key] = most_rows(question, profiles, member.rows, pairs)
+        return Participant(rows, member.extract_date, table_rows=member.rows)
+
+    @property
+    def registered(self) -> RegisteredSites:
+        if self._registered is None:
+            self._registered = RegisteredSites({site: self._standing[site] for site in self.members()})
+        return self._registered
+
+    async def keep_ready(self) -> None:
+        """Once registrations pause, work out what studies will ask. At 1,000 sites that takes seconds."""
+        seen = ready = None
+        while True:
+            await asyncio.sleep(_QUIET_S)
+            if (registered := self.registered) is seen and registered is not ready:
+                for column in [*self.columns.catalog][:_MOST_READY]:
+                    if registered is self.registered:
+                        with suppress(StudyError):
+                            registered.agreed(column)
+                        await asyncio.sleep(_REST_S)
+                ready = registered
+            seen = registered
+
+    def extract_dates(self) -> dict[str, str | None]:
+        return {site: member.extract_date for site, member in self.sites.items()}
+
+    @property
+    def columns(self) -> OfferedColumns:
+        if self._columns is None:
+            self._columns = OfferedColumns(self.members())
+        return self._columns

@@ -1,0 +1,127 @@
+"""The one way in. TLS has checked the caller's certificate; this checks its role and its standing."""
+
+import logging
+import time
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import Any
+
+from aiohttp import web
+
+from fedeffect.coordinator.cluster.address_book import AddressBook
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.waiting import now
+from fedeffect.coordinator.web.call import Call, Handler, message
+from fedeffect.coordinator.web.metrics import Metrics
+from fedeffect.identity import pki
+from fedeffect.ledger import MissingFile, Unavailable
+from fedeffect.wire import api
+
+log = logging.getLogger(__name__)
+
+_credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
+
+
+class Authoriser:
+    def __init__(self, components: Components, book: AddressBook, metrics: Metrics) -> None:
+        self._book = book
+        self._ledger_cache, self._presence, self._metrics = (
+            components.ledger_cache,
+            components.presence,
+            metrics,
+        )
+        self._gossip, self._sites_turn = components.gossip, components.site_throttle
+        self._app = web.Application()
+
+    def add(self, handlers: Mapping[api.Route, Handler], *, sync_first: bool) -> None:
+        """A revocation counts from the moment that it is acknowledged, on any coordinator.
+
+        So a call that changes something first catches up with the ledger. One that only reads has caught
+        up by the time it has an answer, and is checked then, which saves it a round trip.
+        """
+        for route, handler in handlers.items():
+            self._app.router.add_route(route.method, route.path, self._guarded(route, handler, sync_first))
+
+    def finish(self) -> web.Application:
+        """The application, with an error in the API's own form for any call that was not added."""
+
+        async def unknown(request: web.Request) -> web.Response:
+            return message(api.Problem(error=f"There is no call {request.method} {request.path[:200]}."), 404)
+
+        self._app.router.add_route("*", "/{rest:.*}", unknown)
+        return self._app
+
+    def expel(self, server: web.Server) -> None:
+        """Cut the connections of revoked certificates, downloads in progress included."""
+        for connection in server.connections:
+            transport = connection.transport
+            if transport is not None and (held := _holder(transport)) and self._is_revoked(held):
+                transport.abort()
+
+    def _guarded(self, route: api.Route, handler: Handler, sync_first: bool) -> Any:
+        async def handle(request: web.Request) -> web.StreamResponse:
+            began = time.monotonic()
+            try:
+                response = await self._admit(request, route, handler, sync_first)
+            except Denied as error:
+                response = message(api.Problem(error=str(error)), error.status)
+            except (Unavailable, MissingFile, ConnectionError) as error:
+                response = message(api.Problem(error=str(error)), 503)
+            except Exception:
+                log.exception("a call failed", extra={"route": route.name})
+                response = message(api.Problem(error="The coordinator failed; its log has the cause."), 500)
+            self._metrics.served(route.name, response.status, time.monotonic() - began)
+            return response
+
+        return handle
+
+    async def _admit(
+        self, request: web.Request, route: api.Route, handler: Handler, sync_first: bool
+    ) -> web.StreamResponse:
+        if (held := _holder(request.transport)) is None:
+            raise ConnectionError("the caller has gone")
+        if held.identity.role not in route.roles:
+            allowed = " or ".join(route.roles)
+            raise Denied(
+                403, f"This needs the role {allowed}; {held.identity.name}'s is {held.identity.role}."
+            )
+        if sync_first:
+            await self._sync(held.identity)
+            if request.transport is None or request.transport.is_closing():
+                # It sat here while this coordinator was paused, and may have been overtaken since.
+                raise ConnectionError("the caller has gone")
+        self._require_standing(held)
+        reply = await handler(Call(request, held.identity, held.serial))
+        self._require_standing(held)
+        response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
+        if held.identity.role == "site":
+            response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.2f}"
+        if self._gossip.name in self._gossip.lagging():
+            response.headers[api.SLOW_HEADER] = "disk"
+        if revision := self._book.network.revision:
+            response.headers[api.REVISION_HEADER] = str(revision)
+        return response
+
+    async def _sync(self, caller: pki.Identity) -> None:
+        if caller.role != "site":
+            await self._ledger_cache.sync()
+            return
+        with self._presence.attending(caller.name, now()):
+            await self._sites_turn()
+            await self._presence.in_step()
+            await self._ledger_cache.sync()
+
+    def _require_standing(self, held: pki.Credential) -> None:
+        if self._is_revoked(held):
+            raise Denied(403, f"The certificate of {held.identity.name} has been revoked.")
+        if held.expires < time.time() and held.expires < self._gossip.health_monitor.calendar():
+            raise Denied(403, f"The certificate of {held.identity.name} has expired. Renew it.")
+
+    def _is_revoked(self, held: pki.Credential) -> bool:
+        return held.serial in self._ledger_cache.roster.revoked
+
+
+def _holder(transport: Any) -> pki.Credential | None:
+    session = transport.get_extra_info("ssl_object") if transport is not None else None
+    return _credential(session.getpeercert(binary_form=True)) if session is not None else None

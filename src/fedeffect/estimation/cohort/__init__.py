@@ -1,1 +1,0 @@
-"""From a site's table to its encoded cohort: row selection, the Profile round and the shared encoding."""

@@ -1,0 +1,191 @@
+"""The contributing sites, and the rule by which every figure is stated.
+
+A biased site and a truly different one give the same data. So where a few sites are discordant each
+figure has two readings, with them and without, and its interval spans both.
+"""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.caching import cached_property
+from fedeffect.estimation.combining.estimate.discordance import Discordance, judge
+from fedeffect.estimation.combining.estimate.intervals import (
+    UPPER_95,
+    around,
+    interval,
+    reach,
+    spanning,
+    within,
+)
+from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.combining.transfer.evidence import EvidenceSums, Flags
+from fedeffect.estimation.combining.transfer.posterior import Borrowing, borrow
+from fedeffect.estimation.messages.methods import FACTORED_WEIGHTS, JOINT_DISCORDANCE
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score.moments import ROWS, Effect, pooled, pooled_figures
+from fedeffect.exact.linalg import dot, matmul
+from fedeffect.exact.maths import Floats, normal_quantile, total
+
+_LEAST_WEIGHT = 1e-3  # of a patient
+_LEAST_SWAY = 0.02
+
+Pick = Callable[[SiteSums], Effect | None]
+
+
+@dataclass(frozen=True)
+class SiteEffects:
+    """One estimand at every site."""
+
+    figures: Floats  # a row for each site, as in `Effect`, which is zeros where it was not released
+    released: Flags
+
+    def only(self, sites: Flags) -> "SiteEffects":
+        return SiteEffects(self.figures, self.released & sites) if (self.released & ~sites).any() else self
+
+    @cached_property
+    def pooled(self) -> Effect | None:
+        rows = self.figures[self.released & (self.figures[:, ROWS] > 0)]
+        together = pooled_figures(rows) if len(rows) else None
+        return together if together is not None and together.weight > _LEAST_WEIGHT else None
+
+
+@dataclass(frozen=True)
+class Contributors:
+    request: ScoreRequest
+    names: tuple[str, ...]
+    sums: tuple[SiteSums, ...]
+    borrowing: Borrowing
+    discordance: Discordance
+
+    @classmethod
+    def of(cls, request: ScoreRequest, sums: Mapping[str, SiteSums]) -> "Contributors":
+        names = tuple(sorted(sums))
+        ordered = tuple(sums[name] for name in names)
+        stacked = stack(request, ordered)
+        borrowing = borrow(stacked)
+        discordance = judge(borrowing, [site.everyone for site in ordered])
+        if JOINT_DISCORDANCE.applies(request.method) and (out := discordance.discordant).any():
+            # A discordant site that sways the sound ones also sways what replaces it.
+            swaying = out.copy()
+            swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_SWAY
+            borrowing = borrow(stacked, off_support=swaying) if swaying.any() else borrowing
+        return cls(request, names, ordered, borrowing, discordance)
+
+    @property
+    def is_risk(self) -> bool:
+        return self.request.question.outcome_type != "continuous"
+
+    @cached_property
+    def discordant(self) -> Flags:
+        return self.discordance.discordant
+
+    @cached_property
+    def everyone(self) -> Effect:
+        return pooled([site.everyone for site in self.sums])
+
+    @cached_property
+    def agreeing(self) -> list[SiteSums]:
+        return [site for site, out in zip(self.sums, self.discordant, strict=True) if not out]
+
+    def without(self, has: Callable[[SiteSums], bool]) -> tuple[str, ...]:
+        """The names of the sites that fail the test."""
+        return tuple(name for name, site in zip(self.names, self.sums, strict=True) if not has(site))
+
+    def named(self, sites: Flags) -> tuple[str, ...]:
+        return tuple(self.names[index] for index in np.flatnonzero(sites).tolist())
+
+    def possible(self, found: Interval) -> Interval:
+        return within(found, -1.0, 1.0) if self.is_risk else found
+
+    def part(self, pick: Pick) -> SiteEffects:
+        effects = list(map(pick, self.sums))
+        blank = np.zeros_like(next(filter(None, effects), self.everyone).figures)
+        figures = np.array([blank if effect is None else effect.figures for effect in effects])
+        return SiteEffects(figures, np.array([effect is not None for effect in effects]))
+
+    def readings(self, part: SiteEffects) -> list[Effect]:
+        """An estimand pooled over the agreeing sites and, if that differs, over all. Empty if none has it."""
+        found = [part.only(~self.discordant).pooled, part.pooled if self.discordant.any() else None]
+        return [effect for effect in found if effect is not None]
+
+    def state(self, pick: Pick, show: Callable[[Effect], Interval | None] = interval) -> Interval | None:
+        """A secondary figure: the agreeing sites' estimate, in an interval that spans face value too."""
+        shown = [found for found in map(show, self.readings(self.part(pick))) if found is not None]
+        return spanning(shown[0], shown[-1]) if shown else None
+
+    def consensus(self, part: SiteEffects, column: int, quantile: float = UPPER_95) -> Interval | None:
+        """With discordant sites replaced by what the main family implies for the same patients.
+
+        `column` is the basis's flag for those patients, with 0 for everyone.
+        """
+        kept = part.only(~self.discordant).pooled
+        replaced = [
+            (weight, self._mix(index, column))
+            for index in np.flatnonzero(self.discordant & part.released).tolist()
+            if (weight := Effect(part.figures[index]).weight) > 0
+        ]
+        if not replaced:
+            return None if kept is None else interval(kept, quantile)
+        weights, mixes = np.array([w for w, _ in replaced]), np.array([m for _, m in replaced])
+        moved = float(total(weights))
+        shares = weights / moved
+        implied, variance = self.borrowing.main_function(total(shares[:, None] * mixes, 0)[None])
+        spread = self.borrowing.spread * self.borrowing.spread * dot(shares, shares)
+        margin = float(normal_quantile(quantile)) * math.sqrt(variance[0] + spread)
+        if kept is None:
+            return around(implied[0], margin)
+        share = moved / (moved + kept.weight)
+        # Both parts rest on the same agreeing sites, so their errors add rather than their variances.
+        margin = share * (margin + kept.allowance) + (1 - share) * reach(kept, quantile)
+        return around(share * implied[0] + (1 - share) * kept.estimate, margin)
+
+    def headline(self, part: SiteEffects, column: int, quantile: float = UPPER_95) -> Interval | None:
+        """Face value, unless some sites are discordant: then the consensus, in an interval spanning both."""
+        face_value, consensus = part.pooled, self.consensus(part, column, quantile)
+        if face_value is None or consensus is None:
+            return None
+        return self.possible(spanning(consensus, interval(face_value, quantile)))
+
+    def _mix(self, index: int, column: int) -> Floats:
+        """The mean of psi over a site's flagged patients, or over the network's if the site withheld it."""
+        basis = self.sums[index].basis
+        if basis is not None and column == 0:
+            return basis.mix / basis.mix[0]
+        for sites in ([self.sums[index]], self.sums):
+            rows = [
+                site.basis.row(column)
+                for site in sites
+                if site.basis is not None
+                and site.basis.gram is not None
+                and column not in site.basis.levelled
+            ]
+            if rows and (summed := total(rows, 0))[0] > 0:
+                return summed / summed[0]
+        return np.append(1.0, self.borrowing.evidence.scaling.centre[1:])
+
+
+def _between(borrowing: Borrowing, borrowers: Flags, lenders: Flags) -> Floats:
+    """A block of the transfer matrix that is off its diagonal."""
+    if not FACTORED_WEIGHTS.applies(borrowing.evidence.method):
+        return borrowing.weights()[np.ix_(borrowers, lenders)]
+    weights = borrowing.low_rank()
+    return matmul(weights.left[borrowers], weights.right[lenders].T)
+
+
+def stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> EvidenceSums:
+    size = request.basis.size
+    mix, pull = np.zeros((2, len(sites), size))
+    gram = np.zeros((len(sites), size, size))
+    for index, site in enumerate(sites):
+        if site.basis is not None:
+            mix[index] = site.basis.mix
+            if site.basis.gram is not None:
+                gram[index], pull[index] = site.basis.gram, site.basis.scores
+    effects = [site.everyone for site in sites]
+    rows, own, variance = np.array([(e.rows, e.estimate, e.variance) for e in effects]).T
+    named = int(np.count_nonzero(request.basis.blocks < 2))
+    return EvidenceSums(rows, own, variance, mix, gram, pull, named, request.method)

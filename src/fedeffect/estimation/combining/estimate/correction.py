@@ -1,0 +1,70 @@
+"""Takes out of a site's sums the bias of its models, and that of any covariates that it lacks."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from fedeffect.estimation.combining.estimate.model_bias import model_bias
+from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score.moments import PRODUCTS, TOTALS, Effect
+from fedeffect.exact.maths import Floats
+
+
+def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str, SiteSums]:
+    biases = model_bias(request, list(sites.values())).tolist()
+    return {name: _corrected(site, *pair) for (name, site), pair in zip(sites.items(), biases, strict=True)}
+
+
+def _corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:
+    """Each allowance is a new term of `Effect.bias`. The models' is signed, and so pools as a bias does."""
+    lacking = (site.lack.bias, site.lack.allowance) if site.lack else (0.0, 0.0)
+    bias, allowances = bias + lacking[0], np.array([allowance, lacking[1]])
+    whole = [site.everyone, site.treated, site.overlap, *site.subgroups.values()]
+    shares = {effect: 1.0 for effect in whole if effect is not None} | _over_time(site)
+    figures, factors = np.array([effect.figures for effect in shares]), np.array([*shares.values()])
+    terms = (factors * figures[:, TOTALS.start])[:, None] * allowances
+    moved = dict(zip(shares, map(Effect, np.hstack([_shifted(figures, bias * factors), terms])), strict=True))
+
+    def new(effect: Effect | None) -> Effect | None:
+        return None if effect is None else moved[effect]
+
+    if (basis := site.basis) is not None:
+        terms = np.vstack([basis.bias, allowances[:, None] * basis.mix])
+        basis = replace(basis, scores=basis.scores - bias * basis.mix, bias=terms)
+    return replace(
+        site,
+        everyone=moved[site.everyone],
+        subgroups={name: new(effect) for name, effect in site.subgroups.items()},
+        treated=new(site.treated),
+        overlap=new(site.overlap),
+        restricted_mean=new(site.restricted_mean),
+        time_lost=new(site.time_lost),
+        curve=site.curve and tuple(moved[point] for point in site.curve),
+        basis=basis,
+    )
+
+
+def _over_time(site: SiteSums) -> dict[Effect, float]:
+    """Each survival figure's bias as a multiple of the headline's: it grows with the risk that builds up."""
+
+    def share(effect: Effect | None) -> float:
+        risk = sum(site.everyone.arms.tolist())
+        return 0.0 if effect is None or risk < 1e-9 else float(max(sum(effect.arms.tolist()), 0.0) / risk)
+
+    shares = {point: share(point) for point in site.curve or ()}
+    shares |= {site.curve[-1]: 1.0} if site.curve else {}
+    for effect, sign in ((site.time_lost, 1), (site.restricted_mean, -1)):
+        shares |= {effect: sign * share(site.time_lost)} if effect else {}
+    return shares
+
+
+def _shifted(figures: Floats, bias: Floats) -> Floats:
+    """Each arm's scores move by half of the bias, in place."""
+    move = bias[:, None] * [0.0, 0.5, -0.5]
+    products = figures[:, PRODUCTS].reshape(-1, 3, 3)
+    products = products + move[:, :, None] * products[:, None, 0]
+    figures[:, PRODUCTS] = (products + products[:, :, :1] * move[:, None]).reshape(-1, 9)
+    figures[:, TOTALS] += move * figures[:, TOTALS.start, None]
+    return figures

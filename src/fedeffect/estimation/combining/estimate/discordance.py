@@ -1,0 +1,87 @@
+"""Which sites are unlike the rest, and whether the rest are enough to overrule them."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.combining.transfer.evidence import Flags
+from fedeffect.estimation.combining.transfer.posterior import Borrowing
+from fedeffect.estimation.messages.methods import JOINT_DISCORDANCE
+from fedeffect.estimation.messages.score.moments import Effect
+from fedeffect.exact.linalg import dot
+from fedeffect.exact.maths import Floats, t_quantile, total
+
+MARGIN = 0.003
+"""A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
+SLIGHT_SHARE, SLIGHT, SURE = 1 / 3, 0.02, 0.99
+"""A gap under this share of the widest breaks no majority, if it is under so many score SDs or is unsure."""
+FALSE_ALARM = 0.005
+"""The most, over all sites, by which sampling error alone may make a gap look real."""
+OUTLIER, OUTLIER_IF_APART = 0.7, 0.3
+"""How surely a site's level must be an outlier: less so if the fit, which sees shapes too, set it apart."""
+
+
+@dataclass(frozen=True)
+class Discordance:
+    unlike: Flags
+    """Sites whose effect is surely and materially unlike what the main family implies for their patients."""
+    has_majority: bool
+    """At least 80% of sites agree, and they hold most of the patients."""
+
+    @property
+    def discordant(self) -> Flags:
+        return self.unlike & self.has_majority
+
+
+def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discordance:
+    """Unlike sites are out by more than sites differ, than chance or bias explains, and than matters."""
+    own, error, degrees, allowance = np.array(
+        [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
+    ).T
+    evidence, gap = borrowing.evidence, np.abs(own - borrowing.implied)
+    unit = evidence.scaling.unit
+    beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error
+    suspect = beyond_chance & (gap > MARGIN * unit + allowance)
+    dissent = (borrowing.family > 0) & (np.abs(borrowing.effect - borrowing.implied) > MARGIN * unit)
+    if not JOINT_DISCORDANCE.applies(evidence.method):
+        unlike = _surprising(borrowing, suspect)
+        return Discordance(unlike, _is_minority(unlike | dissent, evidence.rows))
+    outlier_chance = (
+        borrowing.outlier_chance if suspect.any() else np.zeros(len(gap))
+    )  # it is dear, and moves only suspects
+    unlike = suspect & (outlier_chance > np.where(borrowing.family > 0, OUTLIER_IF_APART, OUTLIER))
+    widest = float(np.max(gap * unlike))
+    slight = (gap < SLIGHT_SHARE * widest) & ((gap < SLIGHT * unit) | (outlier_chance < SURE))
+    dissent = _excusing(unlike | dissent, slight, gap, evidence.rows)
+    return Discordance(unlike & dissent, _is_minority(dissent, evidence.rows))
+
+
+def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags:
+    """Less the slight gaps that move the headline least, if that leaves a minority.
+
+    A sound site can be out by chance, or by a trifle in millions of rows. It must not shield a gross one.
+    """
+    left, order = dissent.copy(), np.argsort(gap * rows, kind="stable")
+    for site in order[(dissent & slight)[order]]:
+        if _is_minority(left, rows):
+            break
+        left[site] = False
+    return left if _is_minority(left, rows) else dissent
+
+
+def _is_minority(dissent: Flags, rows: Floats) -> bool:
+    return bool(5 * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows))
+
+
+def _surprising(borrowing: Borrowing, suspect: Flags) -> Flags:
+    """Method 1's test of each site by itself. Half of its error rate is spent by rows."""
+    rows, surprise = borrowing.evidence.rows, borrowing.surprise
+    level = FALSE_ALARM * (1 / len(rows) + rows / total(rows)) / 2
+    found = np.zeros(len(rows), bool)
+    while True:
+        # Each site found eases the test, as in a false discovery rate. The first must pass unaided.
+        passing = suspect & borrowing.outside & (surprise < level * (1 + 2 * np.count_nonzero(found)))
+        if np.array_equal(passing, found):
+            return found
+        found = passing

@@ -1,0 +1,155 @@
+"""The effect for patients with given modifiers, from the sums over the shared Fourier features.
+
+The curve over the small effect basis still gives the level, the allowance for bias, and how a site departs
+from the rest. It also answers where the features cannot: see `Profiles`.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.combining.estimate.intervals import around, with_bias
+from fedeffect.estimation.combining.estimate.pooled_fourier import (
+    AT_A_JUMP,
+    ROUGHNESS,
+    PooledFourierSums,
+    modifier_columns,
+    relative_variance,
+)
+from fedeffect.estimation.combining.estimate.profiles import Profiles
+from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.estimation.combining.transfer.curve import fill_unknown, site_curve
+from fedeffect.estimation.combining.transfer.population import SyntheticPopulation, matching
+from fedeffect.estimation.combining.transfer.spectrum import KernelPosterior, regress
+from fedeffect.estimation.messages.cohort.encoding import Codes
+from fedeffect.estimation.messages.nuisance.problem import BLANK
+from fedeffect.estimation.messages.score.basis import UNIT
+from fedeffect.estimation.messages.score.modifier_features import REACH, ModifierFeatures
+from fedeffect.exact.maths import Z_95, Floats
+from fedeffect.study.conditions import Mask
+from fedeffect.study.grammar import parse_condition
+
+_GRAM_ROWS = 200_000
+"""The made-up patients' Gram matrix is about as good as one from so many real ones."""
+_OWN_DETAIL = 0.5
+"""A site's own detail, beyond the small basis, is taken to differ from the borrowed one by this share."""
+_MOST_FAVOUR = 3.0
+"""For a site's detail, no patient counts more than so many times their share of the network."""
+_CHUNK = 4096
+
+_Reading = Callable[[Floats, Floats, Floats], list[Interval]]
+"""From profiles' centred features, their small basis, and the variance of what no feature expresses."""
+
+
+@dataclass(frozen=True)
+class _Fit:
+    population: SyntheticPopulation
+    posterior: KernelPosterior
+    psi: Floats  # the made-up patients' small basis
+    sinusoids: PooledFourierSums
+
+
+def refined(
+    profiles: Profiles, psi: Floats, codes: Mapping[int, Codes], site: int | None
+) -> list[Interval | None]:
+    """None for a row that the features cannot speak for, and for all if the sums are too few or too noisy."""
+    network, found = profiles.network, list[Interval | None]([None] * len(psi))
+    features = network.request.basis.fourier
+    if not features.size or not len(rows := np.flatnonzero(_within_reach(profiles, psi, codes))):
+        return found
+    sizes = np.array([each.rows for each in network.sums], float)
+    weights: Floats = np.where(network.discordant, 0.0, 1.0)
+    if site is not None:
+        weights = (network.borrowing.low_rank().row(site) * sizes.sum() / sizes).clip(0.0, _MOST_FAVOUR)
+    if (fit := _fit(profiles, weights)) is None:
+        return found
+    reading = _over_network(profiles, fit) if site is None else _at_site(profiles, fit, site)
+    omitted = fit.posterior.omitted + AT_A_JUMP * _bending(features, fit.posterior.slope, codes)
+    for chunk in np.split(rows, range(_CHUNK, len(rows), _CHUNK)):
+        values = features.at({source: code[chunk] for source, code in codes.items()}) - fit.population.mean
+        intervals = reading(values, fill_unknown(psi[chunk], profiles.sums.gram), omitted[chunk])
+        for row, interval in zip(chunk, intervals, strict=True):
+            found[row] = network.possible(interval)
+    return found
+
+
+def _bending(features: ModifierFeatures, slope: Floats, codes: Mapping[int, Codes]) -> Floats:
+    """The fit's second difference across each row's cell, squared and summed over the numbers."""
+    cells = [axis.cells(codes[axis.source]) for axis in features.axes]
+    bends = np.zeros((len(cells), len(cells[0])))
+    for group, part in features.parts():
+        table = features.table(group) @ slope[part]
+        for place, axis in enumerate(group.numbers):
+            along, bent = np.moveaxis(table, place, 0), np.zeros_like(table)
+            # The two outermost cells have no neighbour beyond them, and the last holds the blanks.
+            np.moveaxis(bent, place, 0)[1:-2] = np.diff(along[:-1], 2, axis=0)
+            bends[axis] += bent[tuple(cells[at] for at in group.support)]
+    return np.asarray(np.square(bends).sum(axis=0))
+
+
+def _within_reach(profiles: Profiles, psi: Floats, codes: Mapping[int, Codes]) -> Mask:
+    """Not a number beyond the outermost cells, nor a subgroup that the modifiers do not decide."""
+    request, within = profiles.network.request, np.ones(len(psi), bool)
+    for term in request.basis.terms:
+        if term.kind == "number":
+            within &= (codes[term.source] == BLANK) | (np.abs(codes[term.source]) <= REACH)
+    for name, text in request.question.subgroups.items():
+        if not set(parse_condition(text).columns()) <= set(request.question.modifiers):
+            within &= np.isnan(psi[:, request.basis.subgroup_column(name)])
+    return within
+
+
+def _fit(profiles: Profiles, weights: Floats) -> _Fit | None:
+    """`weights` are those of each site's rows."""
+    if (sinusoids := PooledFourierSums.of(profiles, weights)) is None:
+        return None
+    features = profiles.network.request.basis.fourier
+    population = matching(features, sinusoids.margins, sinusoids.mix, sinusoids.mix_noise)
+    psi, gram = _small_basis(profiles, population), population.gram()
+    variance = relative_variance(profiles, psi)
+    noise = sinusoids.sampling * population.gram(variance / (population.weights @ variance))
+    noise += gram * sinusoids.signal / _GRAM_ROWS + (sinusoids.noise + 1e-5 * noise.max()) * np.eye(len(gram))
+    posterior = regress(features, gram, sinusoids.pull, noise, sinusoids.score_variance)
+    rough = ROUGHNESS**2 * float(posterior.slope @ gram @ posterior.slope)
+    return _Fit(population, replace(posterior, omitted=posterior.omitted + rough), psi, sinusoids)
+
+
+def _small_basis(profiles: Profiles, population: SyntheticPopulation) -> Floats:
+    basis, subgroups = profiles.network.request.basis, len(profiles.network.request.question.subgroups)
+    psi = basis.units(population.codes, np.zeros((subgroups, len(population.weights)), bool), {}).T / UNIT
+    return np.delete(psi, np.s_[1 : 1 + subgroups], axis=1)
+
+
+def _errors(values: Floats, posterior: KernelPosterior) -> Floats:
+    return np.asarray((values @ posterior.covariance * values).sum(axis=1))
+
+
+def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
+    def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
+        variances = _errors(values, fit.posterior) + omitted
+        return fit.sinusoids.intervals(profiles, psi, values @ fit.posterior.slope, variances)
+
+    return reading
+
+
+def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _Reading:
+    """The site's own curve over the small basis, plus the detail that the basis cannot express."""
+    curve = replace(site_curve(profiles.network.borrowing, site, profiles.curves[0]), omitted=0.0)
+    weighted, columns = fit.psi.T * fit.population.weights, modifier_columns(profiles)
+    explained = np.linalg.solve(
+        weighted @ fit.psi + 1e-6 * np.eye(len(columns)), weighted @ fit.population.values
+    )
+    detail = fit.population.values @ fit.posterior.slope - fit.psi @ (explained @ fit.posterior.slope)
+    unlike = _OWN_DETAIL**2 * float(fit.population.weights @ np.square(detail))
+    subgroups = np.s_[1 : 1 + len(profiles.network.request.question.subgroups)]
+
+    def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
+        psi[:, subgroups] = np.nan  # the detail holds their steps
+        psi = fill_unknown(psi, profiles.sums.gram)
+        (effect, error, _), values = curve.at(psi), values - psi[:, columns] @ explained
+        errors = np.sqrt(error**2 + _errors(values, fit.posterior) + omitted + unlike)
+        half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2])
+        return list(map(around, effect + values @ fit.posterior.slope, half))
+
+    return reading

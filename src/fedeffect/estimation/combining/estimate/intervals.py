@@ -1,0 +1,66 @@
+"""Building and joining intervals."""
+
+import math
+from collections.abc import Sequence
+
+from numpy.typing import ArrayLike
+
+from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.estimation.messages.score.moments import Effect
+from fedeffect.exact.maths import Floats, exp, floats, t_quantile
+
+UPPER_95 = 0.975
+_SECOND_TAIL = 0.6
+
+
+def around(centre: float | Floats, reach: float | Floats) -> Interval:
+    return Interval(float(centre), float(centre - reach), float(centre + reach))
+
+
+def critical(effect: Effect, quantile: float = UPPER_95) -> float:
+    """Student's, since few events or heavy tails leave the standard error itself uncertain."""
+    return float(t_quantile(quantile, effect.degrees_of_freedom))
+
+
+def with_bias(value: ArrayLike, error: ArrayLike, allowance: ArrayLike) -> Floats:
+    """Half a width that keeps the level of +- value x error, under any bias up to the allowance.
+
+    This is the folded normal's quantile, from above and within 2% of it. A small bias adds only
+    in quadrature; a large one adds in full, but then only one tail can miss.
+    """
+    z, sd, bias = floats(value), floats(error), floats(allowance)
+    second_tail = sd * _SECOND_TAIL / z  # what the quantile loses when only one tail counts
+    return z * sd + bias - second_tail * (1 - exp(-bias / second_tail))
+
+
+def reach(effect: Effect, quantile: float = UPPER_95) -> float:
+    """Half an interval's width."""
+    return float(with_bias(critical(effect, quantile), effect.standard_error, effect.allowance))
+
+
+def reaches(effects: Sequence[Effect], quantile: float = UPPER_95) -> Floats:
+    """`reach` for many at once."""
+    degrees, errors, allowances = floats(
+        [(e.degrees_of_freedom, e.standard_error, e.allowance) for e in effects]
+    ).T
+    return with_bias(t_quantile(quantile, degrees), errors, allowances)
+
+
+def interval(effect: Effect, quantile: float = UPPER_95) -> Interval:
+    return around(effect.estimate, reach(effect, quantile))
+
+
+def arm_interval(effect: Effect, arm: int) -> Interval:
+    error = math.sqrt(effect.arm_covariance[arm, arm])
+    return around(effect.arms[arm], with_bias(critical(effect), error, effect.allowance))
+
+
+def spanning(first: Interval, second: Interval) -> Interval:
+    """The first's estimate, in an interval that holds both."""
+    return Interval(first.estimate, min(first.low, second.low), max(first.high, second.high))
+
+
+def within(found: Interval, least: float, most: float) -> Interval:
+    """Cut to the values that are possible, unless nothing of the interval would be left."""
+    low, high = max(found.low, least), min(found.high, most)
+    return Interval(min(max(found.estimate, low), high), low, high) if low < high else found

@@ -1,0 +1,180 @@
+"""Sites that lack a covariate.
+
+The sites that have it measure the bias of leaving it out. Whoever chose the treatment at a site that lacks
+it may have known it or not, so the bias there may be anything from none of that to twice as much. The
+site's sums are corrected by the measured bias, and its intervals allow as much again either way. Where that
+would cost the headline more than the site adds to it, the site is set aside. Both figures fade as the site's
+own estimate shows that it lacks the bias.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.combining.estimate.contributors import stack
+from fedeffect.estimation.combining.estimate.discordance import MARGIN
+from fedeffect.estimation.combining.estimate.intervals import with_bias
+from fedeffect.estimation.combining.estimate.types import Diagnostic
+from fedeffect.estimation.combining.sums.types import Lack, SiteSums
+from fedeffect.estimation.combining.transfer.evidence import median
+from fedeffect.estimation.combining.transfer.posterior import borrow
+from fedeffect.estimation.messages.gaps import Gap, gaps_of
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Z_95, Floats, expit, total
+from fedeffect.study.spelling import some_of
+
+_WORTH_KEEPING = 1.25
+"""A site stays unless the headline is this many times wider for it, as without it the answer is for fewer."""
+_FAR_OUT = 3.0  # standard errors
+_FEWEST_WITNESSES, _MOST_WITNESSES = 3, 40  # fewer sites cannot show how far sound ones differ
+_MOST_NAMED = 5
+
+
+def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[str, SiteSums], dict[str, str]]:
+    """The sites that stay, each with what it lacks; and those that are set aside, with the reason.
+
+    What stays would all stay if it were screened alone, so an audit needs no summary that was set aside.
+    """
+    kept, aside = dict(sorted(sums.items())), dict[str, str]()
+    while kept and any(lacks := _lacks(request, list(kept.values()))):
+        names, lacks = list(kept), _weighed(request, list(kept.values()), lacks)
+        if not (leaving := _leaving(list(kept.values()), lacks)):
+            marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
+            return kept | marked, aside
+        for at in leaving:
+            aside[names[at]] = _reason(lacks[at])
+            del kept[names[at]]
+    return kept, aside
+
+
+def diagnostic(sites: Sequence[SiteSums]) -> list[Diagnostic]:
+    """For one site or the network. It never fails, since the interval allows for what it reports."""
+    lacking = [(site.rows, site.lack) for site in sites if site.lack]
+    if not lacking:
+        return []
+    rows = sum(site.rows for site in sites)
+    columns = dict.fromkeys(column for _, lack in lacking for column in lack.columns)
+    bias, allowance = total([(n / rows * lack.bias, n / rows * lack.allowance) for n, lack in lacking], 0)
+    where = f" at {len(lacking)} of {len(sites)} sites" * (len(sites) > 1)
+    sentence = (
+        f"There are next to no values of {some_of(map(repr, columns), _MOST_NAMED)}{where}. By what leaving "
+        f"that out does at other sites, the estimate is moved by {0.0 - bias:.2g}, and its interval allows "
+        f"{allowance:.2g} either way."
+    )
+    return [Diagnostic("lacking_columns", float(allowance), "pass", sentence)]
+
+
+@dataclass(frozen=True)
+class _Donors:
+    """Each site's measures, for a reader who wants those of the sites that have some covariates."""
+
+    weights: Floats
+    variance: Floats
+    has: Floats  # (site, covariate): 1 if the site has it and released its measures
+    measures: Floats  # (site, set of covariates, figure)
+
+    def measure(self, place: int, columns: Gap) -> Floats | None:
+        """The bias, its allowance, and the covariates' two standard deviations."""
+        weights = self.weights * np.min(self.has[:, columns], axis=1)
+        if not weights.any():
+            return None
+        weights, figures = weights / total(weights), self.measures[:, place]
+        bias, treatment, outcome = matvec(figures.T, weights)
+        # Chance moves a site's measure by less than its standard error. More scatter than that is real.
+        between = max(float(dot(weights, np.square(figures[:, 0] - bias) - self.variance)), 0.0)
+        return np.array([bias, math.sqrt(bias * bias + 4 * between), abs(treatment), abs(outcome)])
+
+
+def _lacks(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Lack | None]:
+    filled = np.array([site.filled for site in sites])
+    gaps = gaps_of(filled)
+    if not any(gaps):
+        return [None] * len(sites)
+    has, nothing = np.ones(filled.shape), np.zeros((len(request.gaps) + filled.shape[1], 3))
+    for row, site, gap in zip(has, sites, gaps, strict=True):
+        row[slice(None) if site.ablations is None else list(gap)] = 0.0
+    variance = np.array([site.everyone.variance for site in sites])
+    measures = np.array([nothing if site.ablations is None else site.ablations for site in sites])
+    # At a site that lacks a confounder, other covariates stand in for it, and seem to confound too.
+    precision = has / variance[:, None]
+    alone = total(precision * measures[:, len(request.gaps) :, 0], 0) / np.maximum(
+        total(precision, 0), 1e-300
+    )
+    own = matvec(1 - has, np.abs(alone))
+    donors = _Donors(1 / (variance + own * own), variance, has, measures)
+    found = {gap: _lack(request, donors, gap) for gap in set(gaps) if gap}
+    return [found.get(gap) for gap in gaps]
+
+
+def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
+    """From the gap's own measure, or else from those of its covariates one by one."""
+    names = tuple(request.question.covariates[index] for index in gap)
+    if gap in request.gaps and (whole := donors.measure(request.gaps.index(gap), gap)) is not None:
+        return Lack(names, float(whole[0]), float(whole[1]))
+    singles = [donors.measure(len(request.gaps) + index, (index,)) for index in gap]
+    if unmeasured := tuple(name for name, single in zip(names, singles, strict=True) if single is None):
+        return Lack(unmeasured, 0.0, math.inf)
+    biases, allowances, treatment, outcome = np.array(singles).T
+    # One covariate may sway the treatment and another the outcome. This bounds what they do together.
+    crossed = max(float(total(treatment) * total(outcome) - dot(treatment, outcome)), 0.0)
+    return Lack(names, float(total(biases)), float(total(allowances)) + crossed)
+
+
+def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
+    """By the chance that each site has the bias at all, given how far it is from what the others predict."""
+    biases = np.array([lack.bias if lack else 0.0 for lack in lacks])
+    own, variance = np.array([(site.everyone.estimate, site.everyone.variance) for site in sites]).T
+    suspects = np.flatnonzero(biases * biases > variance)
+    by_precision = np.argsort(variance, kind="stable")
+    witnesses = by_precision[~np.isin(by_precision, suspects)][:_MOST_WITNESSES]
+    if not len(suspects) or len(witnesses) < _FEWEST_WITNESSES:
+        return lacks
+    heard, count = np.r_[suspects, witnesses], len(suspects)
+    others = borrow(stack(request, [sites[at] for at in heard]), off_support=np.arange(len(heard)) < count)
+    doubt = (variance[heard] + others.implied_variance + others.spread * others.spread)[:count]
+    sizes, gaps = (
+        np.abs(biases[suspects]),
+        (own[suspects] - others.implied[:count]) * np.sign(biases[suspects]),
+    )
+    # A site that is far out on the other side differs in some way of its own, and shows nothing.
+    chances = np.where(gaps < -_FAR_OUT * np.sqrt(doubt), 1.0, expit(sizes * (gaps - sizes / 2) / doubt))
+    weighed = list(lacks)
+    for at, chance, gap in zip(suspects.tolist(), chances.tolist(), gaps.tolist(), strict=True):
+        lack = weighed[at]
+        assert lack is not None
+        allowance = max(lack.allowance * min(2 * math.sqrt(chance), 1.0), min(gap, lack.allowance))
+        weighed[at] = replace(lack, bias=chance * lack.bias, allowance=allowance)
+    return weighed
+
+
+def _leaving(sites: Sequence[SiteSums], lacks: Sequence[Lack | None]) -> list[int]:
+    """The fewest sites, from the largest allowance down, without which the rest are all worth keeping."""
+    allowances = np.array([lack.allowance if lack else 0.0 for lack in lacks])
+    if np.isinf(allowances).any():
+        return np.flatnonzero(np.isinf(allowances)).tolist()
+    rows, variance = np.array([(site.rows, site.everyone.variance) for site in sites]).T
+    limits = np.unique(allowances)[::-1]
+    kept = (allowances <= limits[:, None]) * rows
+    shares = kept / total(kept)[:, None]
+    allowed = matvec(shares, allowances)
+    reach = with_bias(Z_95, np.sqrt(matvec(shares * shares, variance)), allowed)
+    immaterial = allowed <= MARGIN * math.sqrt(median(rows * variance))
+    limit = limits[np.argmax(immaterial | (reach <= _WORTH_KEEPING * np.min(reach)))]
+    return np.flatnonzero(allowances > limit).tolist()
+
+
+def _reason(lack: Lack | None) -> str:
+    assert lack is not None
+    head = f"It has next to no values of {some_of(map(repr, lack.columns), _MOST_NAMED)}"
+    if math.isinf(lack.allowance):
+        return (
+            f"{head}, and no site that answered could measure what leaving that out does. "
+            "Map the column, or take it out of the study's covariates."
+        )
+    return (
+        f"{head}. By the sites that have them, leaving that out biases the effect by about "
+        f"{lack.allowance:.2g}, which is too much to correct. Map the column at this site."
+    )

@@ -1,0 +1,75 @@
+"""Which contributing sites each part of a result leaves out, so that none is dropped in silence."""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from fedeffect.estimation.combining.estimate.contributors import Contributors
+from fedeffect.estimation.combining.estimate.types import Omission
+from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.messages.request import ScoreRequest
+
+Has = Callable[[SiteSums], bool]
+
+
+def omissions(network: Contributors) -> tuple[Omission, ...]:
+    found = (Omission(part, network.without(has)) for part, has in _parts(network.request))
+    return tuple(omission for omission in found if omission.sites)
+
+
+def holds_much(network: Contributors, sites: Sequence[str]) -> bool:
+    """Over a fifth of the patients. A part that leaves out so many does not speak for them all."""
+    named = set(sites)
+    rows = sum(site.rows for name, site in zip(network.names, network.sums, strict=True) if name in named)
+    return 5 * rows > network.everyone.rows
+
+
+def _parts(request: ScoreRequest) -> Iterator[tuple[str, Has]]:
+    """Each part by its path in the result, with the test of whether a site is in it."""
+    question = request.question
+    for name in sorted(question.subgroups):
+        yield f"subgroups.{name}", _in_subgroup(name)
+    for name in question.modifiers:
+        yield f"modifiers.{name}", _describes(request, name)
+    for name in question.negative_controls:
+        yield f"negative_controls.{name}", _has_control(name)
+    if not question.proxies:
+        yield "estimands.treated", lambda site: site.treated is not None
+        yield "estimands.overlap", lambda site: site.overlap is not None
+        yield "sensitivity", lambda site: site.sensitivity is not None
+    if request.times:
+        yield "survival.curve", lambda site: site.curve is not None
+        yield "survival.restricted_mean", lambda site: site.restricted_mean is not None
+        yield "survival.time_lost", lambda site: site.time_lost is not None
+    yield "balance", lambda site: site.checks.balance is not None and site.checks.support is not None
+    yield "overlap", lambda site: site.checks.histogram is not None
+    if question.covariates:
+        yield "table_one", lambda site: site.baseline is not None
+    for index, name in enumerate(question.covariates):
+        yield f"table_one.{name}", _is_comparable(index)
+
+
+def _is_comparable(index: int) -> Has:
+    """A site that is in no line of the table is listed once, for the whole of it."""
+    return lambda site: site.baseline is None or bool(site.baseline.comparable[index])
+
+
+def _in_subgroup(name: str) -> Has:
+    return lambda site: site.subgroups[name] is not None
+
+
+def _has_control(name: str) -> Has:
+    return lambda site: site.controls[name] is not None
+
+
+def _describes(request: ScoreRequest, modifier: str) -> Has:
+    """Whether the site says how the effect varies with the modifier."""
+    index = request.question.covariates.index(modifier)
+    terms = enumerate(request.basis.terms, 1)
+    columns = {column for column, term in terms if term.kind in ("number", "level") and term.source == index}
+
+    def has(site: SiteSums) -> bool:
+        basis = site.basis
+        if basis is None or basis.gram is None or (site.lack and modifier in site.lack.columns):
+            return False
+        return not (columns and columns.issubset(basis.levelled))
+
+    return has

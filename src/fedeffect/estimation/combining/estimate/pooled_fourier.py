@@ -1,0 +1,102 @@
+"""The sites' sums over the shared Fourier features, pooled, and the intervals of an effect fitted to them."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.combining.estimate.intervals import around, spanning, with_bias
+from fedeffect.estimation.combining.estimate.profiles import Profiles
+from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.exact.linalg import dot, matmul, matvec, solve
+from fedeffect.exact.maths import Z_95, Floats, floats
+
+AT_A_JUMP = 0.4
+"""Of a fit's squared second differences: the variance of its error where it bends within a cell or two.
+Sinusoids blur a jump over a few cells, so most of their error lies there. See journal/fourier-effects.md."""
+ROUGHNESS = 0.02
+"""Of the effect's standard deviation: what the cells and a Gram matrix from them get wrong at any size."""
+_LEAST_WORTH = 0.25
+"""With noise, the sums must be worth this share of their patients, or the small basis does better."""
+_LEAST_VARIANCE = 0.2
+
+
+@dataclass(frozen=True)
+class PooledFourierSums:
+    """Means over the patients, with each site counting for less as its noise is larger."""
+
+    margins: list[Floats]  # the share in each cell of each modifier
+    mix: Floats  # of the features
+    mix_noise: float  # the variance of each entry of that
+    pull: Floats  # the features' covariance with the scores
+    sampling: float  # times the features' covariance, it gives that of `pull` from sampling
+    noise: float  # the variance that privacy adds to each entry of `pull`
+    score_variance: float
+    signal: float  # the variance of the effect over patients
+    small_mix: Floats  # of the small basis
+
+    @classmethod
+    def of(cls, profiles: Profiles, weights: Floats) -> "PooledFourierSums | None":
+        """`weights` are those of each site's rows. None if the sums are too few or too noisy."""
+        network, features = profiles.network, profiles.network.request.basis.fourier
+        wanted = dot(weights, [site.rows for site in network.sums])
+        sent = [
+            (weight, site, site.basis.mix, site.fourier)
+            for weight, site in zip(weights.tolist(), network.sums, strict=True)
+            if weight and site.fourier and site.basis
+        ]
+        if not sent:
+            return None
+        given, sites, mixes, sums = zip(*sent, strict=True)
+        rows, effects = floats([(site.rows, site.everyone.estimate) for site in sites]).T
+        sampling = rows * rows * [site.everyone.variance for site in sites]
+        cell_noise, mix_noise, score_noise = floats(
+            [(s.cell_noise, s.mix_noise, s.score_noise) for s in sums]
+        ).T
+        weights = floats(given) * sampling / (sampling + 2 * score_noise)
+        if (worth := dot(weights, rows)) < _LEAST_WORTH * wanted:
+            return None
+        weights /= worth
+        squared, apart = weights * weights, effects - dot(weights, rows * effects)
+        mix, from_gaps = matmul([weights, weights * apart], [each.mix for each in sums])
+        cells, scores, small_mix = (
+            matmul(weights[None], part)[0]
+            for part in ([each.cells for each in sums], [each.scores for each in sums], mixes)
+        )
+        cells *= cells > 2 * np.sqrt(dot(squared, cell_noise))
+        spread = profiles.patient_spread()  # what a Gram matrix gets wrong is in proportion to it
+        return cls(
+            margins=np.split(cells, np.cumsum([axis.size for axis in features.axes])[:-1]),
+            mix=mix,
+            mix_noise=float(dot(squared, mix_noise)),
+            pull=scores + from_gaps,
+            sampling=float(dot(squared, sampling)),
+            noise=float(dot(squared, score_noise + (apart * apart + spread * spread) * mix_noise)),
+            score_variance=float(dot(weights, sampling)),
+            signal=spread * spread,
+            small_mix=small_mix,
+        )
+
+    def intervals(self, profiles: Profiles, psi: Floats, gaps: Floats, variances: Floats) -> list[Interval]:
+        """From each profile's fitted gap to the mean effect. The small basis gives that, and the allowance.
+
+        With discordant sites, the interval also spans the curve that the small basis gives with them in.
+        """
+        consensus, everyone = profiles.curves[0], profiles.curves[-1]
+        (level,), (error,), _ = replace(consensus, omitted=0.0).at(self.small_mix[None].copy())
+        (without, _, allowance), (with_them, _, _) = consensus.at(psi), everyone.at(psi)
+        effect, half = level + gaps, with_bias(Z_95, np.sqrt(error * error + variances), allowance)
+        return list(map(spanning, map(around, effect, half), map(around, effect + with_them - without, half)))
+
+
+def modifier_columns(profiles: Profiles) -> list[int]:
+    """Those of the small basis, less the subgroups' flags."""
+    request = profiles.network.request
+    return [0, *range(1 + len(request.question.subgroups), request.basis.size)]
+
+
+def relative_variance(profiles: Profiles, psi: Floats) -> Floats:
+    """Of the scores of patients with these `modifier_columns`, by regression on those."""
+    sums, columns = profiles.sums, modifier_columns(profiles)
+    gram = sums.gram[np.ix_(columns, columns)] / sums.gram[0, 0]
+    slope = solve(gram + 1e-3 * np.eye(len(gram)), sums.noise[0, columns] / sums.noise[0, 0])
+    return np.maximum(matvec(psi, slope), _LEAST_VARIANCE)

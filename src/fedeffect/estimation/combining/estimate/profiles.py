@@ -1,0 +1,127 @@
+"""The effect for patients with given modifiers."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.combining.estimate.contributors import Contributors
+from fedeffect.estimation.combining.estimate.intervals import around, spanning, with_bias
+from fedeffect.estimation.combining.estimate.types import Heterogeneity, Interval
+from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.combining.transfer.curve import (
+    Curve,
+    Pooled,
+    fill_unknown,
+    pooled_curve,
+    site_curve,
+    variation,
+)
+from fedeffect.estimation.combining.transfer.regression import regression_effect
+from fedeffect.estimation.messages.methods import OFF_BASIS
+from fedeffect.estimation.messages.score.off_basis_grids import ROWS
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Z_95, Floats, chi2_tail, normal_quantile, total
+
+_LEAST_Z, _CHANCE = 1.5, 0.25
+"""A grid counts from so many standard errors, or more among many grids, and in full from one more."""
+_UNSEEN = 1.6
+
+
+@dataclass(frozen=True)
+class Profiles:
+    """The network's effect function. With discordant sites there are two: without them, then with."""
+
+    network: Contributors
+    sums: Pooled
+    curves: tuple[Curve, ...]
+    regression: Floats | None
+    """Coefficients that give a very small network's point estimates."""
+
+    @classmethod
+    def of(cls, network: Contributors, headline: Interval) -> "Profiles | None":
+        """None if the modifiers vary but no agreeing site was large enough to describe how."""
+        agreeing, everyone = _pool(network, network.agreeing), _pool(network, network.sums)
+        if agreeing is None or everyone is None:
+            return None
+        mixes = total([site.basis.mix for site in network.sums if site.basis is not None], 0)
+        curves = [pooled_curve(agreeing).through(mixes / mixes[0], headline.estimate)]
+        if network.discordant.any():
+            curves.append(pooled_curve(everyone).through(mixes / mixes[0], network.everyone.estimate))
+        arms = [s.basis.arms for s in network.agreeing if s.basis is not None and s.basis.arms is not None]
+        regression = regression_effect(total(arms, 0)) if len(arms) == len(network.agreeing) else None
+        return cls(network, agreeing, tuple(curves), regression)
+
+    def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
+        """NaN in `psi` is a column that the profile leaves open."""
+        rows = fill_unknown(psi, self.sums.gram)
+        readings = [curve.at(rows) for curve in self.curves]
+        if site is not None:
+            effect, error, _ = site_curve(self.network.borrowing, site, self.curves[0]).at(rows)
+            readings = [(effect, error, readings[0][2])]
+        shown = [
+            list(map(around, effect, with_bias(Z_95, error, allowance)))
+            for effect, error, allowance in readings
+        ]
+        found = list(map(spanning, shown[0], shown[-1]))
+        if self.regression is not None:
+            found = list(map(_pointing, found, matvec(rows, self.regression).tolist()))
+        return list(map(self.network.possible, found))
+
+    def patient_spread(self) -> float:
+        """The SD, over patients, of the effect that their modifiers predict."""
+        curve, gram = self.curves[0], self.sums.gram
+        moments = curve.scaling.products(gram) / gram[0, 0]
+        variance = dot(curve.slope, matvec(moments, curve.slope)) + total(
+            (moments * curve.covariance).ravel()
+        )
+        return curve.scaling.unit * math.sqrt(max(float(variance), 0.0) + curve.omitted)
+
+
+def heterogeneity(network: Contributors, profiles: Profiles | None) -> Heterogeneity:
+    statistic, degrees = (0.0, 0) if profiles is None else variation(profiles.sums)
+    spread = network.borrowing.spread if len(network.names) > 2 else None
+    if degrees == 0:
+        return Heterogeneity(None, 0, None, spread)
+    return Heterogeneity(statistic, degrees, chi2_tail(statistic, degrees), spread)
+
+
+def _pointing(found: Interval, point: float) -> Interval:
+    return Interval(min(max(point, found.low), found.high), found.low, found.high)
+
+
+def _pool(network: Contributors, sites: Sequence[SiteSums]) -> Pooled | None:
+    named = network.borrowing.evidence.named
+    parts = []
+    for site in sites:
+        if (basis := site.basis) is not None and basis.gram is not None:
+            shape = basis.variance
+            if shape is None or not np.max(shape) < 1e4 * shape[0, 0]:
+                shape = basis.gram
+            # The models give the variance's shape over patients, and the scores themselves its size.
+            noise = (0.9 * shape / shape[0, 0] + 0.1 * basis.gram / basis.gram[0, 0]) * site.everyone.variance
+            parts.append((basis.gram, basis.scores, noise * site.rows * site.rows, basis.bias))
+    if not parts:
+        return None
+    gram, pull, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))
+    missed = _missed(sites) if OFF_BASIS.applies(network.request.method) else 0.0
+    return Pooled(gram, pull, noise, bias, named, missed)
+
+
+def _missed(sites: Sequence[SiteSums]) -> float:
+    """The most that any grid surely shows off the basis, enlarged for what no one grid can show."""
+    measured = [
+        (min(site.rows, ROWS), site.basis.off_basis)
+        for site in sites
+        if site.basis is not None and site.basis.off_basis is not None
+    ]
+    if not measured:
+        return 0.0
+    rows = np.array([count * (found[:, 1] > 0) for count, found in measured])  # a withheld grid is zeros
+    shares = rows / np.maximum(total(rows, 0), 1)
+    variances, errors = shares * np.array([found.T for _, found in measured]).swapaxes(0, 1)
+    variance, error = total(variances, 0), np.sqrt(total(errors * errors, 0))
+    least = max(_LEAST_Z, float(normal_quantile(1 - _CHANCE / len(variance))))
+    sure = np.clip(variance / np.maximum(error, 1e-100) - least, 0.0, 1.0)
+    return _UNSEEN * float(np.max(sure * variance))

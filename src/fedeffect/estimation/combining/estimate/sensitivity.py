@@ -1,0 +1,138 @@
+"""How much unmeasured confounding the estimate could stand, and how much the negative controls show.
+
+The bounds are those of Chernozhukov, Cinelli, Newey, Sharma and Syrgkanis: a confounder that explains a
+share r of both the outcome's residual variance sigma^2 and the weights' second moment nu^2 can bias the
+effect by at most sigma nu r / sqrt(1 - r).
+"""
+
+import math
+from functools import reduce
+from operator import add
+
+import numpy as np
+
+from fedeffect.estimation.combining.estimate.contributors import Contributors, Pick
+from fedeffect.estimation.combining.estimate.estimands import CONTROL, everyone, log_risk_ratio
+from fedeffect.estimation.combining.estimate.intervals import around
+from fedeffect.estimation.combining.estimate.omissions import holds_much
+from fedeffect.estimation.combining.estimate.types import Bound, Interval, Range, Sensitivity
+from fedeffect.estimation.messages.methods import OMISSIONS
+from fedeffect.estimation.messages.score.moments import Effect, Moments
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
+
+STRENGTHS = (0.01, 0.03, 0.05, 0.1)
+FEWEST_CONTROLS = 5
+_NEGLIGIBLE = 1e-60
+
+
+def negative_controls(network: Contributors) -> dict[str, Interval | None]:
+    return {name: network.state(_control(name)) for name in network.request.question.negative_controls}
+
+
+def sensitivity(
+    network: Contributors, headline: Interval, risk_ratio: Interval | None, calibrated: Interval | None
+) -> Sensitivity:
+    if network.request.question.proxies:  # these figures start from adjustment for the covariates alone
+        return Sensitivity(None, None, (), None, None, None)
+    parts = [site.sensitivity for site in network.agreeing if site.sensitivity is not None]
+    moments = reduce(add, parts) if parts else None
+    if moments is None or moments.weight < 1 or moments.means[1:].min() < _NEGLIGIBLE:
+        return Sensitivity(None, None, (), *_e_values(risk_ratio), calibrated)
+    if not network.is_risk:  # VanderWeele and Ding's conversion of a standardised difference
+        ends = np.array([headline.estimate, headline.low, headline.high])
+        risk_ratio = Interval(*exp(np.clip(0.91 * ends / math.sqrt(moments.means[1]), -50, 50)).tolist())
+    bounds = tuple(_bound(moments, headline, strength) for strength in STRENGTHS)
+    return Sensitivity(*_robustness(moments, headline), bounds, *_e_values(risk_ratio), calibrated)
+
+
+def _bound(moments: Moments, headline: Interval, strength: float) -> Bound:
+    """The interval also allows for the sampling error of sigma and nu, by the delta method."""
+    _, sigma2, nu2 = moments.means.tolist()
+    covariance = moments.covariance
+    bias = math.sqrt(sigma2 * nu2) * strength / math.sqrt(1 - strength)
+    gradients = np.array([[1.0, side * bias / (2 * sigma2), side * bias / (2 * nu2)] for side in (-1, 0, 1)])
+    below, plain, above = np.sqrt(np.maximum(dot(gradients, matvec(covariance, gradients)), 0.0)).tolist()
+    effect = Range(headline.estimate - bias, headline.estimate + bias)
+    low, high = headline.low - bias - Z_95 * (below - plain), headline.high + bias + Z_95 * (above - plain)
+    return Bound(strength, effect, Range(low, high))
+
+
+def _robustness(moments: Moments, headline: Interval) -> tuple[float, float]:
+    """The strengths at which the estimate's bound, and its interval, reach zero."""
+    square = headline.estimate * headline.estimate / float(moments.means[1] * moments.means[2])
+    point = 2 * math.sqrt(square) / (math.sqrt(square + 4) + math.sqrt(square))
+    if headline.low <= 0 <= headline.high:
+        return point, 0.0
+
+    def overshoot(strength: Floats) -> Floats:
+        found = _bound(moments, headline, float(strength)).interval
+        return np.array(-found.low if headline.estimate > 0 else found.high)
+
+    return point, float(bisect(overshoot, 0.0, min(point, 1 - 1e-9), 40))
+
+
+def _e_values(ratio: Interval | None) -> tuple[float | None, float | None]:
+    """The least risk ratio, with both treatment and outcome, by which a confounder could explain it away."""
+    if ratio is None:
+        return None, None
+
+    def e_value(risk_ratio: float) -> float:
+        away = max(risk_ratio, 1 / risk_ratio)
+        return away + math.sqrt(away) * math.sqrt(away - 1)
+
+    return e_value(ratio.estimate), e_value(min(max(ratio.low, 1.0), ratio.high))
+
+
+def _control(name: str) -> Pick:
+    return lambda site: site.controls[name]
+
+
+def calibrate(network: Contributors, headline: Interval) -> Interval | None:
+    """The headline, if its bias is one more draw from the law of the negative controls' effects.
+
+    Outcomes of different frequencies are compared as log risk ratios; other outcomes in score SDs.
+    """
+    if network.request.question.proxies:
+        return None
+    parts = [network.part(_control(name)) for name in network.request.question.negative_controls]
+    if OMISSIONS.applies(network.request.method):
+        # A control shows the bias of the sites that record it, which need not be that of the others.
+        parts = [part for part in parts if not holds_much(network, network.named(~part.released))]
+    readings = [network.readings(part) for part in parts]
+    controls, main = [found[0] for found in readings if found], network.readings(network.part(everyone))[0]
+    if len(controls) < FEWEST_CONTROLS:
+        return None
+    ratios = [found for found in map(log_risk_ratio, controls) if found is not None]
+    own = log_risk_ratio(main) if network.is_risk else None
+    if own is not None and len(ratios) >= FEWEST_CONTROLS:
+        bias, doubt = _systematic_error(*np.array(ratios).T)
+        sampling = own[1] * (headline.high - headline.low) / (2 * main.standard_error)
+        found = around(own[0] - bias, math.sqrt(sampling * sampling + doubt * doubt))
+        ends = main.arms[CONTROL] * (exp(np.clip([found.estimate, found.low, found.high], -50, 50)) - 1)
+        return network.possible(Interval(*(ends + headline.estimate - main.estimate).tolist()))
+    standardised = np.array([(e.estimate / _score_sd(e), e.standard_error / _score_sd(e)) for e in controls])
+    bias, doubt = (_score_sd(main) * value for value in _systematic_error(*standardised.T))
+    sampling = (headline.high - headline.low) / 2
+    return network.possible(around(headline.estimate - bias, math.sqrt(sampling * sampling + doubt * doubt)))
+
+
+def _score_sd(effect: Effect) -> float:
+    return effect.standard_error * math.sqrt(effect.rows)
+
+
+def _systematic_error(effects: Floats, errors: Floats) -> tuple[float, float]:
+    """The controls' mean effect, and half the width of a 95% prediction interval for one more.
+
+    Their variance is Paule and Mandel's: the one at which their scatter is just what would be expected.
+    """
+    count = len(effects)
+
+    def fit(variance: Floats) -> tuple[Floats, Floats, Floats]:
+        weights = 1 / (errors * errors + variance)
+        mean = dot(weights, effects) / total(weights)
+        return mean, 1 / total(weights), dot(weights, (effects - mean) * (effects - mean))
+
+    variance = bisect(lambda v: count - 1 - fit(v)[2], 0.0, dot(effects, effects))
+    mean, mean_variance, _ = fit(variance)
+    return float(mean), float(t_quantile(0.975, count - 1) * np.sqrt(variance + mean_variance))

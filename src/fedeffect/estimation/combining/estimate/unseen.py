@@ -1,0 +1,110 @@
+"""Profiles that a study cannot speak for, since it saw no such patients."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from fedeffect.estimation.combining.estimate.contributors import Contributors
+from fedeffect.estimation.combining.transfer.evidence import choose_scaling, median
+from fedeffect.estimation.messages.cohort.description import NORMAL_SCORES
+from fedeffect.estimation.messages.cohort.encoding import Category, Number
+from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.exact.maths import Floats, normal_quantile
+from fedeffect.study.conditions import All, Mask
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.spelling import some_of
+from fedeffect.study.table import Labels, Table, Values, is_blank
+
+_MOST_NAMED = 12
+
+Findings = Iterator[tuple[Mask, str]]
+
+
+def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) -> list[str | None]:
+    """For each profile, why it has no effect, or None. `gram` is the sum of psi psi' behind the effects."""
+    request, margin = network.request, _margin(network)
+    causes: list[str | None] = [None] * profiles.rows
+    for rows, cause in (
+        *_values(request, profiles, margin),
+        *_cohort(request, profiles),
+        *_terms(request, psi, gram),
+    ):
+        for row in np.flatnonzero(rows).tolist():
+            causes[row] = causes[row] or cause
+    return causes
+
+
+def _margin(network: Contributors) -> int:
+    """Sites hide their most extreme values, so patients reach beyond the known range: the more so, the
+    smaller the sites. It ends where a normal column's codes would."""
+    rows = median(np.array([site.rows for site in network.sums], float))
+    known = float(normal_quantile(1 - min(Limits().min_cell / rows, 0.5)))
+    return CODE_LIMIT - round(CODE_UNIT * min(known, NORMAL_SCORES[-1]))
+
+
+def _values(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
+    question = request.question
+    in_subgroups = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
+    for index, column in enumerate(request.encoding.columns):
+        is_modifier = column.name in question.modifiers
+        if not (is_modifier or column.name in in_subgroups) or column.name not in profiles.kinds:
+            continue
+        values = profiles.read(column.name, 0, profiles.rows)
+        if not column.blanks:
+            yield is_blank(values), f"Column {column.name!r} is blank, as it was for no patient in the study."
+        if isinstance(column, Category):
+            terms = (term for term in request.basis.terms if term.kind == "level" and term.source == index)
+            told_apart = {0, *(term.level for term in terms)}
+            levels = [at for at in range(len(column.levels)) if at in told_apart or not is_modifier]
+            yield _other_levels(column, values, levels)
+        elif not isinstance(values, Labels):
+            yield _out_of_range(column, values, margin)
+
+
+def _other_levels(column: Category, values: Values, levels: list[int]) -> tuple[Mask, str]:
+    known = some_of((repr(column.levels[at]) for at in levels), _MOST_NAMED)
+    return (
+        ~np.isin(column.positions(values), levels) & ~is_blank(values),
+        f"Column {column.name!r} has a value for which the study has no effect. It has one for {known}.",
+    )
+
+
+def _out_of_range(column: Number, values: Floats, margin: int) -> tuple[Mask, str]:
+    (low, high), codes = column.bounds, column.encode(values)
+    first, last = column.encode(np.array(column.bounds)).tolist()
+    least, most = max(first - margin, -CODE_LIMIT), min(last + margin, CODE_LIMIT)
+    below = (values < low) & ((codes <= least) | ((values < 0) & (low >= 0)))
+    return (
+        below | ((values > high) & (codes >= most)),
+        f"Column {column.name!r} is far outside the study's range, which is about {low:.3g} to {high:.3g}.",
+    )
+
+
+def _cohort(request: ScoreRequest, profiles: Table) -> Findings:
+    """By those of the cohort's conditions that concern the modifiers alone."""
+    if (text := request.question.cohort) is None:
+        return
+    whole = parse_condition(text)
+    for part in whole.operands if isinstance(whole, All) else (whole,):
+        if set(names := part.columns()) <= set(request.question.modifiers):
+            holds = part.evaluate({name: profiles.read(name, 0, profiles.rows) for name in names}).holds
+            yield (
+                ~holds,
+                f"The study's cohort excludes such a value of {some_of(map(repr, names), _MOST_NAMED)}.",
+            )
+
+
+def _terms(request: ScoreRequest, psi: Floats, gram: Floats) -> Findings:
+    """A term that every site withheld, or on which all patients agree, has one value and no slope.
+
+    That is common in a tiny network, whose intervals are as wide as the effect's whole spread in any case.
+    """
+    if request.basis.by_arm:
+        return
+    scaling, names = choose_scaling(gram, 1.0), request.basis.names
+    for column in range(1, 1 + len(request.basis.terms)):
+        if scaling.scale[column] == 0:
+            differs = np.abs(psi[:, column] - scaling.centre[column]) > 0.5
+            yield differs, f"No site could release how the effect varies with {names[column]!r}."

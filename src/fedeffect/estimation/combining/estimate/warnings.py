@@ -1,0 +1,155 @@
+"""The sentences that a reader must see beside the headline."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+import numpy as np
+from msgspec import UNSET
+
+from fedeffect.estimation.combining.estimate.contributors import Contributors
+from fedeffect.estimation.combining.estimate.intervals import reach
+from fedeffect.estimation.combining.estimate.model_bias import HIDDEN, may_hide_bias
+from fedeffect.estimation.combining.estimate.omissions import holds_much
+from fedeffect.estimation.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
+from fedeffect.estimation.combining.transfer.evidence import median
+from fedeffect.estimation.messages.methods import FEWER_WARNINGS
+from fedeffect.study.spelling import some_of
+
+_MOST_NAMED = 12
+_ASKED_FOR = ("modifiers.", "negative_controls.", "survival.")
+_MISSING = {"absent": "absent", "declined": "declined", "not_estimable": "not estimable"}
+
+
+def warnings(
+    network: Contributors,
+    sites: Sequence[Site],
+    checks: Sequence[Diagnostic],
+    subgroups: Mapping[str, Subgroup],
+    omissions: Sequence[Omission],
+    spanned: Interval | None,
+) -> tuple[str, ...]:
+    """`spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
+    return (
+        *_chosen(network),
+        *_missing(network, sites),
+        *_disagreement(network, sites),
+        *(check.sentence for check in checks if check.verdict == "fail"),
+        *_hidden_bias(network),
+        *_calibration(spanned),
+        *_failed_at_sites(network, sites, checks),
+        *_withheld(network, subgroups),
+        *_partial(network, omissions),
+    )
+
+
+def _chosen(network: Contributors) -> Iterator[str]:
+    if (choice := network.request.question.sites) is not UNSET:
+        what = f"use only {_names(choice.only)}" if choice.only else f"leave out {_names(choice.exclude)}"
+        yield f"The study chose to {what}. No figure, share or range here speaks for the sites left out."
+
+
+def _missing(network: Contributors, sites: Sequence[Site]) -> Iterator[str]:
+    groups = {word: [s.site for s in sites if s.status == status] for status, word in _MISSING.items()}
+    count = sum(map(len, groups.values()))
+    if count:
+        rows = network.everyone.rows
+        share = rows / (rows + sum(site.expected_rows or 0 for site in sites))
+        listed = "; ".join(f"{word}: {_names(names)}" for word, names in groups.items() if names)
+        yield (
+            f"{count} of {len(sites)} sites did not contribute ({listed}). The effect is for the other "
+            f"sites' patients, {100 * share:.4g}% of all; whole_network allows for the rest."
+        )
+
+
+def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]:
+    discordant = [site.site for site in sites if site.status == "discordant"]
+    unlike = [name for name, odd in zip(network.names, network.discordance.unlike, strict=True) if odd]
+    families = len({site.family for site in sites if site.family is not None})
+    if discordant:
+        yield (
+            f"Discordant with the other sites, for like patients: {_names(discordant)}. The headline "
+            "replaces each by what the others imply for its patients, and its interval also spans "
+            "face_value, which takes every site as it reports. "
+            "The data cannot tell bias from a true difference."
+        )
+    elif families > 1 and not network.discordance.has_majority:
+        yield (
+            f"The sites form {families} families with different effects for like patients. Nobody is "
+            "replaced, and the headline averages over them: read each site's own effect."
+        )
+    elif unlike:
+        yield (
+            f"Unlike the other sites, for like patients: {_names(unlike)}. The sites that agree are too few, "
+            "or hold too few patients, to overrule that, so the headline takes every site at face value."
+        )
+    elif _vary_widely(network):
+        yield (
+            f"For like patients, the sites' effects differ with a standard deviation of about "
+            f"{network.borrowing.spread:.2g}, which is more than the effect itself. "
+            "Read each site's own effect."
+        )
+
+
+def _vary_widely(network: Contributors) -> bool:
+    """The spread must also be too large for chance, as judged by the middle site's standard error."""
+    error = median(np.array([site.everyone.standard_error for site in network.sums]))
+    return network.borrowing.spread > max(abs(network.everyone.estimate), 2 * error)
+
+
+def _hidden_bias(network: Contributors) -> Iterator[str]:
+    """Only where the finding hangs on it. The check of the models' bias says so in any case."""
+    effect, hidden = network.everyone, HIDDEN * network.everyone.standard_error
+    if 0 < abs(effect.estimate) - reach(effect) < hidden and may_hide_bias(network.request, network.sums):
+        yield (
+            "The study is too small to find every interaction among the confounders. One that it missed "
+            f"could move the effect by {hidden:.2g}, which would bring zero into the interval."
+        )
+
+
+def _calibration(spanned: Interval | None) -> Iterator[str]:
+    if spanned is not None:
+        yield (
+            f"With a bias like the negative controls', the effect is {spanned.estimate:.3g} "
+            f"({spanned.low:.3g} to {spanned.high:.3g}). The headline's interval spans that too."
+        )
+
+
+def _failed_at_sites(
+    network: Contributors, sites: Sequence[Site], checks: Sequence[Diagnostic]
+) -> Iterator[str]:
+    """Among many sites, some small one fails some check in nearly every study."""
+    sparing = FEWER_WARNINGS.applies(network.request.method)
+    overall = {check.name for check in checks if check.verdict == "fail"}
+    failed: dict[str, list[str]] = {}
+    for site in sites:
+        for check in site.diagnostics:
+            if check.verdict == "fail":
+                failed.setdefault(check.name, []).append(site.site)
+    for name, where in sorted(failed.items()):
+        if not sparing or name in overall or (name != "model_bias" and holds_much(network, where)):
+            yield f"The {name.replace('_', ' ')} check failed at {_names(where)}."
+
+
+def _withheld(network: Contributors, subgroups: Mapping[str, Subgroup]) -> Iterator[str]:
+    """Small sites often withhold a subgroup; that is worth a warning only if much is lost by it."""
+    for name, subgroup in subgroups.items():
+        if subgroup.estimate is None:
+            yield f"Subgroup {name} has no estimate: no site has enough patients in it to release."
+        elif holds_much(network, subgroup.omitted):
+            yield f"Subgroup {name} leaves out {_names(subgroup.omitted)}, which could not release it."
+
+
+def _partial(network: Contributors, omissions: Sequence[Omission]) -> Iterator[str]:
+    """Only for the parts that the study asked for. Those that leave out the same sites share a sentence."""
+    parts: dict[tuple[str, ...], list[str]] = {}
+    for omission in omissions:
+        if omission.part.startswith(_ASKED_FOR) and holds_much(network, omission.sites):
+            parts.setdefault(omission.sites, []).append(omission.part)
+    for sites, names in parts.items():
+        yield (
+            f"These parts of the result leave out {_names(sites)}, which lack the column or could not "
+            f"release it: {some_of(names, _MOST_NAMED)}."
+        )
+
+
+def _names(names: Sequence[str]) -> str:
+    return some_of((f"'{name}'" for name in names), _MOST_NAMED)

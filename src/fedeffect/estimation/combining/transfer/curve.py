@@ -1,0 +1,181 @@
+"""The effect as a function of the modifiers: over many sites' patients together, or at one site."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.combining.transfer.evidence import (
+    FOURIER,
+    NAMED,
+    Scaling,
+    choose_scaling,
+    eliminate,
+)
+from fedeffect.estimation.combining.transfer.families import fit_families
+from fedeffect.estimation.combining.transfer.logspace import shares
+from fedeffect.estimation.combining.transfer.posterior import Borrowing
+from fedeffect.exact.linalg import (
+    cholesky,
+    diagonal,
+    dot,
+    inverse,
+    log_determinant,
+    matmul,
+    matvec,
+    solve,
+    solve_factored,
+)
+from fedeffect.exact.maths import Floats, exp, log, total
+
+_GRID_POINTS = 9
+OMITTED_SHARES = (0.005, 0.4, 2.5)
+"""What the basis omits, as shares of what its named, early Fourier and late Fourier terms each add."""
+_SUPPORTED = 0.02  # the test skips a column with less of its variance left by the columns before it
+
+
+@dataclass(frozen=True)
+class Pooled:
+    """Sums over the patients of one site or many."""
+
+    gram: Floats
+    pull: Floats
+    noise: Floats
+    """The covariance of `pull`, were the effect the same for everyone."""
+    bias: Floats
+    named: int
+    missed: float = 0.0
+    """The variance of the effect that sites measured off the basis, on the outcome's scale."""
+
+
+@dataclass(frozen=True)
+class Curve:
+    """tau(x) = level + (psi(x) - mix)' slope, with psi in the columns of `scaling` and tau in its unit."""
+
+    scaling: Scaling
+    mix: Floats
+    slope: Floats
+    covariance: Floats
+    """Of (level, slope): the intercept's row and column belong to the level."""
+    level: float
+    omitted: float
+    """The variance, over patients, of the part of the true effect that no slope can express."""
+    bias: Floats
+
+    def at(self, psi: Floats) -> tuple[Floats, Floats, Floats]:
+        """Effects on the outcome's scale, their standard errors, and their allowances for bias."""
+        rows, unit = self.scaling.columns(psi) - self.mix, self.scaling.unit
+        effect = self.level + dot(rows, self.slope)
+        rows[:, 0] = 1.0
+        variance = dot(matmul(rows, self.covariance), rows) + self.omitted
+        return unit * effect, unit * np.sqrt(variance), unit * total(np.abs(matmul(rows, self.bias.T)))
+
+    def through(self, mix: Floats, effect: float) -> "Curve":
+        """The same slopes, shifted so that patients with this mean of psi have this mean effect."""
+        return replace(self, level=self.level + (effect - self.at(mix[None])[0][0]) / self.scaling.unit)
+
+
+def pooled_curve(sums: Pooled) -> Curve:
+    """Ridge regression of the scores on the basis, averaged over both blocks' prior variances.
+
+    Averaging matters for weak signals: the likeliest variance is then often zero, and would give
+    intervals that rule out any variation.
+    """
+    rows = sums.gram[0, 0]
+    scaling, gram, pull, noise = _standardise(sums)
+    columns, named = len(pull), sums.named
+    # The ridge variances run from a twentieth of what these rows can detect to a whole score variance.
+    ladder = exp(log(0.05 / rows) * (1 - np.arange(_GRID_POINTS) / (_GRID_POINTS - 1)))
+    block = np.arange(1, columns) >= named
+    grid = np.where(block, ladder[None, :, None] / 4, ladder[:, None, None]).reshape(len(ladder) ** 2, -1)
+    lower = cholesky(gram[1:, 1:] + np.eye(columns - 1) / grid[:, None, :])
+    slopes = solve_factored(lower, pull[1:, None])[..., 0]
+    log_evidence = 0.5 * (dot(slopes, pull[1:]) - log_determinant(lower) - total(log(grid)))
+    chance = shares(log_evidence)[:, None]
+    slope = np.append(0.0, total(chance * slopes, 0))
+    prior = np.diag(np.append(0.0, 1 / total(chance * grid, 0)))
+    bread = inverse(gram + prior)
+    scatter = np.pad(slopes, ((0, 0), (1, 0))) - slope
+    covariance = matmul(matmul(bread, noise + prior), bread) + matmul((chance * scatter).T, scatter)
+    bias = matmul(scaling.sums(sums.bias), bread) / scaling.unit
+    omitted = max(_omitted(gram, pull, named), sums.missed / (scaling.unit * scaling.unit))
+    return Curve(scaling, np.zeros(columns), slope, covariance, float(pull[0] / rows), omitted, bias)
+
+
+def _omitted(gram: Floats, pull: Floats, named: int) -> float:
+    """A guess at the variance of the effect's part that is off the basis, from how fast its terms die away.
+
+    A smooth effect leaves nothing to the last Fourier terms, whereas jumps and interactions spread over
+    all terms, and so also over those that the basis lacks.
+    """
+    rows, columns = gram[0, 0], len(pull)
+    joint = _bordered(gram / rows, pull / np.sqrt(rows))
+    late = max(min((named + columns) // 2, columns - 8), named)
+    signal = []
+    for block in (range(1, named), range(named, late), range(late, columns)):
+        explained, rank = eliminate(joint, block, 1e-4)
+        # Chance alone explains `rank`, give or take sqrt(2 rank), and may hide some signal.
+        signal.append(max(float(explained[0, -1, -1] - rank[0]), 0.0) + 0.3 * np.sqrt(2 * rank[0]))
+    return float(dot(OMITTED_SHARES, signal) / rows)
+
+
+def _bordered(matrix: Floats, vector: Floats) -> Floats:
+    joint = np.pad(matrix, (0, 1))
+    joint[-1, 1:-1] = joint[1:-1, -1] = vector[1:]
+    return joint[None]
+
+
+def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
+    """The family's function without this site, bent towards the site's own shapes, through its effect."""
+    evidence, model = borrowing.evidence, borrowing.model
+    guess, family, unit = model.guess, borrowing.labels[borrowing.family[site]], evidence.scaling.unit
+    alone = 1.0 * (np.arange(evidence.sites) == site)
+    others = fit_families(evidence, guess.core * (1 - alone)[:, None], guess.spread, guess.ridge)
+    mean, covariance = others.function(int(family))
+    seen = model.forecast.misfit[:, site, family] / np.maximum(evidence.degrees[:, site], 1.0)
+    in_tail = 1 - total(model.next.core[site])
+    stray = guess.spread + in_tail * np.maximum(seen - evidence.variance[site], 0.0)
+    own = np.where(np.arange(1, evidence.columns) < evidence.named, stray[NAMED], stray[FOURIER])
+    prior = inverse(covariance[1:, 1:] + np.diag(own))
+    weights = alone / evidence.variance[site]
+    form = (evidence.weighted(NAMED, weights) + evidence.weighted(FOURIER, weights))[1:, 1:]
+    posterior = inverse(prior + form[:-1, :-1])
+    slope = np.append(0.0, matvec(posterior, matvec(prior, mean[1:]) + form[:-1, -1]))
+    covariance = np.pad(posterior, (1, 0))
+    covariance[0, 0] = borrowing.variance[site] / (unit * unit)
+    ratio = network.scaling.unit / unit
+    level, omitted = float(borrowing.effect[site] / unit), network.omitted * ratio * ratio
+    return Curve(evidence.scaling, evidence.mix[site], slope, covariance, level, omitted, network.bias[:0])
+
+
+def variation(sums: Pooled) -> tuple[float, int]:
+    """The score statistic for "the effect does not vary with the basis", and its degrees of freedom."""
+    _, _, pull, noise = _standardise(sums)
+    rows = sums.gram[0, 0]
+    explained, rank = eliminate(
+        _bordered(noise / rows, pull / np.sqrt(rows)), range(1, len(pull)), _SUPPORTED
+    )
+    return float(explained[0, -1, -1]), int(rank[0])
+
+
+def fill_unknown(psi: Floats, gram: Floats) -> Floats:
+    """Replace each NaN by its linear prediction, over the pooled patients, from the row's known columns."""
+    scaling = choose_scaling(gram, 1.0)
+    correlation = scaling.products(gram) / max(gram[0, 0], 1.0)
+    back = np.divide(1.0, scaling.scale, out=np.zeros(len(gram)), where=scaling.scale > 0)
+    filled, unknown = psi.copy(), np.isnan(psi)
+    for pattern in np.unique(unknown[unknown.any(1)], axis=0):
+        rows, known = (unknown == pattern).all(1), ~pattern
+        block = correlation[np.ix_(known, known)]
+        weights = solve(block + 1e-4 * np.eye(len(block)), correlation[known])
+        guess = scaling.centre + back * matmul(scaling.columns(psi[rows])[:, known], weights)
+        filled[rows] = np.where(pattern, guess, psi[rows])
+    return filled
+
+
+def _standardise(sums: Pooled) -> tuple[Scaling, Floats, Floats, Floats]:
+    """In these units a row's score has variance 1."""
+    unit = float(np.sqrt(sums.noise[0, 0] / sums.gram[0, 0]))
+    scaling = choose_scaling(sums.gram, unit)
+    gram = scaling.products(sums.gram)
+    gram += np.diag(1e-9 * diagonal(gram))
+    return scaling, gram, scaling.sums(sums.pull) / unit, scaling.products(sums.noise) / (unit * unit)

@@ -1,0 +1,22 @@
+"""Noise on what a site's models say of leaving covariates out."""
+
+import math
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.noise import Noise, Share
+from fedeffect.estimation.disclosure.scales import Scales
+from fedeffect.exact.maths import Floats, total
+
+SPREADS, BIASES = Share(0.005, reads_outcome=True), Share(0.005, reads_outcome=True)
+
+
+def ablations(noise: Noise, exact: Floats, site: Scales) -> Floats:
+    """A patient moves each spread as a regression's slope, and their product by that times the other one."""
+    weight, patients = float(total(site.weight)) / 2, float(total(site.patients))
+    moves = np.sqrt([weight, float(total(site.influence)) / 2 / weight]) / patients
+    spreads = noise.add(SPREADS, exact[:, 1:], moves * math.sqrt(2 * len(exact)), patients * moves * moves)
+    sizes = np.abs(spreads.values)
+    move = total(moves[::-1] * (sizes + np.sqrt(spreads.variance)))
+    biases = noise.add(BIASES, exact[:, 0], move * math.sqrt(len(exact)), patients * move * move)
+    return np.column_stack([biases.values, spreads.values])

@@ -1,0 +1,34 @@
+"""A summary that has not left its site, with the evidence that it is small enough to."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from numpy.typing import ArrayLike
+
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.exact.message import Message
+
+
+@dataclass(frozen=True)
+class PartSize:
+    """The size of one vector or matrix in a summary, against the data behind it."""
+
+    name: str
+    entries: int
+    behind: int
+    """Rows for a vector; rows times columns for a matrix."""
+
+
+@dataclass(frozen=True)
+class Draft:
+    """A summary that has not left the site, with the evidence that the release gate checks."""
+
+    summary: Message
+    cells: Mapping[str, ArrayLike] = field(default_factory=dict)
+    """Patients in each group whose sums the summary gives, directly or by subtraction."""
+    parts: tuple[PartSize, ...] = ()
+    """Every part that is not withheld."""
+
+
+def fits(parts: Iterable[PartSize], limits: Limits) -> bool:
+    return all(part.entries * limits.rows_per_entry <= part.behind for part in parts)

@@ -1,0 +1,72 @@
+"""Noise on a site's part of Table 1. journal/table-one.md gives the reasons for each constant.
+
+A patient is in every row of the table, so the noise hides all of a usual patient's values together.
+The weighted means take the plain ones' noise, and their own need only hide what the weights add.
+"""
+
+import math
+from functools import lru_cache
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.noise import SAMPLING_SHARE, Noise, Share
+from fedeffect.estimation.disclosure.scales import Scales
+from fedeffect.estimation.messages.cohort.encoding import Encoding, Number
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.score.baseline_terms import column_terms, sampled_rows, term_count
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+PLAIN, WEIGHTED = Share(0.1), Share(0.04)
+
+_VALUE_UNIT, _SQUARE_UNIT = 2.0, 4.0
+"""A number's two terms count in these units. Its mean is then as exact as that of a flag that half have."""
+_EXTREME = 2.0
+"""The furthest value in one column moves the sums at most this many times as far as a usual patient does."""
+_LEAST_COUNT_ERROR = 5 / 11  # of the smallest cell, whatever a policy's mu
+_LEAST_SHARE_ERROR = 0.001  # too little to matter to a reader, and it makes a large site's table nearly free
+_LEAST_WEIGHT_SPREAD = 0.05
+
+
+def baseline(
+    noise: Noise, encoding: Encoding, exact: Message, site: Scales, limits: Limits
+) -> dict[str, Floats]:
+    """`baseline_noise` is the variance of the noise in a flag's mean: (before and after weighting, arms)."""
+    (plain, weighted), (units, length) = exact.arrays["baseline"], term_units(encoding)
+    widths = [terms.whole.stop - terms.start for terms in column_terms(encoding)]
+    sent, sampled = np.repeat(exact.arrays["comparable"] > 0, widths), sampled_rows(site.rows)[:, None]
+    bound = length * site.total / float(total(site.patients)) / sampled
+    least = np.maximum(_LEAST_COUNT_ERROR * limits.min_cell / sampled, _LEAST_SHARE_ERROR)
+    further = np.maximum(least * least - noise.variance(PLAIN, bound), 0.0) / SAMPLING_SHARE
+    before = noise.add(PLAIN, plain / units, bound, further)
+    spread = np.maximum(1 / site.effective[:, None] - 1, _LEAST_WEIGHT_SPREAD)
+    shift = noise.add(WEIGHTED, (weighted - plain) / units, bound * np.sqrt(spread), further * spread)
+    variances = np.array([before.variance, before.variance + shift.variance])
+    return {
+        "baseline": np.array([before.values, before.values + shift.values]) * units * sent,
+        "baseline_noise": variances.max(-1, initial=0.0),
+    }
+
+
+@lru_cache(maxsize=4)
+def term_units(encoding: Encoding) -> tuple[Floats, float]:
+    """Each term's noise as a multiple of a flag's, and how far a usual patient moves them all, so measured.
+
+    A normal value's square has a variance of 2, and a patient's flags differ from their means by at most
+    1 - 1 / levels in squared length, on average.
+    """
+    columns, units = column_terms(encoding), np.ones(term_count(encoding))
+    of_number = 1 / (_VALUE_UNIT * _VALUE_UNIT) + 2 / (_SQUARE_UNIT * _SQUARE_UNIT)
+    squares = [
+        1 - 1 / max(len(terms.levels) + terms.column.blanks, 2)
+        if terms.levels
+        else of_number + terms.column.blanks / 8
+        for terms in columns
+    ]
+    length = math.sqrt(max(math.fsum(squares), 1.0))
+    for terms in columns:
+        if isinstance(column := terms.column, Number):
+            furthest = float(np.abs(terms.limits - column.mean).max()) / column.scale
+            reaches = np.array([furthest, furthest * furthest]) / (_EXTREME * length)
+            units[terms.filled] = np.maximum([_VALUE_UNIT, _SQUARE_UNIT], reaches)
+    return units, length

@@ -1,0 +1,146 @@
+"""The network's one way of turning covariates into integer codes."""
+
+import math
+from bisect import bisect_left
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, Covariate
+from fedeffect.exact import lines
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.rows import look_up
+from fedeffect.study.table import Labels, Values
+
+LARGEST_OUTCOME = 1e18
+"""A larger number is a code for missing, as infinity is."""
+
+Codes = NDArray[np.int16]
+
+
+class Typical(Struct, frozen=True):
+    """The middle site's median and spread, and how far the sites' medians lie from one another."""
+
+    centre: float = 0.0
+    spread: float = 0.0
+    between: float = 0.0
+
+    def in_other_units(self, centre: float, spread: float) -> bool:
+        """Further out than a different mix of patients can explain, as pounds are from kilograms."""
+        smaller, larger = sorted((spread, self.spread))
+        if smaller == 0 or centre == self.centre:
+            return False
+        distance = abs(centre - self.centre)
+        apart = distance > max(4 * smaller, 6 * self.between, max(abs(centre), abs(self.centre)) / 3)
+        return larger > 12 * smaller or (apart and (larger > 1.5 * smaller or distance > 8 * smaller))
+
+
+class Number(Struct, frozen=True, tag=True):
+    """A rising broken line from values to codes. With no `typical` site, each site uses its own scale."""
+
+    name: str
+    knots: tuple[float, ...]
+    codes: tuple[float, ...]
+    mean: float
+    scale: float
+    bounds: tuple[float, float]  # the outermost quantiles
+    blanks: bool
+    continuous: bool
+    typical: Typical | None
+
+    def covariate(self) -> Covariate:
+        return Covariate(blanks=self.blanks)
+
+    def encode(self, values: Floats) -> Codes:
+        return lines.encode(values, self.knots, self.codes)
+
+    def decode(self, codes: ArrayLike) -> Floats:
+        return lines.through(floats(codes), self.codes, self.knots)
+
+    def standard_values(self) -> Floats:
+        """(value - mean) / scale for every code, from -CODE_LIMIT up."""
+        return (self.decode(np.arange(-CODE_LIMIT, CODE_LIMIT + 1)) - self.mean) / self.scale
+
+
+class Category(Struct, frozen=True, tag=True):
+    """The named levels, then one for all others, then one for a blank.
+
+    Where the network showed no need for one of those two, such a value takes the first level's code.
+    """
+
+    name: str
+    levels: tuple[str, ...]
+    other: bool
+    blanks: bool
+    expected: int
+    """How many of the leading levels are in general use. A site with many patients beyond them is flagged."""
+
+    @property
+    def size(self) -> int:
+        return max(len(self.levels) + self.other + self.blanks, 2)
+
+    @property
+    def labels(self) -> tuple[str, ...]:
+        return (*self.levels, *["(other)"] * self.other, *["(blank)"] * self.blanks)
+
+    def covariate(self) -> Covariate:
+        return Covariate(levels=self.size)
+
+    def positions(self, values: Values) -> NDArray[np.int16]:
+        """Among `levels`; one past them for another value, and two past for a blank."""
+        other = len(self.levels)
+        if isinstance(values, Labels):
+            table = np.full(1 << len(values.levels).bit_length(), other, np.int16)
+            table[-1] += 1
+            for position, level in enumerate(self.levels):
+                if values.levels[(at := bisect_left(values.levels, level)) : at + 1] == (level,):
+                    table[at] = position
+            return (
+                look_up(table, values.codes.astype(np.int16))
+                if len(table) <= 1 << 16
+                else table[values.codes]
+            )
+        positions = np.isnan(values) + np.int16(other)
+        for position, level in enumerate(self.levels):
+            positions[values == _as_number(level)] = position
+        return positions
+
+    def encode(self, values: Values) -> Codes:
+        if self.levels == ("0", "1") and self.size == 2 and not isinstance(values, Labels):
+            return (values == 1).astype(np.int16)
+        other = len(self.levels)
+        table = np.zeros(1 << (other + 1).bit_length(), np.int16)
+        table[: other + 2] = *range(other), other * self.other, (other + self.other) * self.blanks
+        return look_up(table, self.positions(values))
+
+
+def _as_number(level: str) -> float:
+    """'250' is text at a site that also has 'V70', and a number at one that does not."""
+    try:
+        return float(level)
+    except ValueError:
+        return math.nan
+
+
+class Outcome(Struct, frozen=True):
+    """A continuous outcome is modelled and summed as (value - centre) / scale."""
+
+    centre: float = 0.0
+    scale: float = 1.0
+    unknown: bool = False
+    """Whether some site lacks enough outcomes that being observed needs a model, and not just a rate."""
+
+
+class Encoding(Struct, frozen=True, omit_defaults=True):
+    columns: tuple[Number | Category, ...]
+    outcome: Outcome
+    proxies: tuple[Number | Category, ...] = ()
+    plain: tuple[int, ...] = ()
+    """Skewed covariates that the models also see on their own scale, on which their effect may be linear."""
+    crowded: tuple[int, ...] = ()
+    """Categories with too many levels to name. The models also see each level's rate of treatment."""
+
+    @property
+    def described(self) -> tuple[Number | Category, ...]:
+        return self.columns + self.proxies

@@ -1,0 +1,57 @@
+"""What each method does that the one before it did not.
+
+A published estimate must recompute bit for bit, so a change to a bit or a word of one opens a new method,
+and the older ones stay computable. Code asks this table, and never compares a method's number itself.
+"""
+
+from dataclasses import dataclass
+
+METHOD = 3
+"""The newest, which every new study uses."""
+
+
+@dataclass(frozen=True)
+class MethodChange:
+    since: int
+
+    def applies(self, method: int) -> bool:
+        return method >= self.since
+
+
+JOINT_DISCORDANCE = MethodChange(2)
+"""Sites are judged together, and a discordant one that sways the rest is kept out of what replaces it."""
+LEAST_SPREAD = MethodChange(2)
+"""While the families are fitted, the spread stays wide enough to hold the middle site."""
+STEIN_LIMIT = MethodChange(2)
+"""Each third of the sites borrows less if it misses its predictions, and keeps the noise it did not shed."""
+OFF_BASIS = MethodChange(2)
+"""Sites measure how much of the effect's variation the basis misses, and profiles allow for it."""
+
+# Method 3
+BOUNDED_OVERLAP = MethodChange(3)
+"""Where one arm lacks some kind of patient, intervals allow for any outcome in that arm, and say so."""
+OMISSIONS = MethodChange(3)
+"""Every part of the result lists the sites that it leaves out, and compares or calibrates like with like."""
+SPANS_CALIBRATED = MethodChange(3)
+"""When the negative controls fail, the headline's interval spans the calibrated one."""
+LACKING_COLUMNS = MethodChange(3)
+"""A site that lacks a covariate is corrected by what the others measure, or is set aside."""
+SIGNED_BIAS = MethodChange(3)
+"""The bias that each site expects of its models is taken out, and intervals allow for its error."""
+FACTORED_WEIGHTS = MethodChange(3)
+"""A large network's transfer matrix is never formed, and is stored as two factors."""
+SHARP_SITES = MethodChange(3)
+"""A site's borrowed interval is cut to its valid one, which then need not span it."""
+BLOCKED_CHAIN = MethodChange(3)
+"""In a large network, the chain of families along the sizes is filtered in blocks, side by side."""
+UNSEEN_PROFILES = MethodChange(3)
+"""A profile unlike any patient in the study gets no effect."""
+FEWER_WARNINGS = MethodChange(3)
+"""A check that fails only at sites with few of the patients stays in those sites' diagnostics, and the
+models' bias fails its check only where the finding hangs on it."""
+FOURIER_CURVES = MethodChange(3)
+"""The effect along a numeric modifier comes from the Fourier features, where the study has them."""
+NOISE = MethodChange(3)
+"""Every number of a Score summary has keyed noise, whose variance is in every interval."""
+DESCRIPTIONS = MethodChange(3)
+"""An estimate has a Table 1, attrition by criterion, each subgroup's arms, and crude rates."""

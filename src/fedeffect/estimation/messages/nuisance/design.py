@@ -1,0 +1,155 @@
+"""The shared map and coefficients, and their form in a request."""
+
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.caching import cached_property
+from fedeffect.estimation.messages.nuisance.fixed_terms import arrange, ladder_terms, prior_of, used_by
+from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures, FrequencyLaw
+from fedeffect.estimation.messages.nuisance.linear import Index
+from fedeffect.estimation.messages.nuisance.neural_features import Deep, DeepColumns, TrainingSchedule
+from fedeffect.estimation.messages.nuisance.plan import NuisancePlan
+from fedeffect.estimation.messages.nuisance.problem import Model
+from fedeffect.estimation.messages.nuisance.quadratic import Prior
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns, Term, pack, unpack
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import Message
+
+Task = Literal["search", "train", "curvature", "gradient", "waves", "score"]
+
+_FEW_FOLLOWERS = 3
+_FOLLOWER_WIDTH = 192
+
+
+class DesignHeader(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Enough to check a summary, without unpacking the map. `sizes` counts each model's pooled terms."""
+
+    task: Task
+    plan: NuisancePlan
+    width: int
+    departures: tuple[float, ...]
+    reach: int
+    sizes: tuple[int, ...]
+    schedule: TrainingSchedule | None = msgspec.field(default=None, name="course")
+    law: FrequencyLaw | None = None
+
+    @classmethod
+    def of(cls, request: Message) -> "DesignHeader":
+        return msgspec.convert(request.meta["nuisance"], cls)
+
+
+@dataclass(frozen=True)
+class Design:
+    """`candidates` is (versions, folds, pooled coefficients): each model's in turn, without its intercept.
+
+    Fold k's coefficients never saw fold k's rows. Only the first `width` terms have pooled coefficients.
+    A learned term's `worth` is the bit length of its Wald statistic where it was found, or 0 if it only fills
+    out the map. `departures` says for each model how far sites stray from the pooled fit, and `reach` is the
+    power of the search, in rows. `deep` is the network, and `fourier` the Fourier features, in the few
+    studies that have them.
+    """
+
+    task: Task
+    plan: NuisancePlan
+    learned: list[Term] = field(default_factory=list)
+    width: int = 0
+    worth: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(0, np.uint8))
+    candidates: Floats = field(default_factory=lambda: np.zeros((0, 0, 0)))
+    departures: tuple[float, ...] = ()
+    reach: int = 0
+    deep: Deep | None = None
+    fourier: FourierFeatures | None = None
+    own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
+
+    @staticmethod
+    @lru_cache(maxsize=1)
+    def of(request: Message) -> "Design":
+        """Cached, since several steps of a round need it."""
+        header = DesignHeader.of(request)
+        arrays = {name: request.arrays[f"nuisance.{name}"] for name in ("terms", "directions", "units")}
+        learned = unpack(arrays, DesignColumns(header.plan.problem.covariates))
+        return Design(
+            header.task,
+            header.plan,
+            learned,
+            header.width,
+            request.arrays["nuisance.worth"],
+            request.arrays["nuisance.candidates"],
+            header.departures,
+            header.reach,
+            Deep(header.schedule, request.arrays["nuisance.network"]) if header.schedule else None,
+            FourierFeatures(
+                header.law, *(request.arrays[f"nuisance.waves.{name}"] for name in ("whole", "units"))
+            )
+            if header.law
+            else None,
+        )
+
+    def message(self) -> Message:
+        arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
+        arrays |= pack(self.learned, self.columns)
+        if self.deep:
+            arrays["network"] = self.deep.weights
+        if self.fourier:
+            arrays |= {"waves.whole": self.fourier.whole, "waves.units": self.fourier.units}
+        law = self.fourier.law if self.fourier else None
+        sizes, schedule = tuple(map(len, self.pooled)), self.deep.schedule if self.deep else None
+        header = msgspec.to_builtins(
+            DesignHeader(self.task, self.plan, self.width, self.departures, self.reach, sizes, schedule, law)
+        )
+        return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
+
+    @property
+    def models(self) -> tuple[Model, ...]:
+        return self.plan.problem.models
+
+    @cached_property
+    def columns(self) -> DesignColumns:
+        covariates = self.plan.problem.covariates
+        return DeepColumns(covariates, self.deep) if self.deep else DesignColumns(covariates)
+
+    @property
+    def ladders(self) -> list[Term]:
+        return ladder_terms(self.columns, self.plan.ladders)
+
+    @cached_property
+    def terms(self) -> list[Term]:
+        heads = self.columns.terms if isinstance(self.columns, DeepColumns) else []
+        shared = arrange(self.columns, self.ladders, heads + self.learned, min(self.plan.learned // 4, 96))
+        return [*shared, *self.own]
+
+    @cached_property
+    def prior(self) -> Prior:
+        weak = {term for term, worth in zip(self.learned, self.worth, strict=True) if not worth}
+        return prior_of(self.columns, self.terms, weak)
+
+    @cached_property
+    def used(self) -> list[Index]:
+        """Each model's terms. Where many follow a map that others guide, they take its leading part."""
+        indices = [used_by(model, self.columns, self.terms) for model in self.models]
+        if sum(not model.guides for model in self.models) <= _FEW_FOLLOWERS:
+            return indices
+        return [i if m.guides else i[:_FOLLOWER_WIDTH] for i, m in zip(indices, self.models, strict=True)]
+
+    @cached_property
+    def pooled(self) -> list[Index]:
+        """Each model's terms that have pooled coefficients. Every site has an intercept of its own."""
+        return [index[(index > 0) & (index < self.width)] for index in self.used]
+
+    @cached_property
+    def parts(self) -> list[slice]:
+        """Where each model lies in a row of pooled coefficients."""
+        ends = np.cumsum([0, *map(len, self.pooled)]).tolist()
+        return list(map(slice, ends, ends[1:]))
+
+    def spread(self, row: Floats) -> Floats:
+        """A row of pooled coefficients as (models, terms)."""
+        coefficients = np.zeros((len(self.models), len(self.terms)))
+        for m, (index, part) in enumerate(zip(self.pooled, self.parts, strict=True)):
+            coefficients[m, index] = row[part]
+        return coefficients

@@ -1,0 +1,117 @@
+"""The terms that need no learning, the order of a map's terms, and the prior on their coefficients."""
+
+from collections.abc import Container, Sequence
+from functools import lru_cache
+
+import numpy as np
+
+from fedeffect.estimation.messages.nuisance.linear import Index
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Model
+from fedeffect.estimation.messages.nuisance.quadratic import FREE, Prior
+from fedeffect.estimation.messages.nuisance.sparsity import MANY_FLAGS
+from fedeffect.estimation.messages.nuisance.terms import (
+    MOST_ATOMS,
+    DesignColumns,
+    Term,
+    column,
+    gain,
+    product,
+    rung,
+    wide_atoms,
+)
+from fedeffect.exact.features import Shape
+
+_MOST_ARM_SLOPES = 96
+_AHEAD = 16  # learned terms that come before any slope by arm
+_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(1, 9)
+_SPREAD = {
+    FREE: 3.0,
+    _LINEAR: 0.2,
+    SPARSE: 0.2,
+    _CURVED: 0.05,
+    _LEARNED: 0.5,
+    _WEAK: 0.07,
+    _ARM_LINEAR: 0.06,
+    _ARM_OTHER: 0.02,
+}
+_OWN_EFFECT = 0.15  # a site's departure from the pooled coefficient of the arm
+
+
+def linear_terms(columns: DesignColumns) -> list[Term]:
+    return [(columns.linear(index),) for index in range(columns.treatment)]
+
+
+def ladder_terms(columns: DesignColumns, count: int) -> list[Term]:
+    """Cosines of each number, lowest first. The first rung is left out, being almost a line."""
+    return [(rung(column(at % columns.numbers), at // columns.numbers + 2),) for at in range(count)]
+
+
+def arrange(
+    columns: DesignColumns, ladders: Sequence[Term], learned: Sequence[Term], by_arm: int
+) -> list[Term]:
+    """A whole map, with the terms that matter most first, so that any leading part of it is a sound map.
+
+    A model by arm has a common part, and a part times -1 or +1. So the arms share strength wherever the
+    effect varies little. That second part has the linear terms, and `by_arm` others.
+    """
+    linear = linear_terms(columns)
+    simple = [term for term in learned if len(term) < MOST_ATOMS]
+    others = [*ladders[: min(2 * columns.numbers, by_arm // 2)], *simple][:by_arm]
+    slopes, others = (
+        [product(*t, columns.arm) for t in part] for part in (linear[:_MOST_ARM_SLOPES], others)
+    )
+    numbers = columns.numbers
+    return [
+        (),
+        (columns.arm,),
+        *linear,
+        *ladders,
+        *learned[:_AHEAD],
+        *slopes[:numbers],
+        *learned[_AHEAD:],
+        *slopes[numbers:],
+        *others,
+    ]
+
+
+def used_by(model: Model, columns: DesignColumns, terms: Sequence[Term]) -> Index:
+    return np.flatnonzero([model.by_arm or columns.arm not in term for term in terms])
+
+
+def prior_of(columns: DesignColumns, terms: Sequence[Term], weak: Container[Term] = ()) -> Prior:
+    group = np.array([_WEAK if term in weak else _group(columns, term) for term in terms], np.intp)
+    spread = np.array([_SPREAD[at] * _scale(term) for at, term in zip(group.tolist(), terms, strict=True)])
+    return Prior(group, spread * spread)
+
+
+def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
+    """For a site's departure from the first `pooled` coefficients, with `departure` times their variance."""
+    corrected = (np.arange(len(prior.group)) < pooled) & (prior.group != FREE)
+    variance = prior.variance * np.where(corrected, departure, 1.0)
+    variance[1] = _OWN_EFFECT * _OWN_EFFECT
+    return Prior(prior.group + _GROUPS * corrected, variance)
+
+
+@lru_cache(maxsize=4096)
+def _group(columns: DesignColumns, term: Term) -> int:
+    atoms = [atom for atom in term if atom != columns.arm]
+    if not atoms:
+        return FREE
+    single = len(atoms) == 1 and len(atoms[0].source) == 1
+    linear = single and atoms[0] == columns.linear(atoms[0].source[0][0])
+    if len(atoms) < len(term):
+        return _ARM_LINEAR if linear else _ARM_OTHER
+    if linear and columns.treatment - columns.numbers >= MANY_FLAGS and columns.is_indicator(atoms[0].source):
+        return SPARSE
+    return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.SINUSOID else _LEARNED
+
+
+@lru_cache(maxsize=8192)
+def _scale(term: Term) -> float:
+    """Lines and hinges are judged per standard deviation, and quick Fourier features are expected to be
+    small."""
+    scale = (1 << 2 * wide_atoms(term)) / gain(term)
+    for atom in term:
+        if atom.shape == Shape.SINUSOID:
+            scale *= min(abs(atom.width) / (4 * CODE_UNIT), 2.0)
+    return scale

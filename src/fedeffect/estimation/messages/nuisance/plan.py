@@ -1,0 +1,51 @@
+"""The plan that Map and Fit requests carry, and how much work it asks of a site of a given size."""
+
+import msgspec
+
+from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
+from fedeffect.estimation.messages.nuisance.terms import LONGEST_RULE, MOST_ATOMS, DesignColumns, MapCapacity
+from fedeffect.estimation.messages.protocol import Limits
+
+FIT_ROWS = 800_000
+"""The most rows, over all folds, on which a site fits coefficients. Every row is scored."""
+
+ROUGH_ROWS = 131_072
+"""Enough for curvature, and a rough fit that the exact step mends. See journal/quick-planning.md."""
+LEAST_SEARCH_ROWS, SEARCH_ROWS, _SEARCH_CODES = 300, 400_000, 100_000_000
+_MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12
+_MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000
+_ROWS_PER_DIRECTION = 1000
+
+
+class NuisancePlan(msgspec.Struct, frozen=True):
+    problem: NuisanceProblem
+    folds: int
+    ladders: int
+    learned: int  # the most terms that the map may learn
+    room: MapCapacity  # in a Map summary
+    rows: int  # those on which coefficients are fitted, over all sites
+
+    def fourier(self, learned: int) -> int:
+        """`features` caps the terms. If they leave room under it, that many Fourier features join them."""
+        wanted = self.problem.features or 0
+        return wanted if wanted > self.ladders + learned else 0
+
+
+def fit_rows(problem: NuisanceProblem) -> int:
+    return min(FIT_ROWS, 4 * _SEARCH_CODES // max(len(problem.covariates), 1))
+
+
+def search_rows(problem: NuisanceProblem) -> int:
+    """The most rows on which a site searches for terms. It reads them dozens of times."""
+    return min(SEARCH_ROWS, _SEARCH_CODES // max(len(problem.covariates), 1))
+
+
+def search_room(columns: DesignColumns, rows: int, limits: Limits) -> MapCapacity:
+    """What a site with so many rows may propose."""
+    entries = int(min(rows, SEARCH_ROWS) / max(limits.rows_per_entry, 1.0))
+    terms = min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS))
+    if entries >= _LEAST_DEEP_ENTRIES:
+        return MapCapacity(terms, 2 * _MOST_DIRECTIONS, _MOST_UNITS, LONGEST_RULE)
+    return MapCapacity(
+        terms, min(_MOST_DIRECTIONS, entries // (2 * columns.mixable), rows // _ROWS_PER_DIRECTION), 0
+    )

@@ -1,0 +1,113 @@
+"""A model's Gaussian prior, and its posterior under a quadratic approximation of the loss.
+
+A site's Newton steps and a coordinator's pooled fit both solve this.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.messages.nuisance.linear import Index
+from fedeffect.exact import linalg
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.random import Stream
+
+FREE = 0
+"""The group whose variances are given, not tuned."""
+_PROBES = 16
+_CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
+
+
+@dataclass(frozen=True)
+class Prior:
+    """For each feature, its group and the variance from which tuning starts."""
+
+    group: Index
+    variance: Floats
+
+    def of(self, used: Index) -> "Prior":
+        return Prior(self.group[used], self.variance[used])
+
+
+@dataclass(frozen=True)
+class Posterior:
+    mode: Floats
+    factor: Floats  # Cholesky factor of curvature + dispersion / variance
+    variance: Floats
+    dispersion: float
+
+    def about(self, centre: Floats) -> "Posterior":
+        """With the factor's last row, the slope's, for another centre. The mode is not kept up to date.
+
+        The slope is nearly a combination of the other coordinates, so even a near centre's row would mislead.
+        With curvature H = L L' - P, that row is L' c - L^-1 P c, and what is left is c' P c - |L^-1 P c|^2.
+        """
+        factor, penalty, padded = self.factor.copy("K"), self.dispersion / self.variance, np.append(centre, 0)
+        solved = linalg.solve_lower(factor, (penalty * padded)[:, None])[:-1, 0]
+        factor[-1, :-1] = matvec(factor.T, padded)[:-1] - solved
+        factor[-1, -1] = np.sqrt(max(dot(padded, penalty * padded) - dot(solved, solved), 0.0) + penalty[-1])
+        return replace(self, factor=factor)
+
+
+@dataclass(frozen=True)
+class Quadratic:
+    """A loss near the point `at`: loss - score'(z - at) + (z - at)' curvature (z - at) / 2.
+
+    `rows` is given only for least squares, whose dispersion must be estimated.
+    """
+
+    at: Floats
+    loss: float
+    score: Floats
+    curvature: Floats
+    rows: int | None
+
+    def posterior(
+        self, prior: Prior, variance: Floats, dispersion: float, tunings: int, known: Floats | None = None
+    ) -> Posterior:
+        """The penalised minimum, after so many of MacKay's updates from the given variances.
+
+        `known` is the factor at those variances, if it is at hand.
+        """
+        size, target = len(self.at), self.score + matvec(self.curvature, self.at)
+        signs = np.eye(size) if size <= 8 * _PROBES else _signs(size)
+        for tuning in range(tunings + 1):
+            penalty = dispersion / variance
+            factor = factorise(self.curvature, penalty) if tuning or known is None else known
+            if tuning == tunings:
+                break
+            probes = signs * np.sqrt(penalty)[:, None]
+            solved = linalg.solve_factored(factor, np.column_stack([target, probes]))
+            mode, determined = solved[:, 0], 1 - total(probes * solved[:, 1:])
+            variance = _tuned(prior, mode, determined)
+            if self.rows is not None:
+                step = mode - self.at
+                loss = self.loss - dot(step, self.score - matvec(self.curvature, step) / 2)
+                spare = max(self.rows - float(total(determined)), 0.0)
+                dispersion = max((2 * max(float(loss), 0.0) + 0.5) / (spare + 1), 1e-4)
+        return Posterior(linalg.solve_factored(factor, target), factor, variance, dispersion)
+
+
+def factorise(curvature: Floats, penalty: Floats) -> Floats:
+    """The Cholesky factor of curvature + penalty, with a jitter that outweighs any rounding."""
+    matrix = curvature.copy()
+    matrix[np.diag_indices_from(matrix)] += penalty + 1e-9 * linalg.diagonal(curvature)
+    return linalg.cholesky(matrix)
+
+
+def _signs(size: int) -> Floats:
+    """Hutchinson's probes, scaled so that their squares add up to 1 in each row."""
+    return (2 * Stream("probes").integers(2, (size, _PROBES)) - 1) / np.sqrt(_PROBES)
+
+
+def _tuned(prior: Prior, mode: Floats, determined: Floats) -> Floats:
+    """Each group's variance: its squared coefficients over the number that the data determine."""
+    variance = prior.variance.copy()
+    for group in set(prior.group.tolist()) - {FREE}:
+        members = prior.group == group
+        size = total(mode[members] * mode[members] / prior.variance[members])
+        variance[members] *= (size + _CONVICTION) / (
+            max(float(total(determined[members])), 0.0) + _CONVICTION
+        )
+    return variance

@@ -1,0 +1,40 @@
+"""What both ends of a round agree on: a hospital's limits, and the ways in which a site can drop out."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+
+class Limits(Struct, frozen=True, kw_only=True):
+    """What a hospital allows in a summary."""
+
+    min_cell: int = 11
+    rows_per_entry: float = 3.0
+    """The least rows behind each entry of a vector, and the least values behind each entry of a matrix."""
+    mu: float = 1.0
+    """One usual patient moves a summary by at most this many standard deviations of its noise."""
+    secret: str = ""
+    """Keys the noise. It names the version of the whole table, and never leaves the site."""
+
+
+class NotEstimable(Exception):
+    """This site cannot contribute to the study. The message is a sentence that is safe to release."""
+
+    def __init__(self, reason: str, cohort_rows: int | None = None) -> None:
+        """`cohort_rows` is 0 for a cohort too small to count, and None if the cohort was not counted."""
+        super().__init__(reason)
+        self.cohort_rows = cohort_rows
+
+
+class BadSummary(ValueError):
+    """A summary of the wrong shape, size or range."""
+
+
+class NonContributor(Struct, frozen=True, kw_only=True):
+    """A site that is in the study but did not contribute to the Score round."""
+
+    site: str
+    status: Literal["absent", "declined", "not_estimable"]
+    reason: str
+    rows: int
+    """Its cohort's size if that is known, or else its whole table's."""

@@ -1,0 +1,134 @@
+"""What a request says, apart from the nuisance models' own part of it."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Literal
+
+import msgspec
+
+from fedeffect.caching import cached_property
+from fedeffect.estimation.messages.cohort.conventions import Convention
+from fedeffect.estimation.messages.cohort.encoding import Encoding
+from fedeffect.estimation.messages.gaps import Gap
+from fedeffect.estimation.messages.methods import METHOD
+from fedeffect.estimation.messages.score.basis import Basis
+from fedeffect.estimation.messages.score.basis_plan import BasisPlan
+from fedeffect.exact.message import Message, sha256
+from fedeffect.study.model import Question
+
+CURVE_POINTS = 10
+
+
+class Header(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Each round adds to what the rounds before it knew."""
+
+    step: Literal["profile", "map", "fit", "bridge", "score"]
+    question: Question
+    conventions: tuple[Convention, ...] = ()
+    counts_only: bool = False
+    """In Profile: the encoding comes from the standing profiles, so no column need be described."""
+    dry_run: bool = False
+    """In Profile: no round follows, and sites also count their events and each criterion's rows."""
+    encoding: Encoding | None = None
+    basis: BasisPlan | None = None
+    sure: tuple[int, ...] = ()
+    """The shared models that predict beyond doubt."""
+    opposed: dict[str, int] = {}
+    """The marks of the sites whose own fits run against the others', each with the model that shows it."""
+    features: int = 0
+    bridge_kinds: int = 0
+    gaps: tuple[Gap, ...] = ()
+    """Sets of covariates that some sites lack, for the others to measure what leaving them out does."""
+    on_behalf_of: Question | None = None
+    """The study that this round serves, if `question` is that of its `fit_cohort`."""
+    fit_encoding: Encoding | None = None
+    """In Score: that cohort's encoding, if sites are to use their models of it too."""
+    method: int = 1
+    """Fixed when the Score round opens, so that a study's versions differ only in who answered."""
+
+    def request(self, models: Message | None = None) -> Message:
+        models = models or Message()
+        return Message({**models.meta, **msgspec.to_builtins(self)}, models.arrays)
+
+
+@lru_cache(maxsize=4)
+def header_of(request: Message) -> Header:
+    """Cached, since a coordinator checks a thousand summaries against one request."""
+    return msgspec.convert(request.meta, Header)
+
+
+def with_header(request: Message, header: Header) -> Message:
+    models = {key: value for key, value in request.meta.items() if key not in Header.__struct_fields__}
+    return header.request(Message(models, request.arrays))
+
+
+def question_of(request: Message) -> Question:
+    return header_of(request).question
+
+
+def essence(request: Message) -> str | None:
+    """A hash of all that the answer depends on, in a round before Score.
+
+    Studies that differ only in subgroups, modifiers or choice of sites share their Profile, Map and Fit
+    answers. Conventions can only turn an answer into a refusal, and Score checks them again.
+    """
+    return core_of(request) if header_of(request).step in ("profile", "map", "fit") else None
+
+
+def core_of(request: Message) -> str:
+    """A hash of all in a request that the cohort's rows and the models depend on."""
+    question = msgspec.structs.replace(question_of(request), subgroups={}, modifiers=(), sites=msgspec.UNSET)
+    if not header_of(request).dry_run:
+        question = msgspec.structs.replace(question, noise=msgspec.UNSET)
+    meta = {
+        **request.meta,
+        "question": msgspec.to_builtins(question),
+        "basis": None,
+        "gaps": None,
+        "conventions": None,
+    }
+    meta.pop("on_behalf_of", None)
+    return sha256(Message(meta, request.arrays).encode())
+
+
+@dataclass(frozen=True, eq=False)
+class ScoreRequest:
+    message: Message
+    question: Question
+    encoding: Encoding
+    basis: Basis
+    features: int
+    gaps: tuple[Gap, ...]
+    method: int
+    """The newest that both the request and this release know. An estimate records the one that made it."""
+
+    @staticmethod
+    @lru_cache(maxsize=4)
+    def read(message: Message) -> "ScoreRequest":
+        header = header_of(message)
+        if header.encoding is None or header.basis is None:
+            raise ValueError("This is not the request of a Score round.")
+        basis = Basis(header.basis, header.question, header.encoding)
+        method = min(header.method, METHOD)
+        return ScoreRequest(
+            message, header.question, header.encoding, basis, header.features, header.gaps, method
+        )
+
+    @property
+    def times(self) -> tuple[float, ...]:
+        """Where survival curves are estimated: evenly from the landmark, or zero, up to the horizon."""
+        if (plan := self.question.follow_up) is None:
+            return ()
+        origin = plan.landmark or 0.0
+        inner = (origin + (plan.horizon - origin) * step / CURVE_POINTS for step in range(1, CURVE_POINTS))
+        return (*inner, plan.horizon)
+
+    @cached_property
+    def effects(self) -> tuple[str, ...]:
+        """The comparisons in a summary, in order."""
+        names = ["everyone", "treated", "overlap"]
+        names += [f"subgroup {index}" for index in range(len(self.question.subgroups))]
+        names += [f"control {index}" for index in range(len(self.question.negative_controls))]
+        if self.times:
+            names += ["restricted mean", "time lost", *(f"curve {index}" for index in range(CURVE_POINTS))]
+        return tuple(names)

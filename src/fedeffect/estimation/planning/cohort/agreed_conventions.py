@@ -1,0 +1,199 @@
+"""Takes the network's units and codes from the sites' standing profiles.
+
+The outcome is a list of `messages.cohort.conventions`, which every request carries.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from statistics import median_low
+
+from fedeffect.estimation.messages.cohort.conventions import (
+    LEAST_TIME_FACTOR,
+    NAMEABLE,
+    Codes,
+    Convention,
+    Majority,
+    Prefix,
+    Prescribing,
+    Units,
+)
+from fedeffect.estimation.messages.cohort.description import FEW_VALUES, Description, Kind, level_of
+from fedeffect.estimation.messages.cohort.fillers import Positive
+from fedeffect.estimation.planning.cohort.consensus import typical_of
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.exact.maths import coarse
+from fedeffect.study.conditions import Test
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.model import Question, StudyError
+from fedeffect.study.roles import Role, every_test, measures, operands, uses
+from fedeffect.study.spelling import some_of
+
+Voters = Mapping[str, Description]
+"""By site, with the largest first."""
+
+_MOST_VOTERS = 101
+_TOO_FEW_FOR_DISCORD = (3, 4)
+_SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
+_EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
+_SELECTING: tuple[Role, ...] = ("cohort", "subgroup")
+
+
+def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[Convention, ...]:
+    """Sites vote, not rows. Raises StudyError where they split evenly, since neither side can be trusted."""
+    tests: dict[str, list[tuple[Role, Test]]] = defaultdict(list)
+    for role, test in every_test(question):
+        tests[test.column] += [(role, test)] * (test.operator != "blank")
+    computed = {column: role for role, column in operands(question)}
+    measured = computed | {column: role for role, column in measures(question)}
+    found: list[Convention] = []
+    for column in sorted({*tests, *measured}):
+        voters = dict([*registered.descriptions(column).items()][:_MOST_VOTERS])
+        found += _units(column, voters, tests[column], measured.get(column))
+        found += _words(column, voters, tests[column])
+        found += _prefixes(column, voters, tests[column])
+        as_flag = [(computed[column], Test(column, "=", (1.0,)))] if column in computed else []
+        found += _numbered(column, voters, tests[column] or as_flag)
+        if any(role in _EVENTS for role, _ in tests[column]):
+            found += _majority(column, voters)
+        is_ordered = any(test.operator[0] in "<>" for _, test in tests[column])
+        if measured.get(column) == "outcome" or is_ordered or column in computed:
+            found += filter(None, [Positive.among(column, [*voters.values()])])
+    found += filter(None, map(registered.recorded, sorted({column for _, column in uses(question)})))
+    if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
+        found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
+    return tuple(found)
+
+
+def _units(
+    column: str, sites: Voters, tests: Sequence[tuple[Role, Test]], measure: Role | None
+) -> Iterator[Convention]:
+    """A threshold says which units the analyst means, so sites whose values lie near it outvote the rest."""
+    thresholds = [number for number in _numbers(tests) if number]  # zero is the same in any units
+    sites = {name: site for name, site in sites.items() if site.kind == Kind.NUMBER}
+    near = {name: site for name, site in sites.items() if any(_reaches(site, t) for t in thresholds)}
+    if (thresholds or measure) and (voters := near or sites):
+        units = Units(column, typical_of(list(voters.values())))
+        if measure == "follow_up":
+            units = Units(column, units.typical, LEAST_TIME_FACTOR)
+        yield _upheld(units, voters)
+
+
+def _reaches(site: Description, threshold: float) -> bool:
+    low, high = site.cuts[0], site.cuts[-1]
+    return low - abs(low) / 3 <= threshold <= high + abs(high) / 2
+
+
+def _words(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
+    sites = {name: site for name, site in sites.items() if site.kind == Kind.TEXT and site.levels}
+    listed = {word for _, test in tests for word in test.constants if isinstance(word, str)}
+    roles: dict[str, set[Role]] = defaultdict(set)
+    for role, test in tests:
+        for word in listed.intersection(test.constants if test.operator in ("=", "in") else ()):
+            roles[word].add(role)
+    for word in sorted(roles):
+        if not (users := [site for site in sites.values() if word in site.levels]):
+            continue
+        known = {word, *_in_general_use(users, ties=True)}
+        # A ward or a specialty may be found at a few sites only. Such a cohort is empty elsewhere, rightly.
+        local = len(known) < 2 or len(known) > (FEW_VALUES if 2 * len(users) >= len(sites) else 3)
+        if not (local and roles[word] <= {*_SELECTING}):
+            yield _codes(column, users, [word], known | listed, text=True)
+
+
+def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
+    """The commonest code that any of the column's patterns matches stands for them all."""
+    likes = [(role, test) for role, test in tests if test.operator == "like"]
+    matched: Counter[str] = Counter()
+    for site in sites.values() if likes else ():
+        matched.update(
+            {level: n for level, n in site.levels.items() if any(t.matches(level) for _, t in likes)}
+        )
+    patterns = tuple(sorted({str(test.constants[0]) for _, test in likes}))
+    for level, _ in matched.most_common(1):
+        for codes in _words(column, sites, [(role, Test(column, "=", (level,))) for role, _ in likes]):
+            if isinstance(codes, Codes):
+                yield Prefix(column, patterns, codes)
+
+
+def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
+    """Codes such as 0 and 1, or 1 and 2. A shift changes what each one means, so all of them matter."""
+    sites = {
+        name: site
+        for name, site in sites.items()
+        if site.numeric and 2 <= len(_used(site)) <= 5 and _used(site) <= _SMALL_CODES
+    }
+    if not (wanted := set(map(level_of, _numbers(tests)))) or not sites:
+        return
+    voters = {name: site for name, site in sites.items() if wanted <= _used(site)} or sites
+    users = list(voters.values())
+    if len(known := _in_general_use(users, ties=False)) < 2:
+        raise _split(column, voters, [name for name in voters if _used(voters[name]) != _used(users[0])])
+    if max(map(float, known)) - min(map(float, known)) < len(known):
+        yield _codes(column, users, known, known, text=False)
+
+
+def _majority(column: str, sites: Voters) -> Iterator[Convention]:
+    sites = {name: site for name, site in sites.items() if 0 < len(site.levels) <= 2}
+    if not (commonest := [max(site.levels, key=site.share) for site in sites.values()]):
+        return
+    value = max(commonest, key=commonest.count)
+    share = median_low(
+        site.share(value) for site, own in zip(sites.values(), commonest, strict=True) if own == value
+    )
+    if share >= 0.75:
+        yield _upheld(Majority(column, value, float(coarse(share, 6))), sites)
+
+
+def _numbers(tests: Iterable[tuple[Role, Test]]) -> list[float]:
+    numbers = []
+    for _, test in tests:
+        for constant in test.constants:
+            with suppress(ValueError):
+                numbers.append(float(constant))
+    return numbers
+
+
+def _used(site: Description) -> set[str]:
+    return {level for level, patients in site.levels.items() if patients}
+
+
+def _in_general_use(sites: Sequence[Description], ties: bool) -> set[str]:
+    """A site votes against a level only if it has enough patients to have named it."""
+    shares: dict[str, list[float]] = defaultdict(list)
+    for site in sites:
+        for level in _used(site):
+            shares[level].append(site.share(level))
+    known = set()
+    for level, found in shares.items():
+        enough = NAMEABLE / median_low(found)
+        against = sum(not site.levels.get(level) and site.filled >= enough for site in sites)
+        known |= {level} if len(found) + ties > against else set()
+    return known
+
+
+def _codes(
+    column: str, users: Sequence[Description], needed: Iterable[str], known: set[str], text: bool
+) -> Codes:
+    usual = {
+        value: float(coarse(median_low(site.share(value) for site in users if value in _used(site)), 6))
+        for value in sorted(needed)
+    }
+    largest = users[:5]  # a small site cannot name its rarer values
+    covered = max(sum(site.levels.get(value, 0) for value in known) / site.filled for site in largest)
+    return Codes(column, usual, tuple(sorted(known)), float(coarse(covered, 8)), text)
+
+
+def _upheld(convention: Units | Majority, voters: Voters) -> Convention:
+    dissenters = [name for name, site in voters.items() if convention.fault(site)]
+    if 2 * len(dissenters) >= len(voters):
+        raise _split(convention.column, voters, dissenters)
+    return convention
+
+
+def _split(column: str, voters: Iterable[str], dissenters: Sequence[str]) -> StudyError:
+    sides = (some_of(sorted(side), 8) for side in (dissenters, {*voters} - {*dissenters}))
+    return StudyError(
+        f"Column {column!r} has other units or codes at {' than at '.join(sides)}, and neither side is a "
+        "majority. Have one side recode it in its mapping."
+    )

@@ -1,0 +1,226 @@
+"""Agrees one encoding from the sites' profiles. Sites vote, not rows, so none can impose its coding."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from statistics import median_low
+
+import numpy as np
+from msgspec import Struct
+
+from fedeffect.estimation.messages.cohort.description import (
+    FEW_VALUES,
+    MOST_LEVELS,
+    NORMAL_SCORES,
+    PROBABILITIES,
+    Description,
+    Kind,
+)
+from fedeffect.estimation.messages.cohort.encoding import Category, Encoding, Number, Outcome, Typical
+from fedeffect.estimation.messages.cohort.fillers import Recorded
+from fedeffect.estimation.messages.cohort.profile_summary import Profile
+from fedeffect.estimation.messages.gaps import Gap, gaps_to_measure
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
+from fedeffect.exact.maths import Floats, total
+from fedeffect.study.model import Question
+
+_MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
+_MOST_UNCROWDED = 48  # levels. With more, shrinking their terms leaves confounding (journal/coding.md)
+_NEGLIGIBLE = 0.001
+_MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
+_REACH = 3.9
+"""The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
+
+
+@dataclass(frozen=True)
+class AgreedColumn:
+    """One column's encoding, and each site's share of patients who have a value in it."""
+
+    column: Number | Category
+    is_crowded: bool
+    filled: list[float]
+
+    @classmethod
+    def of(cls, name: str, sites: Sequence[Description], measured: bool = False) -> "AgreedColumn":
+        """The largest site comes first, which settles ties. A `measured` column is always a number."""
+        if any(
+            site.width for site in sites
+        ):  # a site with one value for a measurement has filled in its blanks
+            sites = [Description(Kind.BLANK, s.patients, s.patients) if s.is_constant else s for s in sites]
+        column, filled = (
+            _column(name, sites, measured),
+            [1 - site.blanks / max(site.patients, 1) for site in sites],
+        )
+        if recorded := Recorded.among(name, sites):
+            filled = [
+                share * (not recorded.is_doubted(site)) for share, site in zip(filled, sites, strict=True)
+            ]
+        return cls(column, isinstance(column, Category) and _is_crowded(column, sites), filled)
+
+
+class AgreedColumns(Struct, frozen=True):
+    """All of an encoding that does not depend on the cohort's size."""
+
+    described: tuple[Number | Category, ...]
+    outcome: tuple[float, float]  # its centre and scale
+    crowded: tuple[int, ...]
+    gaps: tuple[Gap, ...]
+
+    @classmethod
+    def of(cls, question: Question, agreed: Sequence[AgreedColumn], sizes: Sequence[int]) -> "AgreedColumns":
+        """`agreed` has the described columns, and then a continuous outcome."""
+        covariates, outcome = agreed[: len(question.covariates)], (0.0, 1.0)
+        if question.outcome_type == "continuous" and isinstance(found := agreed[-1].column, Number):
+            outcome = found.mean, min(max(found.scale, 1e-12), 1e18)
+        return cls(
+            tuple(each.column for each in agreed[: len(question.described)]),
+            outcome,
+            tuple(at for at, each in enumerate(covariates) if each.is_crowded),
+            gaps_to_measure(
+                np.reshape([each.filled for each in covariates], (len(covariates), len(sizes))).T, sizes
+            ),
+        )
+
+    @classmethod
+    def of_cohort(cls, question: Question, profiles: Sequence[Profile]) -> "AgreedColumns":
+        profiles = sorted(profiles, key=lambda profile: -profile.rows)
+        agreed = [
+            AgreedColumn.of(name, [profile.covariates[index] for profile in profiles])
+            for index, name in enumerate(question.described)
+        ]
+        if question.outcome_type == "continuous":
+            agreed.append(
+                AgreedColumn.of(question.outcome, [profile.outcome for profile in profiles], measured=True)
+            )
+        return cls.of(question, agreed, [profile.rows for profile in profiles])
+
+    def encoding(self, question: Question, profiles: Sequence[Profile]) -> Encoding:
+        columns, proxies = (
+            self.described[: len(question.covariates)],
+            self.described[len(question.covariates) :],
+        )
+        unknown = any(profile.unknown > _NEGLIGIBLE * profile.rows for profile in profiles)
+        skewed = [
+            at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
+        ]
+        plain = (
+            skewed[:_MOST_PLAIN] if sum(profile.rows for profile in profiles) < _ROWS_TO_LEARN_SHAPES else []
+        )
+        return Encoding(columns, Outcome(*self.outcome, unknown), proxies, tuple(plain), self.crowded)
+
+
+def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
+    """A level that a small site cannot name is usually named by the largest, so that one is held closer."""
+    for place, site in enumerate(sites):
+        unnamed = site.filled - sum(site.levels.get(level, 0) for level in column.levels)
+        most = max(0.2 * site.patients, 100) if place else max(0.03 * site.patients, 33)
+        if (site.kind == Kind.TEXT or len({*site.cuts}) > FEW_VALUES) and unnamed > most:
+            return True
+    return len(column.levels) > _MOST_UNCROWDED
+
+
+def _column(name: str, sites: Sequence[Description], measured: bool) -> Number | Category:
+    votes = Counter(site.kind for site in sites)
+    blanks = any(site.blanks for site in sites)
+    worded = any(site.kind == Kind.TEXT and site.levels for site in sites) and not votes[Kind.NUMBER]
+    # A leading zero makes a code text at one site, and shows that it is no measurement at the others.
+    padded = any(level.isdigit() and level[0] == "0" != level for site in sites for level in site.levels)
+    outvoted = votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]
+    if (worded or padded or outvoted) and not measured:
+        return _text(name, [site for site in sites if site.levels], blanks)
+    if votes[Kind.FLAG] > votes[Kind.NUMBER] and not measured:
+        return Category(name, ("0", "1"), bool(votes[Kind.NUMBER] or votes[Kind.TEXT]), blanks, expected=2)
+    return _number(name, sites, blanks)
+
+
+def _text(name: str, sites: Sequence[Description], blanks: bool) -> Category:
+    """Levels that several sites use come first, so one site's private codes cannot crowd them out."""
+    users = Counter(level for site in sites for level in site.levels)
+    patients = sum((Counter(site.levels) for site in sites), Counter[str]())
+    levels = sorted(users, key=lambda level: (users[level] < 2, -patients[level], level))[:MOST_LEVELS]
+    shared = sum(users[level] >= 2 for level in levels)
+    complete = len(sites) >= 3 and len(users) <= MOST_LEVELS
+    return Category(name, tuple(levels), True, blanks, expected=shared if complete else 0)
+
+
+def _number(name: str, sites: Sequence[Description], blanks: bool) -> Number:
+    """A near-symmetric column is only standardised. A skewed one goes to normal scores."""
+    sites = [site for site in sites if site.numeric]
+    if not sites:
+        return Number(name, (0.0, 1.0), (0.0, CODE_UNIT), 0.0, 1.0, (0.0, 1.0), True, False, None)
+    typical = typical_of(sites)
+    sites = [site for site in sites if not typical.in_other_units(site.centre, site.spread)][:64] or sites[:1]
+    quantiles = _mixture(sites)
+    mean, deviation = _mean_and_deviation(quantiles)
+    scale = max(deviation, typical.spread) or max(abs(mean), 1.0)
+    values = np.unique([site.quantiles for site in sites])
+    few = len(values) <= FEW_VALUES and all(site.patients >= 30 * len(values) for site in sites[:1])
+    below, above = mean - quantiles[0], quantiles[-1] - mean
+    lopsided = 1.3 + 12 / math.sqrt(
+        sum(site.patients for site in sites)
+    )  # few patients make any column look so
+    if len(values) == 1 or (
+        not few and max(below, above) <= min(_REACH * scale, lopsided * min(below, above))
+    ):
+        knots, scores = np.array([mean, mean + max(scale, abs(mean) * 1e-9)]), np.array([0.0, 1.0])
+    else:
+        knots = values if few else np.unique(quantiles)
+        scores = _scores(knots, quantiles, standardise=few)
+    bounds = (float(quantiles[0]), float(quantiles[-1]))
+    return Number(
+        name, _plain(knots), _plain(scores * CODE_UNIT), mean, scale, bounds, blanks, not few, typical
+    )
+
+
+def _plain(values: Iterable[float]) -> tuple[float, ...]:
+    return tuple(map(float, values))
+
+
+def typical_of(sites: Sequence[Description]) -> Typical:
+    voters = sites[: len(sites) - 1 + len(sites) % 2]  # an odd number, so that the median is a site's
+    centre = median_low(site.centre for site in voters)
+    between = 1.5 * median_low(abs(site.centre - centre) for site in voters)
+    return Typical(centre, median_low(site.spread for site in voters), between)
+
+
+def _mean_and_deviation(quantiles: Floats) -> tuple[float, float]:
+    middle = quantiles[len(quantiles) // 2]
+    mean = float(middle + total(_MASS * (quantiles - middle)))
+    return mean, math.sqrt(total(_MASS * (quantiles - mean) * (quantiles - mean)))
+
+
+def _scores(knots: Floats, quantiles: Floats, standardise: bool) -> Floats:
+    """Equal steps from each knot to the next, centred on the mean as far as the codes reach."""
+    steps = np.arange(len(knots)) * (NORMAL_SCORES[1] - NORMAL_SCORES[0])
+    mean, deviation = _mean_and_deviation(steps[np.searchsorted(knots[:-1], quantiles)])
+    if standardise:
+        return (steps - mean) / max(deviation, max(mean, steps[-1] - mean) / (_REACH - 1))
+    return steps - min(max(mean, steps[-1] - _REACH + 0.2), _REACH - 0.2)
+
+
+def _mixture(sites: Sequence[Description]) -> Floats:
+    """Quantiles of the sites' distributions mixed together, with weights that grow slowly with size."""
+    values = np.unique([site.quantiles for site in sites])
+    weights = np.sqrt([site.patients for site in sites])
+    shares = np.array([_distribution(site.quantiles, values) for site in sites])
+    mixed = np.maximum.accumulate(total(weights[:, None] * shares, 0) / total(weights))
+    points = np.repeat(values, 2)
+    above = np.clip(np.searchsorted(mixed, PROBABILITIES), 1, len(points) - 1)
+    along = (PROBABILITIES - mixed[above - 1]) / np.maximum(mixed[above] - mixed[above - 1], 1e-300)
+    along = np.clip(np.rint(along * 1024) / 1024, 0, 1)
+    return np.where(
+        along == 1, points[above], points[above - 1] + along * (points[above] - points[above - 1])
+    )
+
+
+def _distribution(quantiles: Floats, values: Floats) -> Floats:
+    """P(X < v) and then P(X <= v) for each value, with straight lines between the quantiles."""
+    sides = []
+    for above in (np.searchsorted(quantiles, values, "left"), np.searchsorted(quantiles, values, "right")):
+        high = np.clip(above, 1, len(quantiles) - 1)
+        gap = quantiles[high] - quantiles[high - 1]
+        along = np.clip(values - quantiles[high - 1], 0, gap) / np.where(gap > 0, gap, 1.0)
+        share = PROBABILITIES[high - 1] + along * (PROBABILITIES[high] - PROBABILITIES[high - 1])
+        sides.append(np.where(above == 0, 0.0, np.where(above == len(quantiles), 1.0, share)))
+    return np.stack(sides, 1).ravel()

@@ -1,0 +1,101 @@
+"""Chooses the functions of the effect basis, once, from the sites' sizes."""
+
+import itertools
+import math
+from collections.abc import Sequence
+from statistics import median_high
+
+import numpy as np
+
+from fedeffect.estimation.messages.cohort.encoding import Category, Encoding
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
+from fedeffect.estimation.messages.score.basis_plan import (
+    FULL_SIZE,
+    LEAST_SINUSOIDS,
+    MOST_LEVELS,
+    MOST_PRODUCTS,
+    MOST_TERMS,
+    TURN_BITS,
+    BasisPlan,
+    BasisTerm,
+    Sinusoid,
+)
+from fedeffect.exact.random import Stream
+from fedeffect.study.model import Question
+
+_FEW_ROWS = 1500
+_LEAST_FOURIER, _MOST_FOURIER, _ROWS_PER_FOURIER = 96, 512, 200
+"""The noise on the features grows with their number. See journal/fourier-effects.md."""
+
+
+def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> BasisPlan:
+    """Sinusoids are added while the middle site could still release its sums, and the network can learn
+    them."""
+    terms = [BasisTerm("subgroup", index) for index in range(len(question.subgroups))]
+    smooth, later = [], []
+    for index in map(question.covariates.index, question.modifiers):
+        column = encoding.columns[index]
+        if isinstance(column, Category):
+            levels = [*range(1, len(column.levels))][:MOST_LEVELS] + [len(column.labels) - 1] * column.blanks
+            terms += [BasisTerm("level", index, level) for level in levels[:1]]
+            later += [BasisTerm("level", index, level) for level in levels[1:]]
+        elif column.typical:
+            terms.append(BasisTerm("number", index))
+            later += [BasisTerm("blank", index)] * column.blanks
+            smooth += [index] * column.continuous
+    terms += sorted(later, key=lambda term: term.level)[: MOST_TERMS - len(terms)]
+    values = median_high(sizes or [0]) * max(len(question.modifiers) + len(question.subgroups), 1)
+    size = min(FULL_SIZE, math.isqrt(values // 4), math.isqrt(sum(sizes)) // 8)
+    flags = [1 + at for at, term in enumerate(terms) if term.kind == "level"]
+    numbers = [1 + at for at, term in enumerate(terms) if term.kind == "number"]
+    room = max(size - 1 - len(terms), 0)
+    products = _products(numbers, flags)[: min(room // 2, MOST_PRODUCTS)]
+    count = min(room - len(products), 8 * len(smooth))
+    sinusoids = tuple(_sinusoid(number, smooth, flags, question.seed) for number in range(count))
+    by_arm = (
+        not question.proxies
+        and 0 < len(question.modifiers) == len(question.covariates)
+        and 0 < sum(sizes) < _FEW_ROWS
+    )
+    by_arm = by_arm and len(terms) < FULL_SIZE and not question.follow_up
+    fourier = _fourier_features(sizes, terms) if smooth else 0
+    return BasisPlan(tuple(terms), tuple(products), sinusoids, by_arm, fourier)
+
+
+def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
+    """As many as the middle patient's site can release with little noise, or none if that is too few.
+
+    Every two modifiers need features of their own, or `predict` could not tell how they vary together.
+    """
+    ranked = np.sort(sizes)
+    middle = int(ranked[np.searchsorted(np.cumsum(ranked), ranked.sum() / 2)]) if len(ranked) else 0
+    count = min(middle // _ROWS_PER_FOURIER, _MOST_FOURIER)
+    numbers = sum(term.kind == "number" for term in terms)
+    flags = [term.source for term in terms if term.kind in ("level", "blank")]
+    needed = len(flags) + sum(first != second for first, second in itertools.combinations(flags, 2))
+    needed += sum(
+        least * math.comb(numbers, n) * len(flags) ** f for (n, f), least in LEAST_SINUSOIDS.items()
+    )
+    return count if count >= max(_LEAST_FOURIER, 1.5 * needed) else 0
+
+
+def _products(numbers: Sequence[int], flags: Sequence[int]) -> list[tuple[int, int]]:
+    """A number with a flag or another number. Those of the modifiers that were listed first come first."""
+    pairs = [*itertools.product(numbers, flags), *itertools.combinations(numbers, 2)]
+    return sorted(pairs, key=sum)
+
+
+def _sinusoid(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -> Sinusoid:
+    """Each modifier first gets a cosine and a sine. Then faster sinusoids alternate with joint ones."""
+    stream, turn = Stream(seed, "effect basis", number), 1 << TURN_BITS
+    lap, place = divmod(number, len(smooth))
+    if lap in (0, 1, 3, 4, 7):
+        chosen, radians = [smooth[place]], np.array([{0: 0.8, 1: 1.2, 3: 1.8, 4: 2.4, 7: 3.0}[lap]])
+        phase, flag = {1: turn // 4, 4: turn // 4}.get(lap, 0), 0
+    else:
+        others = [smooth[at] for at in stream.permutation(len(smooth)) if at != place]
+        chosen = [smooth[place], *others[: 1 + (lap == 6)]]
+        radians, phase = 0.7 * stream.normal(len(chosen)), int(stream.integers(turn))
+        flag = flags[int(stream.integers(len(flags)))] if flags and (lap == 5 or not others) else 0
+    frequencies = np.rint(radians / (2 * math.pi) * turn / CODE_UNIT).astype(int).tolist()
+    return Sinusoid(tuple(chosen), tuple(frequencies), phase, flag, turn // 4 * bool(flag))

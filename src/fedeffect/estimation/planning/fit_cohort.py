@@ -1,0 +1,135 @@
+"""Plans a study whose models are fitted on a wider cohort, and passes any other to the planner.
+
+After its own Profile, such a study runs the wider one's rounds up to Score. Those requests differ from the
+wider study's own only in `on_behalf_of`, so a site that has answered one has the answer at hand. The study
+depends on no other having run, though it can skip those rounds if one has. See journal/series.md.
+"""
+
+from collections.abc import Mapping
+from dataclasses import replace as changed
+from typing import Any
+
+import msgspec
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from fedeffect.estimation.messages.cohort.encoding import Category, Encoding, Number
+from fedeffect.estimation.messages.nuisance import design
+from fedeffect.estimation.messages.nuisance.regressions import problem
+from fedeffect.estimation.messages.request import Header, header_of, with_header
+from fedeffect.estimation.planning import planner
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.estimation.planning.effect_basis import plan_basis
+from fedeffect.estimation.planning.nuisance.sizing import make_plan
+from fedeffect.estimation.planning.step import Step
+from fedeffect.exact.message import Message
+from fedeffect.study.model import Question
+from fedeffect.study.nesting import cutting_columns, wider
+
+WIDER_SCORE = ""
+"""No site has this name. Under it, the wider study's Score request may come with the Profile summaries."""
+LEAST_SHARE = 0.1
+"""Of the rows that the wider models are fitted on. They heed a narrower cohort little."""
+
+
+class _Own(msgspec.Struct, frozen=True):
+    """What the study's own Profile gave."""
+
+    header: Header
+    sizes: dict[str, int]
+
+
+def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
+    step = planner.first_step(question, registered, dry_run)
+    if dry_run or question.fit_cohort is UNSET:
+        return step
+    then = planner.first_step(wider(question), registered)
+    return _noting(step, wider={"request": then.request.meta, "memo": then.memo.meta})
+
+
+def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
+    noted = step.memo.meta
+    if "wider" in noted:
+        own = _Own(
+            *planner.profiled(step, {site: summaries[site] for site in summaries if site != WIDER_SCORE})
+        )
+        if WIDER_SCORE in summaries:
+            return _following(Step("score", summaries[WIDER_SCORE], final=True), own)
+        then = Step("profile", Message(noted["wider"]["request"]), memo=Message(noted["wider"]["memo"]))
+        return _on_behalf(then, own)
+    if "own" not in noted:
+        return planner.next_step(step, summaries)
+    own, header = msgspec.convert(noted["own"], _Own), replace(header_of(step.request), on_behalf_of=None)
+    memo = Message({key: value for key, value in noted.items() if key != "own"}, step.memo.arrays)
+    step = changed(step, request=with_header(step.request, header), memo=memo)
+    return _following(planner.next_step(step, summaries), own)
+
+
+def _following(then: Step, own: _Own) -> Step:
+    """From the wider study's next step."""
+    if not _suits(own, then.request):
+        return planner.begin(own.header, own.sizes)
+    return _scored(then, own) if then.final else _on_behalf(then, own)
+
+
+def _noting(step: Step, **notes: Any) -> Step:
+    return changed(step, memo=Message({**step.memo.meta, **msgspec.to_builtins(notes)}, step.memo.arrays))
+
+
+def _on_behalf(step: Step, own: _Own) -> Step:
+    """A round named Profile sets the sizes by which sites count in the coverage rule, so the wider is not."""
+    request = with_header(step.request, replace(header_of(step.request), on_behalf_of=own.header.question))
+    return _noting(
+        changed(step, name="map" if step.name == "profile" else step.name, request=request), own=own
+    )
+
+
+def _suits(own: _Own, request: Message) -> bool:
+    """The wider cohort's codes must mean the same in this one, and name no kind of patient that it lacks."""
+    mine, theirs, question = own.header.encoding, header_of(request).encoding, own.header.question
+    assert mine is not None and theirs is not None
+    cut_by = cutting_columns(question) & {*question.modifiers}
+    return (
+        make_plan(problem(question, mine), own.sizes).rows
+        >= LEAST_SHARE * design.DesignHeader.of(request).plan.rows
+        > 0
+        and mine.outcome.unknown <= theirs.outcome.unknown
+        and not theirs.crowded
+        and all(map(_is_alike, mine.columns, theirs.columns))
+        and all(
+            isinstance(each, Number) and each.continuous for each in theirs.columns if each.name in cut_by
+        )
+    )
+
+
+def _is_alike(mine: Number | Category, theirs: Number | Category) -> bool:
+    if isinstance(mine, Number) and isinstance(theirs, Number):
+        return bool(mine.typical and theirs.typical)
+    return type(mine) is type(theirs)
+
+
+def _scored(step: Step, own: _Own) -> Step:
+    header, question = header_of(step.request), own.header.question
+    assert header.encoding is not None and own.header.encoding is not None
+    encoding = _narrowed(header.encoding, own.header.encoding)
+    header = replace(
+        header,
+        question=question,
+        conventions=own.header.conventions,
+        encoding=encoding,
+        # The bias and the ablations are gauged on the models' own scale, so sites refit for another horizon.
+        fit_encoding=header.encoding if question.fit_horizon is UNSET else None,
+        basis=plan_basis(question, encoding, list(own.sizes.values())),
+    )
+    return changed(step, request=with_header(step.request, header))
+
+
+def _narrowed(theirs: Encoding, mine: Encoding) -> Encoding:
+    """The wider cohort's codes, with this one's ranges, by which profiles and sites' units are judged."""
+    columns = tuple(
+        replace(wide, bounds=own.bounds, typical=own.typical)
+        if isinstance(wide, Number) and isinstance(own, Number)
+        else wide
+        for wide, own in zip(theirs.columns, mine.columns, strict=True)
+    )
+    return replace(theirs, columns=columns)

@@ -1,0 +1,76 @@
+"""Whether to train a neural network, which sites take each turn, and the average of their results.
+
+Sites start each turn from the same weights and take few enough steps that their units stay in step, so their
+weights can be averaged.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedeffect.estimation.messages.nuisance.neural_features import Deep, TrainingSchedule
+from fedeffect.estimation.messages.nuisance.neural_network import initial
+from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns, Term, directions_of
+from fedeffect.estimation.planning.nuisance.sizing import ranked_sites
+from fedeffect.exact.random import Stream
+from fedeffect.exact.rows import Shorts
+
+_UNITS, _MOST_INPUTS = (48, 24), 40
+_TURNS, _TURN_ROWS, _TRAINERS = 6, 2_000_000, 6
+_PASSES = 4  # over its rows, that a smaller site makes in a turn
+_LEAST_ROWS = 1_000_000  # at all the trainers together
+_FAINT, _LEAST_FAINT = 6, 2  # the bit length of a faint term's Wald statistic, and how many a site must find
+_STRAY = 3  # times the median site's squared distance from the rest
+
+
+def start(
+    problem: NuisanceProblem, sizes: Mapping[str, int], proposals: Sequence[Sequence[tuple[Term, int]]]
+) -> Deep | None:
+    """An untrained network, if half the sites' searches ended with faint terms along directions.
+
+    That is the mark of a shape that terms can only nibble at. Elsewhere a network has been of little use.
+    """
+    columns = DesignColumns(problem.covariates)
+    strained = sum(sum(_faint(columns, *pair) for pair in found) >= _LEAST_FAINT for found in proposals)
+    rows = sorted(sizes[site] for site in trainers(problem, sizes, 0))
+    if 2 * strained < max(len(proposals), 1) or sum(rows) < _LEAST_ROWS:
+        return None
+    inputs = _inputs(columns, [pair for found in proposals for pair in found])
+    schedule = TrainingSchedule(inputs, _UNITS, _TURNS, min(_TURN_ROWS, _PASSES * rows[len(rows) // 2]))
+    numbers = sum(index < columns.numbers for index in inputs)
+    return Deep(schedule, initial(schedule.layout, numbers, Stream(problem.seed, "network")).pack())
+
+
+def trainers(problem: NuisanceProblem, sizes: Mapping[str, int], turn: int) -> tuple[str, ...]:
+    """Where many sites are large enough, each turn goes to others."""
+    ranked = ranked_sites(problem, sizes, _TURN_ROWS, f"turn {turn}")[:_TRAINERS]
+    return tuple(site for site in ranked if 4 * sizes[site] >= min(sizes[ranked[0]], _TURN_ROWS))
+
+
+def averaged(deep: Deep, results: Sequence[Shorts]) -> Deep:
+    """After a turn. A site whose weights strayed far from the others' is left out."""
+    weights = np.array(results, np.int64)
+    middle = np.sort(weights, axis=0)[[(len(weights) - 1) // 2, len(weights) // 2]].sum(axis=0)
+    distances = np.square(2 * weights - middle).sum(axis=1)
+    kept = weights[distances <= _STRAY * np.sort(distances)[len(weights) // 2]]
+    mean = np.rint(kept.sum(axis=0) / len(kept)).astype(np.int16)
+    return Deep(replace(deep.schedule, done=deep.schedule.done + 1), mean)
+
+
+def _faint(columns: DesignColumns, term: Term, worth: int) -> bool:
+    """Only along a sum of plain columns. A points score sums atoms, and the search follows those well."""
+    plain = (max(source)[0] < columns.treatment for source in directions_of([term]))
+    return 0 < worth <= _FAINT and any(plain)
+
+
+def _inputs(columns: DesignColumns, proposed: Sequence[tuple[Term, int]]) -> tuple[int, ...]:
+    """All the columns if they are few; otherwise those that weigh most in the terms that the sites found."""
+    weights = Counter(dict.fromkeys(range(columns.treatment), 0))
+    for term, worth in proposed:
+        for index, weight in (pair for atom in term for pair in atom.source):
+            if index < columns.treatment:
+                weights[index] += worth * abs(weight)
+    return tuple(sorted(index for index, _ in weights.most_common(_MOST_INPUTS)))

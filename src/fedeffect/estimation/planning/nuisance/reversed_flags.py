@@ -1,0 +1,90 @@
+"""Finds the sites whose own fits run against the other sites', as a reversed flag makes them.
+
+In a small network such a site cancels much of the pooled fit, so that `direction` cannot tell. Here each is
+compared with the sum of the others, and only where those agree among themselves. See journal/miscodings.md.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from fedeffect.estimation.messages.cohort.conventions import OUTCOME, TREATMENT, Prescribing, site_mark
+from fedeffect.estimation.messages.nuisance import packed_curvature
+from fedeffect.estimation.messages.nuisance.design import Design, DesignHeader
+from fedeffect.estimation.messages.nuisance.quadratic import factorise
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.exact import linalg
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+_MOST_TERMS = 48
+_LEAST_SITES = 3
+_AGREEING_Z, _OPPOSED_Z = 2.0, 2.5
+_LEAST_SLOPE = 0.25  # of the others' slope, in the other direction
+_FULL_VOTE = 40.0  # the Wald statistic beyond noise at which a site has a whole vote, however large it is
+
+
+class _Fit(NamedTuple):
+    """A site's score at zero and its curvature, for the covariates once the arm is allowed for."""
+
+    score: Floats
+    curvature: Floats
+
+
+def opposed_sites(request: Message, summaries: Mapping[str, Message]) -> dict[str, int]:
+    """From the round that asks for curvature: each such site's mark, with the model that shows it."""
+    if DesignHeader.of(request).task != "curvature" or len(summaries) < _LEAST_SITES:
+        return {}
+    design = Design.of(request)
+    found = dict.fromkeys(_opposed(_fits(design, summaries, OUTCOME)), OUTCOME)
+    if any(isinstance(each, Prescribing) for each in header_of(request).conventions):
+        found |= dict.fromkeys(_opposed(_fits(design, summaries, TREATMENT)), TREATMENT)
+    return {site_mark(site): model for site, model in sorted(found.items())}
+
+
+def _fits(design: Design, summaries: Mapping[str, Message], model: int) -> dict[str, _Fit]:
+    terms, arm = [design.terms[at] for at in design.pooled[model][:_MOST_TERMS]], design.columns.arm
+    plain = [at for at, term in enumerate(terms) if arm not in term]
+    arms = [at for at, term in enumerate(terms) if term == (arm,)]
+    start = sum(packed_curvature.entries(len(index)) for index in design.pooled[:model])
+    entries = slice(start, start + packed_curvature.entries(len(terms)))
+    part = slice(design.parts[model].start, design.parts[model].start + len(terms))
+    fits = {}
+    for site in sorted(summaries):
+        arrays = summaries[site].arrays
+        if not plain or arrays["weight"][model] < 1:
+            continue
+        scale = arrays["dispersion"][model] * (1 - 1 / design.plan.folds)  # each fold's sums lack that fold
+        curvature = packed_curvature.square(arrays["factor"][entries], arrays["steps"][part]) / scale
+        score = total(arrays["score"][:, part], 0) / design.plan.folds / scale
+        for at in arms:
+            slopes = curvature[at] / max(curvature[at, at], 1e-9)
+            score, curvature = score - slopes * score[at], curvature - np.outer(slopes, curvature[at])
+        fits[site] = _Fit(score[plain], curvature[np.ix_(plain, plain)])
+    return fits
+
+
+def _opposed(fits: Mapping[str, _Fit]) -> list[str]:
+    if len(fits) < _LEAST_SITES:
+        return []
+    scores, curvatures = (np.array([fit[at] for fit in fits.values()]) for at in (0, 1))
+    terms, pairs = scores.shape[1], (len(fits) - 1) * (len(fits) - 2) / 2
+    factor = factorise(total(curvatures, 0), np.ones(terms))
+    traces = np.maximum(total(np.diagonal(curvatures, 0, 1, 2).copy()), 1e-9)
+    shares = traces / total(traces)
+    whitened = linalg.solve_lower(factor, scores.T).T
+    votes = whitened / np.sqrt(shares)[:, None]  # standard normal, if nothing predicts the label
+    votes *= np.sqrt((terms + _FULL_VOTE) / np.maximum(dot(votes, votes), terms + _FULL_VOTE))[:, None]
+    inverse, lengths, found = linalg.solve_lower(factor, np.eye(terms)), dot(votes, votes), []
+    for at, site in enumerate(fits):
+        others = total(votes, 0) - votes[at]
+        agreement = (dot(others, others) - total(lengths) + lengths[at]) / 2 / math.sqrt(pairs * terms)
+        along = matvec(inverse.T, others)
+        own, rest = float(dot(scores[at], along)), float(dot(total(scores, 0) - scores[at], along))
+        chance = _OPPOSED_Z * math.sqrt(max(float(dot(along, matvec(curvatures[at], along))), 0.0))
+        material = _LEAST_SLOPE * rest * shares[at] / max(1 - shares[at], 1e-9)
+        found += [site] * bool(agreement > _AGREEING_Z and -own > max(chance, material))
+    return found if 2 * len(found) < len(fits) else []

@@ -1,0 +1,161 @@
+"""How much to learn, and from which sites, given only the sizes of their cohorts."""
+
+import math
+from bisect import bisect_left
+from collections.abc import Mapping, Sequence
+from itertools import accumulate
+
+from fedeffect.estimation.disclosure.thinning import IN_SUMS
+from fedeffect.estimation.messages.nuisance import packed_curvature
+from fedeffect.estimation.messages.nuisance.plan import (
+    FIT_ROWS,
+    LEAST_SEARCH_ROWS,
+    SEARCH_ROWS,
+    NuisancePlan,
+    fit_rows,
+    search_room,
+    search_rows,
+)
+from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.exact.maths import coarse
+from fedeffect.exact.random import hash64
+
+_USUAL = Limits()
+_NETWORK_SEARCH_ROWS = 2_400_000
+_SMALL_STUDY, _CRAMPED = 20_000, 200
+_SMALL_SEARCH_ROWS, _MOST_SEARCHING = 150_000, 40
+_MOST_LADDERS, _MOST_LEARNED = 300, 1000
+_MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000  # sites, and rows; more would only add requests
+_FITTED_SHARE = 0.97  # of the rows. The smallest sites would add little to the fit, and one may be slow
+_LEAST_POOLED = 5  # sites, so that a bad one is outvoted
+_SPARED, _SPARED_THE_SEARCH = 0.25, 0.6
+"""Shares of the largest cohort, above which a site is asked last. The search goes to larger sites than the
+fits do, which evens out a burst's load (journal/harsh-week.md)."""
+_MOST_FOURIER_SITES = 16
+_CURVATURE_BYTES = 3_200_000  # from all sites together
+
+
+def make_plan(problem: NuisanceProblem, sizes: Mapping[str, int]) -> NuisancePlan:
+    rows, largest, columns = (
+        sum(sizes.values()),
+        max(sizes.values(), default=0),
+        DesignColumns(problem.covariates),
+    )
+    # Five folds cost four times as much as two, but train on more rows and so may send longer vectors.
+    halves, fifths = pooled_width(problem, 2, sizes), pooled_width(problem, 5, sizes)
+    folds, width = (5, fifths) if rows < _SMALL_STUDY or halves < min(_CRAMPED, 0.8 * fifths) else (2, halves)
+    rungs = 2 + (rows >= 3_000) + (rows >= 100_000) + (rows >= 1_000_000)
+    room = max(width // 4, 2 * columns.numbers) if len(sizes) > 1 else _MOST_LADDERS
+    features = problem.features or _MOST_LADDERS + _MOST_LEARNED
+    ladders = min(rungs * columns.numbers, room, _MOST_LADDERS, features)
+    learned = min(_MOST_LEARNED, rows // 100, largest // 5, features - ladders)
+    fitted = sum(min(size, fit_rows(problem)) for size in sizes.values())
+    if len(sizes) > _LEAST_POOLED:  # to three bits, so that a missing site seldom changes the request
+        fitted = int(coarse(fitted, 3))
+    searching = searching_sites(problem, sizes) if learned and columns.treatment else ()
+    searched = [min(sizes[site], search_rows(problem)) for site in searching]
+    proposal = search_room(columns, max(searched, default=0), _USUAL)
+    return NuisancePlan(
+        problem, folds, ladders, learned, proposal._replace(terms=min(proposal.terms, learned)), fitted
+    )
+
+
+def reach_of(problem: NuisanceProblem, sizes: Sequence[int]) -> int:
+    """The power of these sites' search, as rows: the geometric mean of the largest's and of all of them."""
+    searched = [min(size, search_rows(problem)) for size in sizes]
+    return math.isqrt(sum(searched) * max(searched, default=0))
+
+
+def searching_sites(problem: NuisanceProblem, sizes: Mapping[str, int]) -> tuple[str, ...]:
+    """Several large sites, so that no one shapes the map. Where they are small, more are asked."""
+    ranked = ranked_sites(problem, sizes, SEARCH_ROWS, "search", _SPARED_THE_SEARCH)
+    best = min(max(sizes.values(), default=0), SEARCH_ROWS)
+    able = [site for site in ranked if sizes[site] >= LEAST_SEARCH_ROWS]
+    able = [site for at, site in enumerate(able) if sizes[site] >= best / (30 if at < 3 else 8)]
+    return tuple(
+        able[
+            : max(
+                min(_NETWORK_SEARCH_ROWS // max(best, 1), 8),
+                min(_SMALL_SEARCH_ROWS // max(best, 1), _MOST_SEARCHING),
+            )
+        ]
+    )
+
+
+def pooled_width(problem: NuisanceProblem, folds: int, sizes: Mapping[str, int]) -> int:
+    """The most terms for which sites with half the rows can send sums, under the usual limits.
+
+    It is narrowed to let in a few more sites, as long as that leaves twice the linear terms.
+    """
+    ranked = sorted((min(size, FIT_ROWS) for size in sizes.values()), reverse=True) or [0]
+    whole, enough = sum(ranked), 2 * DesignColumns(problem.covariates).treatment
+    half = sum(2 * running < whole for running in accumulate(ranked))
+    widest, *narrower = (
+        min(
+            _vector_room(folds, rows),
+            math.isqrt(int(1.6 * rows * len(problem.covariates) / _USUAL.rows_per_entry)),
+        )
+        for rows in ranked[half : max(half + 1, _LEAST_POOLED)]
+    )
+    return min([widest, *(width for width in narrower if width >= enough)])
+
+
+def fitting_sites(plan: NuisancePlan, sizes: Mapping[str, int], width: int) -> list[str]:
+    """Those that can send a vector so wide, largest first; or else all, as their limits may be looser.
+
+    The sites that limit the Score round are left out, if enough others have rows to fill a fit.
+    """
+    ranked, least = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit"), _least_spared(sizes, FIT_ROWS)
+    if sum(FIT_ROWS / 2 <= rows < least for rows in sizes.values()) >= 2 * _LEAST_POOLED:
+        ranked = [site for site in ranked if sizes[site] < least]
+    able = [site for site in ranked if _vector_room(plan.folds, sizes[site]) >= width] or ranked
+    held = [0, *accumulate(min(sizes[site], FIT_ROWS) for site in able)]
+    nearly_all, enough = (bisect_left(held, rows) for rows in (_FITTED_SHARE * held[-1], _ENOUGH_FITTED))
+    return able[: min(max(nearly_all, 2 * _LEAST_POOLED), max(enough, _MOST_FITTING))]
+
+
+def curvature_sites(
+    plan: NuisancePlan, sizes: Mapping[str, int], width: int, entries: int
+) -> tuple[str, ...]:
+    """As many as may send `entries` numbers each."""
+    most = min(
+        max(_CURVATURE_BYTES // (entries * packed_curvature.kind(entries).itemsize), _LEAST_POOLED), 48
+    )
+    return tuple(fitting_sites(plan, sizes, width)[:most])
+
+
+def fourier_sites(
+    plan: NuisancePlan, sizes: Mapping[str, int], width: int, count: int
+) -> tuple[int, tuple[str, ...]]:
+    """How many coefficients the Fourier features may have, and who is asked for their sums."""
+    ranked = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit")[:_MOST_FOURIER_SITES]
+    rooms = [
+        int(IN_SUMS * _vector_room(plan.folds, min(sizes[site], fit_rows(plan.problem)))) for site in ranked
+    ]
+    most = max(rooms[len(rooms) // 2], rooms[0] // 8) - width
+    free = count if count <= most else most - most % 2
+    return free, tuple(site for site, room in zip(ranked, rooms, strict=True) if room >= width + free)
+
+
+def _vector_room(folds: int, rows: int) -> int:
+    """With a margin for uneven folds and missing outcomes."""
+    return int(0.8 * rows * (1 - 1 / folds) / _USUAL.rows_per_entry)
+
+
+def ranked_sites(
+    problem: NuisanceProblem, sizes: Mapping[str, int], enough: int, task: str, spared: float = _SPARED
+) -> list[str]:
+    """Largest first, up to `enough` rows. Beyond that, a hash spreads different studies' work over the sites
+    and spares those with the most rows to score."""
+    least = _least_spared(sizes, enough, spared)
+    return sorted(
+        sizes,
+        key=lambda site: (-min(sizes[site], enough), sizes[site] >= least, hash64(task, problem.seed, site)),
+    )
+
+
+def _least_spared(sizes: Mapping[str, int], enough: int, share: float = _SPARED) -> int:
+    """A study's last round waits for its largest sites, and a queue of studies forms at them."""
+    return max(2 * enough, int(share * max(sizes.values(), default=0)))

@@ -1,0 +1,97 @@
+"""The order of a study's rounds: Profile, then those that the nuisance models ask for, then Score.
+
+A study with proxies has a Bridge round before Score.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.estimation.messages.cohort.conventions import Convention, site_mark
+from fedeffect.estimation.messages.cohort.profile_summary import read_profile
+from fedeffect.estimation.messages.methods import METHOD
+from fedeffect.estimation.messages.nuisance.regressions import problem
+from fedeffect.estimation.messages.proximal.terms import plan_kinds
+from fedeffect.estimation.messages.request import Header, header_of
+from fedeffect.estimation.planning import bridge_pooling
+from fedeffect.estimation.planning.cohort.agreed_conventions import agree_conventions
+from fedeffect.estimation.planning.cohort.consensus import AgreedColumns
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.estimation.planning.effect_basis import plan_basis
+from fedeffect.estimation.planning.nuisance import rounds
+from fedeffect.estimation.planning.nuisance.certainty import sure_models
+from fedeffect.estimation.planning.nuisance.reversed_flags import opposed_sites
+from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
+from fedeffect.estimation.planning.step import Step
+from fedeffect.exact.message import Message
+from fedeffect.study.model import Question, StudyError
+
+
+class _Standing(msgspec.Struct, frozen=True):
+    """The first step's memo: what the standing profiles give. A coordinator may renew it before the next."""
+
+    conventions: tuple[Convention, ...]
+    columns: AgreedColumns | None
+
+
+def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
+    """Raises StudyError if the sites' codings conflict."""
+    registered = (registered or RegisteredSites()).chosen_by(question)
+    standing = _Standing(agree_conventions(question, registered), registered.columns(question))
+    counts_only = dry_run or standing.columns is not None
+    header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
+    return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
+
+
+def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
+    """Any of the sites asked may be missing from `summaries`, or all of them."""
+    if step.final:
+        raise ValueError("No round follows the Score round.")
+    header = header_of(step.request)
+    if header.step == "bridge":
+        return _score(header, bridge_pooling.pooled(step.request, summaries))
+    if header.encoding is not None:
+        header = replace(header, sure=header.sure or sure_models(step.request, step.memo))
+        header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
+        summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
+        return _step(header, rounds.advance(step.request, step.memo, summaries))
+    return begin(*profiled(step, summaries))
+
+
+def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict[str, int]]:
+    """What the Profile round adds to the header, and the size of each cohort that it heard of."""
+    header = header_of(step.request)
+    standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
+    profiles = [read_profile(summaries[site]) for site in sorted(summaries)]
+    sizes = {site: profile.rows for site, profile in zip(sorted(summaries), profiles, strict=True)}
+    if header.counts_only and not standing.columns:
+        raise StudyError("A site's table changed as the study began. Submit it again.")
+    columns = standing.columns or AgreedColumns.of_cohort(question, profiles)
+    encoding = columns.encoding(question, profiles)
+    header = replace(
+        header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
+    )
+    header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
+    header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
+    return header, sizes
+
+
+def begin(header: Header, sizes: Mapping[str, int]) -> Step:
+    assert header.encoding is not None
+    return _step(header, rounds.begin(problem(header.question, header.encoding), sizes))
+
+
+def _step(header: Header, models: NuisanceRound | SharedModels) -> Step:
+    if isinstance(models, NuisanceRound):
+        return Step(
+            models.name, replace(header, step=models.name).request(models.request), models.asked, models.memo
+        )
+    header = replace(header, features=models.features)
+    if header.question.proxies:
+        return Step("bridge", replace(header, step="bridge").request(models.message))
+    return _score(header, models.message)
+
+
+def _score(header: Header, models: Message) -> Step:
+    return Step("score", replace(header, step="score", method=METHOD).request(models), final=True)

@@ -1,1 +1,0 @@
-"""Doubly robust proximal inference: the score for a confounder that is seen only through proxies."""

@@ -1,1 +1,0 @@
-"""The Score round: doubly robust scores, the sums of them that a site releases, and how to read those."""

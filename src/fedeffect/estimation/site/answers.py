@@ -1,0 +1,44 @@
+"""A site's answer to each round: the one entry point to its work on rows."""
+
+from fedeffect.estimation.disclosure.draft import Draft
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.messages.request import ScoreRequest, header_of
+from fedeffect.estimation.site.cohort.encoded import encoded_cohort
+from fedeffect.estimation.site.cohort.exclusions import with_excluded
+from fedeffect.estimation.site.nuisance import map_and_fit
+from fedeffect.estimation.site.profile import profile_round
+from fedeffect.estimation.site.profile.dry_run import added_to
+from fedeffect.estimation.site.proximal import bridge_round
+from fedeffect.estimation.site.score import scoring
+from fedeffect.estimation.site.score.site_models import site_models
+from fedeffect.estimation.site.table.absent_columns import WithBlanks
+from fedeffect.estimation.site.table.cache import TableCache
+from fedeffect.estimation.site.vetting import direction
+from fedeffect.estimation.site.vetting.columns import vet
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.message import Message
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.table import Table
+
+
+def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+    """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
+    header = header_of(request)
+    direction.check_named(header, site)
+    table = WithBlanks(table, header.question, TableCache.of(table, workspace))
+    try:
+        if header.encoding is None:
+            vet(header, table, limits, workspace.memo)
+            draft = profile_round.answer(header.question, header.counts_only, table, limits, workspace)
+            return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
+        with encoded_cohort(header, table, limits, workspace) as cohort:
+            if header.step == "score":
+                direction.check(request, cohort)
+                predictor = site_models(request, cohort, table, limits, workspace)
+                draft = scoring.answer(ScoreRequest.read(request), cohort, predictor, limits, workspace)
+                return with_excluded(draft, header.question, table, limits)
+            if header.step == "bridge":
+                return bridge_round.answer(request, cohort, limits)
+            return map_and_fit.answer(request, site, cohort, limits)
+    except ColumnMismatch as error:
+        raise NotEstimable(str(error)) from error

@@ -1,0 +1,49 @@
+"""Passes over a site's rows, on the site's threads and in bounded memory."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+from fedeffect.estimation.site.workspace import Workspace
+
+Result = TypeVar("Result")
+Item = TypeVar("Item")
+Span = tuple[int, int]
+
+BLOCK_ROWS = 32_768
+BLOCK_VALUES = 1 << 22
+
+
+def block_rows(columns: int) -> int:
+    """Fewer rows at a time for a wide study, so that memory does not grow with its width."""
+    return max(1, min(BLOCK_ROWS, BLOCK_VALUES // max(columns, 1)))
+
+
+def each_block(
+    work: Callable[[int, int], Result], spans: Iterable[Span], workspace: Workspace
+) -> Iterator[Result]:
+    """work(start, stop) for each span, in order, with only a few results held at a time."""
+    if workspace.threads == 1:
+        for span in spans:
+            workspace.checkpoint()
+            yield work(*span)
+        return
+    with ThreadPoolExecutor(workspace.threads) as pool:
+        running: deque[Future[Result]] = deque()
+        for span in spans:
+            workspace.checkpoint()
+            if workspace.crowded():
+                yield from (running.popleft().result() for _ in range(len(running)))
+                yield work(*span)
+                continue
+            running.append(pool.submit(work, *span))
+            if len(running) > workspace.threads:
+                yield running.popleft().result()
+        while running:
+            yield running.popleft().result()
+
+
+def each(work: Callable[[Item], Result], items: Sequence[Item], workspace: Workspace) -> Iterator[Result]:
+    """Likewise for any items, such as columns."""
+    return each_block(lambda at, _: work(items[at]), ((at, at) for at in range(len(items))), workspace)

@@ -1,0 +1,268 @@
+"""A site's encoded cohort: written once for a study, then read in blocks by every round."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from functools import cache
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.messages.cohort.encoding import Codes, Encoding, Number
+from fedeffect.estimation.messages.nuisance.problem import (
+    BLANK,
+    CODE_LIMIT,
+    CODE_UNIT,
+    Model,
+)
+from fedeffect.estimation.messages.nuisance.regressions import problem
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.proximal.measures import Measures
+from fedeffect.estimation.messages.request import Header
+from fedeffect.estimation.site import blocks
+from fedeffect.estimation.site.cohort import level_rates, spill
+from fedeffect.estimation.site.cohort.chunks import Chunks, Piece
+from fedeffect.estimation.site.cohort.codes import CovariateCodes, stretches_held
+from fedeffect.estimation.site.cohort.encoder import Encoder
+from fedeffect.estimation.site.cohort.membership import CohortMembership
+from fedeffect.estimation.site.cohort.packing import (
+    BYTES,
+    CODES,
+    FACTS,
+    FLAGS,
+    MEASURES,
+    ROWS,
+    Packer,
+    coders,
+    is_flag,
+)
+from fedeffect.estimation.site.cohort.selection import Census, Ending
+from fedeffect.estimation.site.cohort.top_coding import cohort_fence
+from fedeffect.estimation.site.nuisance.rows import ModelRows
+from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample
+from fedeffect.estimation.site.vetting.columns import vet
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.exact.rows import look_up, spread_bits
+from fedeffect.study.conditions import Mask
+from fedeffect.study.model import Question
+from fedeffect.study.table import Table
+
+_FORMAT = 6
+_LEAST_RUNS = 8  # with fewer, one thread would often be left waiting for the other
+
+
+@dataclass(frozen=True)
+class Block:
+    """Consecutive cohort rows. The last axis of every array runs over them."""
+
+    codes: Codes
+    treated: Mask
+    first: Mask  # a patient's first row
+    known: Mask  # the outcome was recorded
+    outcome: Floats  # standardised, and 0 where not known. For survival, the share of follow-up lived through
+    ending: NDArray[np.uint8]  # survival only
+    lots: NDArray[np.uint8]
+    subgroups: Mask
+    controls: Mask
+    controls_known: Mask
+    proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
+    plain: Codes  # the covariates in `Encoding.plain`, on their own scale; then the `crowded` ones' rates
+    matched: Mask  # false where a rare level of a crowded category happens to hold only this row's arm
+
+    def model_codes(self) -> Codes:
+        return np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes
+
+    def labelled(self, models: Sequence[Model]) -> ModelRows:
+        survival = any(model.name == "censored" for model in models)
+        special = {
+            "treatment": self.treated,
+            "outcome": self.ending == Ending.EVENT if survival else self.outcome,
+            "observed": self.known,
+            "censored": self.ending == Ending.CENSORED,
+            "competing": self.ending == Ending.COMPETING,
+        }
+        leading = [special[model.name] for model in models if model.name in special]
+        blank = np.isnan(self.proxies)
+        labels = np.array([*leading, *self.controls, *np.where(blank, 0.0, self.proxies)], float)
+        known = np.ones(labels.shape, bool)
+        known[1] = self.known | survival
+        known[len(leading) :] = np.vstack([self.controls_known, ~blank])
+        return ModelRows(self.model_codes(), self.treated, labels, known, self.lots, self.first)
+
+
+class _Note(msgspec.Struct, frozen=True):
+    census: Census
+    encoder: Encoder
+    stops: list[int]  # of its chunks
+
+
+def _line(encoding: Encoding, index: int) -> Codes:
+    """A table from code to value, at half the usual gain so that a long tail fits. A blank gives 0."""
+    column, line = encoding.columns[index], np.zeros(-2 * BLANK, np.int16)
+    assert isinstance(column, Number)
+    values = np.clip(np.rint(column.standard_values() * CODE_UNIT / 2), -CODE_LIMIT, CODE_LIMIT)
+    line[np.arange(-CODE_LIMIT, CODE_LIMIT + 1)] = values
+    return line
+
+
+class EncodedCohort:
+    def __init__(
+        self,
+        question: Question,
+        encoding: Encoding,
+        stored: spill.Spill,
+        table: Table,
+        workspace: Workspace,
+        packer: Packer | None,
+    ) -> None:
+        """`packer` is the one that has just stored the leading chunks, if any has."""
+        self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
+        note = msgspec.msgpack.decode(stored.note, type=_Note)
+        self.workspace = workspace
+        self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
+        self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
+        self.models = problem(question, encoding).models
+        self._question = question
+        self._columns = columns = (
+            packer.columns if packer else CovariateCodes(coders(note.encoder), table, workspace)
+        )
+        rows = self.rows
+
+        @cache
+        def packing() -> Packer:
+            return packer or Packer(
+                question, note.encoder, CohortMembership(question, table), rows, columns, table, workspace
+            )
+
+        self._chunks = Chunks(
+            note.stops, stored, lambda at: packing().chunk(*packing().spans[at]), stretches_held(workspace)
+        )
+        self._lines = {index: _line(encoding, index) for index in encoding.plain}
+        self._is_flag = list(map(is_flag, encoding.described)) + [False] * len(encoding.crowded)
+        flags = np.array(self._is_flag, bool)
+        self._places = np.where(flags, np.cumsum(flags), np.cumsum(~flags)) - 1  # in FLAGS, or in CODES
+        self._described = len(encoding.described)
+        self._has_repeats = self.rows > self.census.eligible_patients
+
+    def read(self, start: int, stop: int) -> ModelRows:
+        self.checkpoint()
+        return self.block(start, stop).labelled(self.models)
+
+    def runs(self) -> list[list[blocks.Span]]:
+        """Blocks that never split a patient, in runs for one thread each.
+
+        They are long, so that threads seldom wait for the GIL. A large cohort's runs end where its stored
+        chunks do, so that no two threads read the same bytes.
+        """
+        length, stops, runs, start = 2 * blocks.block_rows(self._described), self._chunks.stops, [], 0
+        for stop in stops:
+            if stop - start >= length // 2 or start < stop == self.rows:
+                count = -((start - stop) // length)
+                cuts = {self._next_patient(start + (stop - start) * at // count) for at in range(count + 1)}
+                runs.append(list(pairwise(sorted(cuts))))
+                start = stop
+        return runs if len(runs) >= _LEAST_RUNS else [[span] for run in runs for span in run]
+
+    def _next_patient(self, row: int) -> int:
+        while self._has_repeats and row < self.rows and not self.block(row, row + 1, ()).first[0]:
+            row += 1
+        return row
+
+    def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
+        """With `only`, the codes of other covariates mean nothing, and there are no proxies."""
+        question, stop = self._question, min(stop, self.rows)
+        crowded_places = range(self._described, len(self._is_flag))  # their rates say who is matched
+        wanted = (
+            range(self._described)
+            if only is None
+            else {*only, *self._lines} & set(range(len(question.covariates)))
+        )
+        chosen = sorted({*wanted, *crowded_places})
+        flags = {int(self._places[index]): index for index in chosen if self._is_flag[index]}
+        others = {int(self._places[index]): index for index in chosen if not self._is_flag[index]}
+        groups, controls = len(question.subgroups), len(question.negative_controls)
+        codes = np.empty((len(self._is_flag), stop - start), np.int16)
+        facts = np.empty((4 + groups + 2 * controls, stop - start), bool)
+        small, outcome = np.zeros((2, stop - start), np.uint8), np.empty(stop - start)
+        for rows, piece in self._chunks.pieces(start, stop):
+            facts[:, rows] = piece.bits(FACTS)
+            small[: 1 + bool(question.follow_up), rows] = piece.values(BYTES)
+            outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
+            self._fill(codes, rows, piece, flags, others)
+        count, crowded, proxies = (
+            len(question.covariates),
+            codes[self._described :],
+            np.empty((0, stop - start)),
+        )
+        if only is None:
+            proxies = self._measures.labels(codes[count : self._described])
+        plain = np.empty((len(self._lines) + len(crowded), stop - start), np.int16)
+        plain[len(self._lines) :] = crowded
+        for row, (index, line) in zip(plain, self._lines.items(), strict=False):
+            look_up(line, codes[index], row)
+        return Block(
+            codes[:count],
+            facts[0],
+            facts[1],
+            facts[2],
+            outcome,
+            small[1],
+            small[0],
+            facts[4 : 4 + groups],
+            facts[4 + groups :: 2],
+            facts[5 + groups :: 2],
+            proxies,
+            plain,
+            level_rates.matched(crowded),
+        )
+
+    def _fill(
+        self, codes: Codes, rows: slice, piece: Piece, flags: dict[int, int], others: dict[int, int]
+    ) -> None:
+        """`flags` and `others` map places in their fields to rows of `codes`."""
+        if flags:
+            bits, pairs = piece.whole(FLAGS), np.array(list(flags.items()))
+            plans = pairs * (64 * bits.shape[1], codes.shape[1]) + (piece.start, rows.start)
+            spread_bits(bits, plans, piece.stop - piece.start, codes.reshape(-1))
+        if others and piece.whole(CODES).size:
+            stored = piece.values(CODES)
+            for place, at in others.items():
+                codes[at, rows] = stored[place]
+        elif others:
+            self._columns.fill(codes, rows.start, others, piece.values(ROWS)[0])
+
+    def close(self) -> None:
+        self._chunks.close()
+        self._columns.close()
+
+
+@contextmanager
+def encoded_cohort(
+    header: Header, table: Table, limits: Limits, workspace: Workspace
+) -> Iterator[EncodedCohort]:
+    """Raises NotEstimable for a site with too few patients, or with a column that cannot be used."""
+    question, encoding = header.question, header.encoding
+    assert encoding is not None
+    name = sha256(
+        canonical_json([_FORMAT, question, header.conventions, encoding, limits.min_cell, table.rows])
+    )
+    path = workspace.folder / f"cohort-{name[:32]}"
+    packer = None
+    if not path.exists():
+        vetted = vet(header, table, limits, workspace.memo)
+        members = CohortMembership(question, table)
+        (census := members.census()).check(limits)
+        sample = PatientSample.of(question, table, CHECKED_PATIENTS)
+        fence = cohort_fence(question, sample, limits, workspace)
+        encoder = Encoder.of(question, encoding, sample, fence, vetted, limits, workspace)
+        columns = CovariateCodes(coders(encoder), table, workspace)
+        packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
+        spill.create(
+            path, packer.leading(workspace), msgspec.msgpack.encode(_Note(census, encoder, packer.stops()))
+        )
+    with closing(EncodedCohort(question, encoding, spill.Spill(path), table, workspace, packer)) as cohort:
+        yield cohort

@@ -1,0 +1,82 @@
+"""Adjusts for a covariate with more levels than can each have a term, such as a diagnosis code.
+
+Each patient gets the share of treated patients among those at the site with the same level, herself included.
+Given that share, which of them were treated is unrelated to anything that the level stands for. So one number
+removes the confounding by any count of levels, and no level's name leaves the site. This is Mundlak's device.
+
+A rare level may by chance hold one arm only. Its patients are *unmatched*. They are of no kind that an arm
+lacks, so they take the effect that the outcome model finds in the others, and do not count against overlap.
+"""
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.estimation.messages.cohort.encoding import Codes
+from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
+from fedeffect.estimation.messages.protocol import NotEstimable
+from fedeffect.estimation.site.cohort.selection import select
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.maths import Floats, logit
+from fedeffect.study.conditions import Mask
+from fedeffect.study.model import Question
+from fedeffect.study.table import Labels, Table, Values, spans
+
+_BY_CHANCE = 8  # a level that should have had so many patients in an arm, and has none, is closed to it
+_MOST_UNMATCHED = 0.3  # beyond this share, too much would rest on the model, and they count against overlap
+_MOST_ALONE = 0.25
+"""The share of patients who may have a level to themselves. They can be compared with nobody."""
+_CODE_LOGITS = 1.5  # to a unit of code, so that codes reach a share of 1 in 400
+
+
+class LevelRates(Struct, frozen=True):
+    column: str
+    numbers: bytes  # the distinct values, at a site where every level is a number
+    codes: bytes  # by level
+
+    @classmethod
+    def of(cls, column: str, question: Question, table: Table, workspace: Workspace) -> "LevelRates":
+        first = table.read(column, 0, 1)
+        numbers = np.zeros(0) if isinstance(first, Labels) else _distinct(table, column)
+        size = 1 + len(first.levels if isinstance(first, Labels) else numbers)
+        counts = np.zeros(2 * size, np.int64)
+        for span in spans(table, max(1 << 17, size)):
+            workspace.checkpoint()
+            selection = select(question, table, *span)
+            cells = 2 * _places(table.read(column, *span), numbers) + selection.treated
+            counts += np.bincount(cells[selection.kept], minlength=len(counts))
+        treated, rows = counts[1::2], counts[::2] + counts[1::2]
+        if np.count_nonzero(rows == 1) > _MOST_ALONE * rows.sum():
+            raise NotEstimable(
+                f"The covariate {column!r} cannot be adjusted for here: too many patients have a value "
+                "that nobody else has. Group its values in the site's mapping, or leave it out."
+            )
+        odds = logit(np.clip(treated / np.maximum(rows, 1), 1e-6, 1 - 1e-6))
+        codes = np.clip(np.rint(odds * (CODE_UNIT / _CODE_LOGITS)), 1 - CODE_LIMIT, CODE_LIMIT - 1)
+        share = treated.sum() / rows.sum()
+        expected = np.where(treated == 0, share, 1 - share) * rows
+        unmatched = ((treated == 0) | (treated == rows)) & (expected < _BY_CHANCE)
+        if rows[unmatched].sum() <= _MOST_UNMATCHED * rows.sum():
+            codes[unmatched] = np.sign(codes[unmatched]) * CODE_LIMIT
+        return cls(column, numbers.tobytes(), codes.astype(np.int16).tobytes())
+
+    def encode(self, values: Values) -> Codes:
+        return np.frombuffer(self.codes, np.int16)[_places(values, np.frombuffer(self.numbers))]
+
+
+def matched(codes: Codes) -> Mask:
+    """From a row of codes for each crowded category. The two end codes are kept for the unmatched."""
+    return np.all(np.abs(codes) < CODE_LIMIT, axis=0) if len(codes) else np.ones(codes.shape[1], bool)
+
+
+def _distinct(table: Table, column: str) -> Floats:
+    return np.unique(
+        np.concatenate([np.unique(np.asarray(table.read(column, *span))) for span in spans(table)])
+    )
+
+
+def _places(values: Values, numbers: Floats) -> NDArray[np.intp]:
+    """A blank is a level like any other."""
+    if isinstance(values, Labels):
+        return values.codes.astype(np.intp) + 1
+    return np.searchsorted(numbers, values)

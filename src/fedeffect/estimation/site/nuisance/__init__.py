@@ -1,0 +1,1 @@
+"""Fitting the nuisance models at a site: its share of the pooled fit, and its own cross-fitted correction."""

@@ -1,0 +1,122 @@
+"""The bias that the fitted models leave in the doubly robust score, judged by the faint confounding found.
+
+That bias is the confounding in the terms that the search missed. Take the map's terms in order, each less
+its regression on those before it. If the two fitted predictors have coefficients a and b on such a term, of
+unit variance, then it removed a bias of a b. A strong term says nothing of others. A faint one is one of a
+crowd, most of which the search missed, so it counts several times over. So does one late in a long map, since
+it shows that more terms would still have helped.
+
+A small study also tests its residuals for what it could not find. Behind a network, a large site measures
+part of the bias with a probe instead. None of these gives a bound.
+"""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.fixed_terms import SPARSE, linear_terms, prior_of
+from fedeffect.estimation.messages.nuisance.neural_features import DeepColumns
+from fedeffect.estimation.messages.nuisance.quadratic import factorise
+from fedeffect.estimation.messages.nuisance.terms import Map, Term
+from fedeffect.estimation.messages.score.bias_evidence import (
+    LEAST_REACH,
+    SAMPLE_ROWS,
+    USUAL_REACH,
+    BiasEvidence,
+)
+from fedeffect.estimation.site.nuisance.fit_sample import with_arm
+from fedeffect.estimation.site.nuisance.linearisation import linearise, log_odds, projections
+from fedeffect.estimation.site.nuisance.misfit import importance_of, misfit
+from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.nuisance.probe import measured_bias
+from fedeffect.estimation.site.nuisance.rows import Cohort, ModelRows
+from fedeffect.exact import linalg
+from fedeffect.exact.maths import Floats, total
+
+# Fitted to simulated networks of 1,000 to 60M rows: journal/sharp-intervals.md and small-studies.md.
+_FAINT = 36.0
+"""A term counts half where the product of its chi-squares in the two models is this."""
+_CROWD = 5.0
+"""How many times the faintest terms count."""
+_LATE, _LATE_FAINT, _LONG_MAP = 10.0, 100 * _FAINT, 30
+"""The same two, for a term that lies in the later half of the learned ones, and after so many."""
+_OFFSET_SHARE = 0.18
+"""Of the faint terms' sizes, the share that a large search allows for even if their signs cancel."""
+_TESTED_REACH = 20_000
+"""A larger search has found what the test of the residuals could."""
+_NOISE, _NOISE_PER_TERM = 300, 20
+"""What chance adds to the variance of the log odds of treatment, times the rows fitted."""
+_MOST_TERMS, _RIDGE, _LEAST_KNOWN = 1600, 0.01, 0.25
+
+
+def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
+    """In the outcome's standardised units. The sizes are zero if nothing predicts the treatment."""
+    design, rows = predictor.design, cohort.read(0, SAMPLE_ROWS)
+    means = predictor.predict(rows).means
+    index, reading = selection(means), linearise(predictor.models, means, rows)
+    confounded, is_tested = _confounded(design, index), design.reach < _TESTED_REACH
+    if not confounded and not is_tested:
+        return BiasEvidence()
+    linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
+    heads, measured = list[Term](), 0.0
+    if isinstance(design.columns, DeepColumns):  # terms cannot tell how much of their crowd a network learned
+        measured = measured_bias(cohort, predictor, rows, reading)
+        heads = design.columns.terms if measured else []
+    terms = [*linear, *design.ladders, *heads, *design.learned, *design.own][:_MOST_TERMS]
+    predictors = np.array([index, reading.prognosis])
+    coefficients = _decompose(design.columns.compile(terms), rows, predictors, reading.slope)
+
+    spread, found = means["treatment"] * (1 - means["treatment"]), 0.0
+    if is_tested:
+        residuals = np.array([reading.weight * spread, reading.residual])
+        found = misfit(design, rows, residuals, importance_of(design.columns, terms, coefficients))
+    reach, known = max(design.reach, LEAST_REACH), max(_mean(reading.known.astype(np.float64)), _LEAST_KNOWN)
+    removed = confounded * coefficients[0] * coefficients[1]
+    products = reach * known * coefficients[0] * coefficients[1]
+    strengths = products * products * _mean(spread) / (reading.noise + 1e-12)  # of chi-squares, multiplied
+    missed, late = (
+        _CROWD * removed / (1 + strengths / _FAINT),
+        _LATE * removed / (1 + strengths / _LATE_FAINT),
+    )
+    # Linear terms are all fitted, and hardly shrunk unless they are a great many flags.
+    missed[: len(linear)] *= prior_of(design.columns, linear).group == SPARSE
+    first, shortfall = len(linear) + len(design.ladders), math.sqrt(USUAL_REACH / max(reach, USUAL_REACH))
+    start, count = first + len(heads), len(design.learned)
+    least = _OFFSET_SHARE * (1 - shortfall) * float(total(np.abs(missed[start:])))
+    missed[start:][np.flatnonzero(design.worth[: len(missed[start:])] == 0)] = 0  # guesses are mostly noise
+    late = late[start + max(count // 2, _LONG_MAP) : start + count]
+    learned = float(total(missed[start:]) + total(late)) / known
+    learned *= math.sqrt(shortfall * math.sqrt(shortfall))
+    return BiasEvidence(learned, float(total(missed[:first])) * shortfall, least, measured, found)
+
+
+def selection(means: Mapping[str, Floats]) -> Floats:
+    """To first order, the log of e p1 / ((1 - e) p0), with p each arm's chance of a known outcome."""
+    index = log_odds(means["treatment"])
+    for name, usual in (("observed", 1), ("censored", 0)):
+        if name in means:
+            control, treated = (usual - total(means[name]) / len(index))[:, None] * log_odds(means[name])
+            index = index + treated - control
+    return index
+
+
+def _decompose(fmap: Map, rows: ModelRows, predictors: Floats, weight: Floats) -> Floats:
+    """Two predictors' coefficients on the features, each made orthonormal in turn under `weight`."""
+    count, top = len(weight), max(float(weight.max()), 1e-12)
+    centred = predictors - linalg.matvec(predictors, weight)[:, None] / max(float(total(weight)), 1e-12)
+    gram, sums = projections(fmap, with_arm(rows, np.arange(count), True), centred, weight / top)
+    factor = factorise(gram, np.full(len(fmap), _RIDGE))
+    return linalg.solve_lower(factor, sums.T).T * math.sqrt(top / count)
+
+
+def _confounded(design: Design, index: Floats) -> float:
+    """0 if the weights vary no more than noise would make them, as in a trial; 1 from twice that."""
+    variance = _mean(np.square(index - total(index) / len(index)))
+    excess = variance * design.plan.rows / (_NOISE + _NOISE_PER_TERM * len(design.learned)) - 1
+    return min(max(excess, 0.0), 1.0)
+
+
+def _mean(positive: Floats) -> float:
+    return max(float(total(positive)) / max(len(positive), 1), 1e-12)

@@ -1,0 +1,75 @@
+"""A site corrects the shared models on its own rows, and then predicts each fold from the others."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.fixed_terms import prior_of_correction
+from fedeffect.estimation.messages.nuisance.plan import fit_rows
+from fedeffect.estimation.site.nuisance.bends import fit_bends
+from fedeffect.estimation.site.nuisance.constant import or_constant
+from fedeffect.estimation.site.nuisance.fit_sample import FitSample
+from fedeffect.estimation.site.nuisance.fourier_offset import Offset
+from fedeffect.estimation.site.nuisance.likelihood import Likelihood
+from fedeffect.estimation.site.nuisance.merging import with_merged
+from fedeffect.estimation.site.nuisance.newton import Descent, Fit, fit
+from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.nuisance.rows import Cohort
+from fedeffect.estimation.site.search import local
+from fedeffect.exact.message import Message
+
+_CALIBRATION_ROWS = 16384
+# A small site cannot spare half its rows. Each of its folds lies within one of the network's two or five.
+_MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
+
+
+def correct(request: Message, cohort: Cohort) -> Predictor:
+    design = Design.of(request)
+    predictor = _corrected(design, cohort)
+    if own := local.own_terms(predictor, cohort):
+        predictor = _corrected(replace(design, own=own), cohort)
+    return with_merged(predictor, cohort)
+
+
+def _corrected(design: Design, cohort: Cohort) -> Predictor:
+    plan, columns, models = design.plan, design.columns, design.models
+    terms = design.terms + (design.fourier.terms if design.fourier else [])
+    head = columns.compile(design.terms)
+    whole = columns.compile(terms) if len(terms) > len(head) else head
+    folds = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
+    every, fitted = FitSample(cohort, tuple(range(len(models))), fit_rows(plan.problem), folds), []
+    first: Sequence[Descent] = ()
+    for fold in range(folds):
+        sample = every.fold(fold)
+        offset = Offset.of(design, design.fourier, sample, whole) if design.fourier else None
+        likelihood = Likelihood(replace(sample, cohort=offset) if offset else sample, models, head)
+        result = _fit(design, likelihood, fold % plan.folds, first)
+        first = first or result.descents
+        coefficients = np.pad(result.coefficients, ((0, 0), (0, len(whole) - len(head))))
+        if offset:
+            coefficients += offset.change
+        bends = fit_bends(likelihood, result.predictors)
+        fitted.append(or_constant(Likelihood(sample, models, whole), coefficients, bends))
+        del result
+        sample.forget()
+    return Predictor.of(design, terms, fitted)
+
+
+def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Descent]) -> Fit:
+    """Start from the shared version that fits best here, or from nothing if none beats an intercept alone."""
+    versions = [design.spread(candidate[fold]) for candidate in design.candidates]
+    nothing = np.zeros((len(design.models), len(design.terms)))
+    start = likelihood.calibrate(
+        [*versions, *(first / 2 for first in versions[:1]), nothing], _CALIBRATION_ROWS
+    )
+    borrows = [bool(row[1:].any()) for row in start]
+    priors = [
+        prior_of_correction(design.prior, design.width, design.departures[m]) if borrowing else design.prior
+        for m, borrowing in enumerate(borrows)
+    ]
+    steps, refreshes = (4, 2) if all(borrows) else (6, 3)
+    return fit(
+        likelihood, design.used, priors, start, borrowed=True, steps=steps, refreshes=refreshes, like=like
+    )

@@ -1,0 +1,86 @@
+"""A site's gradient over the terms and the Fourier features, and then its curvature along a direction."""
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.draft import Draft, PartSize
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures
+from fedeffect.estimation.messages.nuisance.linear import Linear
+from fedeffect.estimation.messages.nuisance.plan import fit_rows
+from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
+from fedeffect.estimation.messages.nuisance.terms import Map
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.nuisance.fit_sample import FitBlock, FitSample
+from fedeffect.estimation.site.nuisance.likelihood import Likelihood
+from fedeffect.estimation.site.nuisance.rows import Cohort
+from fedeffect.estimation.site.nuisance.small_cells import WITHHELD, view, without_rare_levels
+from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+_CALIBRATION_ROWS = 16_384
+_CURVATURE_ROWS = 200_000  # as good as 800,000; see journal/quick-planning.md
+
+
+def answer(design: Design, fourier: FourierFeatures, cohort: Cohort, limits: Limits) -> Draft:
+    """Zeros, if the site has too few rows. Its own intercepts are profiled out."""
+    problem, folds, width = design.plan.problem, design.plan.folds, design.width
+    arrays = {"sums": np.zeros(fourier.whole.shape), "weight": np.zeros(len(problem.guides))}
+    rows = fit_rows(problem)
+    if fourier.law.turn:  # curvature needs fewer rows than the gradient
+        rows = min(rows, _rows_for_curvature(cohort, problem, fourier, limits))
+    samples = list(map(FitSample(cohort, problem.guides, rows, folds).fold, range(folds)))
+    part = PartSize(
+        "Fourier features", fourier.whole.shape[-1], min(int(sample.known.min()) for sample in samples)
+    )
+    if part.entries * limits.rows_per_entry > part.behind:
+        return Draft(Message(arrays=arrays))
+    samples = without_rare_levels(samples, problem.covariates, limits.min_cell)
+    allowed = view(samples, design.columns, design.terms[:width], limits.min_cell)
+    if not allowed.own[:2].all():
+        return Draft(Message(arrays=arrays))
+    models, guides = [design.models[m] for m in problem.guides], list(problem.guides)
+    head, whole = (design.columns.compile(design.terms[:width] + more) for more in ([], fourier.terms))
+
+    def fill(fold: int) -> Floats:
+        likelihood = Likelihood(samples[fold], models, head)
+        start = likelihood.calibrate(
+            [design.spread(design.candidates[0, fold])[guides, :width]], _CALIBRATION_ROWS
+        )
+        change = fourier.change[fold] * np.r_[allowed.stand_in != WITHHELD, np.ones(fourier.law.free)]
+        along = (
+            np.hstack([change[:, :width], fourier.untied(change[:, width:])]) if fourier.law.turn else None
+        )
+        sums, weights = _sums(likelihood, start, whole, along)
+        sums -= weights * sums[:, :1] / np.maximum(weights[:, :1], 1e-6)
+        terms = sums[:, allowed.stand_in] * (allowed.stand_in > 0)
+        arrays["sums"][fold] = np.hstack([terms, fourier.tied(sums[:, width:])])
+        return weights[:, 0]
+
+    arrays["weight"][:] = total(list(map(fill, range(folds))), axis=0) / folds
+    return Draft(Message(arrays=arrays), {"terms": allowed.cells}, (part,))
+
+
+def _rows_for_curvature(
+    cohort: Cohort, problem: NuisanceProblem, fourier: FourierFeatures, limits: Limits
+) -> int:
+    """With a margin of twice the rows that the site's limit asks of one fold in two."""
+    known = FitSample(cohort, problem.guides, _CALIBRATION_ROWS).known.min() / _CALIBRATION_ROWS
+    return int(max(_CURVATURE_ROWS, 4 * fourier.whole.shape[-1] * limits.rows_per_entry / max(known, 1e-3)))
+
+
+def _sums(likelihood: Likelihood, start: Floats, whole: Map, along: Floats | None) -> list[Floats]:
+    """Of each feature times the residual, or else times the weighted change; and of each times the weight."""
+    fitted, change = Linear(start), None if along is None else Linear(along)
+
+    def work(chunk: FitBlock) -> Floats:
+        errors = likelihood.errors(fitted.of_codes(likelihood.fmap, chunk.codes), chunk.labels, chunk.known)
+        first = errors.weight * change.of_codes(whole, chunk.codes) if change else errors.residual
+        return _accumulated(whole, chunk, np.vstack([first, errors.weight]))
+
+    return np.split(sum(likelihood.sample.each_chunk(work), np.zeros((2 * len(start), len(whole)))), 2)
+
+
+def _accumulated(fmap: Map, chunk: FitBlock, values: Floats) -> Floats:
+    units = np.maximum(np.abs(values).max(axis=1, keepdims=True), 1e-30) / 32767
+    return fmap.accumulate(chunk.codes, np.rint(values / units).astype(np.int16)) * (units / FULL_SCALE)

@@ -1,0 +1,202 @@
+"""Penalised regression at one site: safeguarded Newton steps, with penalties chosen by the evidence.
+
+A model's coefficients are (1 + a) centre + d. The centre is what it borrows, and is zero if it borrows
+nothing. The slope a and each entry of d have independent normal priors, and the variance of d is one number
+for each group of features, chosen by MacKay's rule for the marginal likelihood. A site's own fit is the
+case a = -1, so a borrowed model is kept only as far as the site's rows favour it.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.messages.nuisance.linear import Index
+from fedeffect.estimation.messages.nuisance.quadratic import (
+    FREE,
+    Posterior,
+    Prior,
+    Quadratic,
+)
+from fedeffect.estimation.site.nuisance.likelihood import Likelihood
+from fedeffect.exact import linalg
+from fedeffect.exact.layers import Singles
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Floats
+
+_SLOPE_VARIANCE = 0.09
+_ROWS_PER_FEATURE = 12
+_ROWS_TO_SHARE = 8  # for each feature. With fewer, two folds' curvatures differ too much
+_MOST_RECORDED = 1500  # features. With more, only the last factor is kept, which serves only a near start
+_SURE = 0.15  # a step of this chi-square for each coefficient is too short to need checking
+_STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less than subsampling does
+
+
+@dataclass(frozen=True)
+class Fit:
+    """`score` and `predictors` are at `checked`, from which `coefficients` may be one short step more."""
+
+    coefficients: Floats  # (models, features)
+    checked: Floats
+    score: Floats
+    predictors: list[Singles]  # (models, rows) for each of the sample's chunks
+    descents: Sequence["Descent"]
+
+    @property
+    def curvature(self) -> list[Floats]:
+        """Over the features that each model uses."""
+        return [descent.curvature for descent in self.descents]
+
+    @property
+    def dispersion(self) -> Floats:
+        return np.array([descent.dispersion for descent in self.descents])
+
+
+def fit(
+    likelihood: Likelihood,
+    used: Sequence[Index],
+    priors: Sequence[Prior],
+    start: Floats,
+    *,
+    borrowed: bool,
+    steps: int,
+    refreshes: int,
+    like: Sequence["Descent"] = (),
+) -> Fit:
+    """Fit all the models in the same passes. The first `refreshes` steps renew curvature and penalties.
+
+    A step is kept only if it lowers the exact penalised loss, but for a short last one after a step that did.
+    `like` is from another fold. Folds take nearly the same path, so its matrices and penalties serve again.
+    """
+    first, known = likelihood.evaluate(start), likelihood.sample.known * likelihood.sample.shares
+    descents = [
+        Descent(
+            start[m, index], borrowed, priors[m].of(index), None if likelihood.logistic[m] else int(known[m])
+        )
+        for m, index in enumerate(used)
+    ]
+    for m, descent in enumerate(descents):
+        descent.judge(first.loss[m], first.score[m, used[m]])
+        if like:
+            descent.follow(like[m], known[m] >= _ROWS_TO_SHARE * len(used[m]))
+    best, score, predictors = start.copy(), first.score, first.predictors
+    for step in range(steps):
+        if step < refreshes:
+            _refresh(likelihood, used, descents, best)
+        trial = best.copy()
+        for m, descent in enumerate(descents):
+            trial[m, used[m]] = descent.propose()
+        if all(descent.sure for descent in descents):
+            return Fit(trial, best, score, predictors, descents)
+        result = likelihood.evaluate(trial)
+        for m, descent in enumerate(descents):
+            if descent.judge(result.loss[m], result.score[m, used[m]]):
+                best[m], score[m] = trial[m], result.score[m]
+                for kept, chunk in zip(predictors, result.predictors, strict=True):
+                    kept[m] = chunk[m]
+    return Fit(best, best, score, predictors, descents)
+
+
+def _refresh(
+    likelihood: Likelihood, used: Sequence[Index], descents: Sequence["Descent"], at: Floats
+) -> None:
+    stale = [
+        index[: len(index) * descent.wants_curvature] for descent, index in zip(descents, used, strict=True)
+    ]
+    curvatures = likelihood.curvature(at, stale, curvature_rows(used))
+    likelihood.each_model(lambda m: descents[m].refresh(curvatures[m]))
+
+
+def curvature_rows(used: Sequence[Index]) -> int:
+    return max(_ROWS_PER_FEATURE * max(map(len, used)), 8192)
+
+
+class Descent:
+    """One model's search, in the coordinates z = (d, a). Past steps correct the curvature, as in L-BFGS."""
+
+    def __init__(self, start: Floats, borrowed: bool, prior: Prior, rows: int | None) -> None:
+        self._origin = start * borrowed
+        self._origin[0] = start[0]
+        self._centre = np.append(0.0, self._origin[1:])
+        self._prior = Prior(np.append(prior.group, FREE), np.append(prior.variance, _SLOPE_VARIANCE))
+        self._rows, self._variance = rows, self._prior.variance
+        self._at = self._trial = np.append(start - self._origin, 0.0)
+        self._loss, self._score, self._stride = np.inf, np.zeros_like(self._at), 1.0
+        self._history: list[tuple[Floats, Floats]] = []
+        self.curvature, self.dispersion = np.zeros((0, 0)), 1.0
+        self._joint, self._curved_at, self._factor = self.curvature, self._at, self.curvature
+        self._posteriors: list[Posterior] = []
+        self._given: list[Posterior] = []
+        self.sure = self._copying = self._borne_out = False
+
+    def follow(self, other: "Descent", rows_enough: bool) -> None:
+        """Take its penalties at each step, and with rows enough its curvature, if they start alike."""
+        apart, spread = self._centre - other._centre, other._variance[:-1] / other.dispersion
+        alike = dot(apart, matvec(other.curvature, apart)) <= dot(other._centre, other._centre / spread) / 4
+        if alike and (len(self._at) < _MOST_RECORDED or self._centre.any()):
+            self._given, self._copying = list(other._posteriors), rows_enough
+            self.curvature = other.curvature if rows_enough else self.curvature
+
+    @property
+    def wants_curvature(self) -> bool:
+        """That of least squares never changes, and a logistic model's only as its predictions move."""
+        if not len(self.curvature) or self._rows is not None or self._copying:
+            return not len(self.curvature)
+        moved = self._at - self._curved_at
+        return bool(
+            dot(moved, matvec(self._joint, moved)) > _STALE_LOGITS * _STALE_LOGITS * self._joint[0, 0]
+        )
+
+    def refresh(self, curvature: Floats) -> None:
+        """Tune the penalties, on new curvature unless that is empty."""
+        if len(curvature):
+            self._curved_at, self._history = self._at, []
+            along = matvec(curvature, self._centre)
+            self._joint = np.block([[curvature, along[:, None]], [along, dot(along, self._centre)]])
+            self.curvature = self._joint[:-1, :-1]  # so that one copy is held
+        quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows)
+        if not self._given:
+            tunings, known = 1 if len(self._joint) > 400 else 3, None if len(curvature) else self._factor
+            posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings, known)
+        else:
+            posterior = self._given[min(len(self._posteriors), len(self._given) - 1)]
+            if not self._copying:
+                posterior = quadratic.posterior(self._prior, posterior.variance, posterior.dispersion, 0)
+            elif self._centre.any():
+                posterior = posterior.about(self._centre)
+        self._posteriors = [*self._posteriors * (len(self._at) < _MOST_RECORDED), posterior]
+        self._factor, self._variance, self.dispersion = (
+            posterior.factor,
+            posterior.variance,
+            posterior.dispersion,
+        )
+
+    def propose(self) -> Floats:
+        penalty = self.dispersion / self._variance
+        downhill = self._score - penalty * self._at
+        pairs = [(step, np.asarray(change + penalty * step)) for step, change in self._history]
+        pairs = [(step, change) for step, change in pairs if dot(step, change) > 0]
+        direction, shares = downhill, []
+        for step, change in reversed(pairs):
+            shares.append(dot(step, direction) / dot(step, change))
+            direction = direction - shares[-1] * change
+        direction = linalg.solve_factored(self._factor, direction)
+        for step, change in pairs:
+            direction = direction + (shares.pop() - dot(change, direction) / dot(step, change)) * step
+        most = 0.05 + (_SURE if self._borne_out else 0.01) * len(direction)
+        self.sure = bool(dot(direction, downhill) < self.dispersion * most)
+        self._trial = self._at + self._stride * direction
+        return self._origin + self._trial[:-1] + self._trial[-1] * self._centre
+
+    def judge(self, loss: float, score: Floats) -> bool:
+        """Whether the point last proposed, which has this loss and score, is the best so far."""
+        score, penalty = np.append(score, dot(score, self._centre)), self.dispersion / self._variance
+        if self._loss < np.inf:
+            self._history.append((self._trial - self._at, self._score - score))
+        added = dot(penalty, self._trial * self._trial - self._at * self._at) / 2
+        better = bool(loss + added <= self._loss)
+        self._borne_out = better and self._loss < np.inf
+        if better:
+            self._at, self._loss, self._score = self._trial, loss, score
+        self._stride = min(2 * self._stride, 1.0) if better else self._stride / 2
+        return better

@@ -1,0 +1,46 @@
+"""The cohort as the Map and Fit rounds see it; `estimation/disclosure/thinning.py` says why."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.thinning import is_kept
+from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.nuisance.rows import Derived, ModelRows
+
+_LARGEST_LABEL = 6.0
+"""In standard deviations, so that no extreme cost draws the shared models towards its patient."""
+
+_DECOYS = 40
+"""Among so many, a lone event's traits are guessed in about 56%. See journal/shared-models-privacy.md."""
+
+
+@dataclass(frozen=True)
+class Thinned(Derived):
+    """The patients left out have no known label. They are the same in every round with this seed."""
+
+    share: float
+    limits: Limits
+    seed: int
+
+    def read(self, start: int, stop: int) -> ModelRows:
+        rows = self.cohort.read(start, stop)
+        first_rows = np.arange(start, start + len(rows.first))
+        if not rows.first.all():
+            first_rows = np.maximum.accumulate(np.where(rows.first, first_rows, start))
+        known = rows.known & is_kept(first_rows, self.share, self.limits, self.seed)
+        return replace(rows, known=known, labels=rows.labels.clip(-_LARGEST_LABEL, _LARGEST_LABEL))
+
+
+def with_decoys(
+    rows: ModelRows, start: int, cohort_rows: int, problem: NuisanceProblem, limits: Limits
+) -> ModelRows:
+    """A few secret rows have their yes-or-no labels reversed, so that a network singles out no event."""
+    places = np.arange(start, start + len(rows.first))
+    decoys = np.flatnonzero(~is_kept(places, 1 - _DECOYS / cohort_rows, limits, ["decoy", problem.seed]))
+    if not len(decoys):
+        return rows
+    labels, logistic = rows.labels.copy(), np.array([model.link == "logistic" for model in problem.models])
+    labels[np.ix_(logistic, decoys)] = 1 - labels[np.ix_(logistic, decoys)]
+    return replace(rows, labels=labels)

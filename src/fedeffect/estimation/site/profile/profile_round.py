@@ -1,0 +1,60 @@
+"""A site's answer to the Profile round: its cohort's size, and a description of each covariate."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.disclosure.draft import Draft, PartSize
+from fedeffect.estimation.disclosure.small_cells import rounded
+from fedeffect.estimation.disclosure.thinning import IN_SHAPES, is_kept
+from fedeffect.estimation.messages import layout
+from fedeffect.estimation.messages.cohort.description import Kind
+from fedeffect.estimation.messages.cohort.profile_summary import Levels, shapes
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.cohort.membership import CohortMembership
+from fedeffect.estimation.site.profile.describing import describe
+from fedeffect.estimation.site.profile.sample import PatientSample
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.message import Message
+from fedeffect.study.model import Question
+from fedeffect.study.table import Table
+
+
+def answer(
+    question: Question, counts_only: bool, table: Table, limits: Limits, workspace: Workspace
+) -> Draft:
+    census = CohortMembership(question, table).census()
+    census.check(limits)
+    arrays = layout.zeros(shapes(question, counts_only))
+    arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
+    if counts_only:
+        arrays["sampled"][:] = limits.min_cell
+        _pack([], arrays["levels"])
+        return Draft(Message({}, arrays), census.cells(limits))
+    sample = PatientSample.of(question, table)
+    conditions = question.cohort, question.treatment, question.outcome
+    kept = is_kept(np.arange(len(sample.outcome)), IN_SHAPES, limits, conditions)
+    arrays["sampled"][:] = rounded(max(int(kept.sum()), limits.min_cell), limits)
+    outcome = sample.outcome[kept] if question.outcome_type == "continuous" else sample.outcome[:0]
+    levels: Levels = []
+    cells, entries = [], 0
+    for index, name in enumerate([*question.described, None]):
+        workspace.checkpoint()
+        column, groups = describe(outcome if name is None else sample.read(name)[kept], limits)
+        arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.width
+        arrays["quantiles"][index] = column.cuts or 0
+        arrays["counts"][index] = column.blanks, column.levels.get("1", 0) * (column.kind == Kind.FLAG)
+        if column.kind == Kind.TEXT:
+            levels += [(index, level, count) for level, count in column.levels.items()]
+        cells += groups
+        entries = max(entries, len(groups))
+    _pack(levels, arrays["levels"])
+    part = PartSize("a column's quantiles or levels", entries, sum(census.rows))
+    return Draft(Message({}, arrays), census.cells(limits) | {"levels and bins": cells}, (part,))
+
+
+def _pack(levels: Levels, room: NDArray[np.uint8]) -> None:
+    levels = sorted(levels, key=lambda entry: (-entry[2], entry[0], entry[1]))
+    ends = np.cumsum([len(msgspec.json.encode(entry)) + 1 for entry in levels])
+    text = msgspec.json.encode(levels[: np.count_nonzero(ends < len(room))])
+    room[:] = np.frombuffer(text.ljust(len(room)), np.uint8)

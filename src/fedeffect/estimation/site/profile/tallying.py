@@ -1,0 +1,172 @@
+"""Computes a site's standing profile: a description and coarse tallies of each column of its table."""
+
+from collections.abc import Collection, Iterable, Iterator
+from itertools import count, pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.disclosure.thinning import IN_SHAPES, is_kept
+from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Description, Kind
+from fedeffect.estimation.messages.cohort.standing import ColumnProfile, Tally
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site import blocks
+from fedeffect.estimation.site.profile.describing import describe
+from fedeffect.estimation.site.profile.sample import PatientSample, in_order
+from fedeffect.estimation.site.table.cache import CachedTable, TableCache
+from fedeffect.estimation.site.table.distinct import Distinct
+from fedeffect.estimation.site.table.masks import stored_flag
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.rows import count_bits
+from fedeffect.study.table import Labels, Table, Values, to_precision
+
+MOST_NAMED = 48
+
+_CUT_AT = np.union1d(PROBABILITIES[(PROBABILITIES < 0.05) | (PROBABILITIES > 0.95)], np.arange(2, 31) / 32)
+_BLOCK_ROWS = 1 << 17
+_MOST_KEPT = 128  # columns other than flags. Of a wider table, most would never be used
+
+
+def noise_room(limits: Limits) -> int:
+    """Six standard deviations of the noise, which is half of the smallest cell: journal/cohort-bounds.md."""
+    return 0 if Noise(limits).is_off else 3 * limits.min_cell
+
+
+def raised(counts: NDArray[np.int64], limits: Limits, name: str) -> NDArray[np.int64]:
+    """With noise that is never negative, so that each is still an upper bound."""
+    draws = Noise(limits, name.encode(), counts.tobytes()).normal(counts.shape)
+    return counts + np.rint(noise_room(limits) * np.clip(0.5 + draws / 6, 0, 1)).astype(np.int64)
+
+
+def _sample(table: Table, limits: Limits) -> PatientSample:
+    """Without a secret share of the patients, so that two extracts' descriptions differ in many."""
+    picks = tuple(
+        (start, stop, rows[is_kept(start + rows, IN_SHAPES, limits, "registration")])
+        for start, stop, rows in PatientSample.of_table(table).picks
+    )
+    return PatientSample(table, picks, np.zeros(0), np.zeros(0, bool))
+
+
+def descriptions(table: Table, columns: Iterable[str], limits: Limits) -> dict[str, Description]:
+    """That part of the standing profile which the planner reads, without a pass over all rows."""
+    sample = _sample(table, limits)
+    return {name: _describe(sample.read(name), limits.min_cell) for name in columns if name in table.kinds}
+
+
+def _describe(values: Values, min_cell: int) -> Description:
+    """Text that is the same for everyone is no category, and may be any remark, so it is not named."""
+    constant = isinstance(values, Labels) and len(values.levels) == 1
+    return describe(values, Limits(min_cell=min_cell), 0 if constant else MOST_NAMED)[0]
+
+
+def standing_profile(
+    table: Table, columns: Collection[str], limits: Limits, workspace: Workspace
+) -> dict[str, ColumnProfile]:
+    """Counting a column also leaves its bits or places among the common files, where studies find them."""
+    sample = _sample(
+        CachedTable(table, TableCache.of(table, workspace) if is_worth_keeping(table, columns) else None),
+        limits,
+    )
+    profiles = blocks.each(lambda column: _column_profile(sample, column, limits), sorted(columns), workspace)
+    return dict(zip(sorted(columns), profiles, strict=True))
+
+
+def is_worth_keeping(table: Table, columns: Iterable[str]) -> bool:
+    return sum(table.flag(column, 0, 0) is None for column in columns) <= _MOST_KEPT
+
+
+def _column_profile(sample: PatientSample, column: str, limits: Limits) -> ColumnProfile:
+    table, values = sample.table, sample.read(column)
+    description = _describe(values, limits.min_cell)
+    if isinstance(values, Labels):
+        return ColumnProfile(description, _tally_text(table, column, values.levels, description, limits))
+    cuts = {float(level) for level in description.levels}
+    if description.kind == Kind.NUMBER and not cuts:
+        cuts = _round_cuts(in_order(values), max(limits.min_cell, 3))
+    held = np.array(sorted(cuts), float)
+    if table.kinds[column] == "number":
+        held = np.unique(to_precision(held)).astype(np.float64)
+    return ColumnProfile(description, _tally_numbers(table, column, held, limits))
+
+
+def _round_cuts(ordered: Floats, least: int) -> set[float]:
+    """The roundest number in each stretch of the sample, since conditions are written with round numbers."""
+    ranks = [least - 1]
+    for rank in np.rint(_CUT_AT * len(ordered)).astype(int).tolist():
+        if ranks[-1] + least <= rank <= len(ordered) - least:
+            ranks.append(rank)
+    return {_roundest(low, high) for low, high in pairwise(ordered[ranks].tolist())}
+
+
+def _roundest(low: float, high: float) -> float:
+    if low <= 0 <= high:
+        return 0.0
+    for digits in count(-len(f"{max(abs(low), abs(high)):.0f}")):
+        middle = low + (high - low) / 2
+        for candidate in (round(middle, digits), round(2 * middle, digits) / 2):
+            if low <= candidate <= high:
+                return candidate
+    raise AssertionError
+
+
+def _counted(table: Table, column: str) -> Iterator[tuple[Floats, NDArray[np.int64]]]:
+    """Batches of rising values, or codes of text, with the rows that have each."""
+    if flag := stored_flag(column, table):
+        ones = count_bits(flag.read(0, table.rows))
+        yield np.array([0.0, 1.0]), np.array([table.rows - ones, ones])
+    elif distinct := Distinct.of(column, table):
+        order = np.argsort(values := _plain(distinct.values))
+        yield values[order], distinct.counts[order]
+    else:
+        for start in range(0, table.rows, _BLOCK_ROWS):
+            values = np.sort(_plain(table.read(column, start, start + _BLOCK_ROWS)))
+            yield values, np.ones(len(values), np.int64)
+
+
+def _plain(values: Values) -> Floats:
+    return floats(values.codes) if isinstance(values, Labels) else values
+
+
+def _tally_numbers(table: Table, column: str, cuts: Floats, limits: Limits) -> Tally:
+    running, blank = np.zeros((len(cuts), 2), np.int64), 0
+    for values, counts in _counted(table, column):
+        before = np.r_[0, np.cumsum(counts)]
+        blank += int(before[-1] - before[values.searchsorted(np.nan)])
+        running += before[
+            np.stack([values.searchsorted(cuts, "left"), values.searchsorted(cuts, "right")], 1)
+        ]
+    temporal = kind if (kind := table.kinds[column]) in ("date", "time") else None
+    step = limits.min_cell
+    noisy = raised(np.append(blank, running), limits, column) // step
+    steps = tuple(np.maximum.accumulate(noisy[1:]).tolist())
+    return Tally(
+        step,
+        table.rows // step,
+        int(noisy[0]),
+        tuple(cuts.tolist()),
+        steps,
+        temporal=temporal,
+        noise=noise_room(limits),
+    )
+
+
+def _tally_text(
+    table: Table, column: str, levels: tuple[str, ...], described: Description, limits: Limits
+) -> Tally:
+    counts = np.zeros(len(levels) + 1, np.int64)
+    for codes, some in _counted(table, column):
+        np.add.at(counts, codes.astype(np.intp) + 1, some)
+    step = limits.min_cell
+    blank, *steps = (raised(counts, limits, column) // step).tolist()
+    rows = dict(zip(levels, steps, strict=True))
+    named = {level: rows.pop(level) for level in described.levels}
+    return Tally(
+        step,
+        table.rows // step,
+        blank,
+        levels=named,
+        rarer=max(rows.values(), default=0),
+        noise=noise_room(limits),
+    )

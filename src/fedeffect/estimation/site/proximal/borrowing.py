@@ -1,0 +1,47 @@
+"""Mixes a site's own moments with as many rows' worth of the network's as it may borrow."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.estimation.messages.proximal.bridges import BridgeMoments, Sides, strength
+from fedeffect.estimation.messages.proximal.pooled_moments import (
+    MOST_FROM_SITES,
+    PooledMoments,
+    cross_differences,
+    gap_differences,
+    mixed,
+    trust_in,
+)
+from fedeffect.exact.maths import Floats
+
+_LEAST_IN_THRESHOLDS = 3.0
+
+
+@dataclass(frozen=True)
+class Borrowed:
+    moments: BridgeMoments
+    rows: Floats  # all that bear on the site's bridges: its own, and those of sites like it
+    misfit: Floats  # the relative mean square by which borrowing moves a typical site's S from its true value
+
+
+def borrow(own: BridgeMoments, network: PooledMoments | None, linear: Sides) -> Borrowed:
+    """However unlike the sites are, one that is typical borrows enough to invert its S."""
+    if network is None:
+        return Borrowed(own, own.gram_rows, np.zeros_like(own.gram_rows))
+    shared = network.moments
+    squared = strength(shared.gram, linear)
+    most = squared / (_LEAST_IN_THRESHOLDS * linear.least_strength)
+    spread = np.minimum(np.maximum(network.gram_spread, squared / MOST_FROM_SITES), most)
+    trust = trust_in(cross_differences(own.gram - shared.gram, shared.gram, linear), own.gram_rows, spread)
+    others = trust * np.maximum(shared.gram_rows - own.gram_rows, 0.0)
+    gram_rows = np.minimum(others, trust / spread)
+    trust = trust_in(
+        gap_differences(own.gap - shared.gap, shared.gram, linear), own.gap_rows, network.gap_spread
+    )
+    gap_rows = trust * np.minimum(np.maximum(shared.gap_rows - own.gap_rows, 0.0), 1 / network.gap_spread)
+    gram = mixed(own.gram, own.gram_rows, shared.gram, gram_rows)
+    gap = mixed(own.gap[..., None], own.gap_rows, shared.gap[..., None], gap_rows)[..., 0]
+    moments = BridgeMoments(gram, own.gram_rows + gram_rows, gap, own.gap_rows + gap_rows)
+    misfit = np.square(gram_rows / moments.gram_rows) * np.minimum(network.gram_spread / squared, 1.0)
+    return Borrowed(moments, own.gram_rows + others, misfit)

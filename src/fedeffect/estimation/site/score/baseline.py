@@ -1,0 +1,101 @@
+"""A site's exact part of Table 1. It is taken on each arm's leading rows, which are a random sample."""
+
+from collections.abc import Iterator
+from dataclasses import fields
+from itertools import pairwise
+
+import numpy as np
+
+from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
+from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT
+from fedeffect.estimation.messages.score.baseline_terms import (
+    ColumnTerms,
+    column_terms,
+    sampled_rows,
+    term_count,
+)
+from fedeffect.estimation.site import blocks
+from fedeffect.estimation.site.cohort.encoded import Block, EncodedCohort
+from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.score.scores import in_own_arm, inverse_propensities
+from fedeffect.exact.grids import CELLS, tally
+from fedeffect.exact.maths import Floats, floats, total
+
+_WEIGHT_UNIT = 256  # weights are whole multiples of one part in this, so that their sums are exact
+_LEAST_FILLED = 0.99
+
+
+def measure(encoding: Encoding, cohort: EncodedCohort, predictor: Predictor) -> Floats:
+    """Each term's mean: (before and after weighting, arms, terms)."""
+    columns = column_terms(encoding)
+    starts = np.cumsum([0, *(2 * _bins(terms.column) for terms in columns)]).tolist()
+    cells = np.zeros((starts[-1] + CELLS, 2))  # each column's grid begins where the last one's bins end
+    for block in _sample(cohort, blocks.block_rows(len(columns))) if columns else ():
+        propensity = predictor.predict(block.labelled(cohort.models)).means["treatment"]
+        inverse = inverse_propensities(propensity, cohort.census)
+        weights = np.rint(_WEIGHT_UNIT * in_own_arm(inverse, block.treated))
+        for terms, codes, start in zip(columns, block.codes, starts, strict=False):
+            strides = np.array([[1, _bins(terms.column)]], np.int16)
+            tally(
+                np.stack([_bin_of(terms.column, codes), block.treated]),
+                strides,
+                weights,
+                cells[None, start : start + CELLS],
+            )
+    means = np.zeros((2, 2, term_count(encoding)))
+    for terms, (start, stop) in zip(columns, pairwise(starts), strict=True):
+        histograms = cells[start:stop].T.reshape(2, 2, -1).copy()
+        means[..., terms.whole] = (
+            total(histograms[:, :, None] * _values(terms)) / total(histograms)[..., None]
+        )
+    return means
+
+
+def comparable(encoding: Encoding, cohort: EncodedCohort) -> list[bool]:
+    """For each covariate, whether this site's codes stand for the values that the network's do.
+
+    They don't where it has other units or codes, or many blanks for which the encoding has no place.
+    """
+    return [
+        index not in cohort.odd_columns
+        and (isinstance(column, Category) or column.typical is not None)
+        and (column.blanks or cohort.filled[column.name] >= _LEAST_FILLED)
+        for index, column in enumerate(encoding.columns)
+    ]
+
+
+def _sample(cohort: EncodedCohort, length: int) -> Iterator[Block]:
+    wanted = sampled_rows(floats(cohort.census.rows)).astype(int)
+    start = 0
+    while wanted.any():
+        cohort.checkpoint()
+        # After the full blocks, little more than is likely to be needed.
+        needed = int(1.1 * max(wanted * cohort.rows / floats(cohort.census.rows))) + 256
+        block = cohort.block(start, start + min(length, needed))
+        start += len(block.treated)
+        picked = [np.flatnonzero(block.treated == arm)[: wanted[arm]] for arm in (0, 1)]
+        wanted -= [len(rows) for rows in picked]
+        if len(rows := np.concatenate(picked)) == len(block.treated):
+            yield block
+        elif len(rows):
+            yield Block(*(getattr(block, field.name).take(rows, -1) for field in fields(block)))
+
+
+def _bins(column: Number | Category) -> int:
+    return column.size if isinstance(column, Category) else 2 * CODE_LIMIT + 2
+
+
+def _bin_of(column: Number | Category, codes: Codes) -> Codes:
+    """A number's first bin is for a blank."""
+    return codes if isinstance(column, Category) else np.maximum(codes, -CODE_LIMIT - 1) + (CODE_LIMIT + 1)
+
+
+def _values(terms: ColumnTerms) -> Floats:
+    """Each term's value in each bin."""
+    column, bins = terms.column, np.arange(_bins(terms.column))
+    if isinstance(column, Number):
+        standard = np.r_[0.0, column.standard_values()]
+        return np.array([standard, standard * standard, *[bins == 0] * column.blanks])
+    blank = (bins == len(column.labels) - 1) & column.blanks
+    places = np.where(blank, len(terms.levels), np.minimum(bins, len(terms.levels) - 1))
+    return floats(places == np.arange(len(terms.levels) + column.blanks)[:, None])

@@ -1,0 +1,173 @@
+"""Chooses the parts that a site's size allows it to release, and hands their exact figures on for noise.
+
+What is released depends on counts of patients alone, never on their outcomes.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.draft import Draft, PartSize, fits
+from fedeffect.estimation.messages import layout
+from fedeffect.estimation.messages.gaps import halvings
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score import off_basis_grids, summary
+from fedeffect.estimation.messages.score.balance_terms import BINS, PROXY_FIGURES, balance_terms
+from fedeffect.estimation.messages.score.baseline_terms import term_count
+from fedeffect.estimation.messages.score.basis import UNIT
+from fedeffect.estimation.messages.score.bias_evidence import BIAS_TERMS
+from fedeffect.estimation.messages.score.moments import Moments
+from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES
+from fedeffect.estimation.site.cohort.encoded import EncodedCohort
+from fedeffect.estimation.site.cohort.selection import Census
+from fedeffect.estimation.site.score import baseline, checks, tallies
+from fedeffect.estimation.site.score.estimands import BIAS, EXPECTED, PRODUCTS, ROWS, TOTALS
+from fedeffect.estimation.site.score.survey import Survey
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import Message
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.roles import uses
+
+_AFTER_VECTORS = {"matrices", "regressions", "off_basis"}
+_AS_SUMMED = (
+    "events",
+    "vectors",
+    "groups",
+    "histogram",
+    "barred",
+    "barred by",
+    "variance",
+    "regressions",
+    "off_basis",
+    "proxies",
+    "knockouts",
+    "bias",
+    "baseline",
+    "event rows",
+    "time at risk",
+)
+_MEANS, _SPREADS = 3 + BIAS_TERMS, 11
+"""An effect is a vector of totals, and a matrix of their products and expected products."""
+
+
+def _offers(
+    request: ScoreRequest, survey: Survey, census: Census, limits: Limits
+) -> Iterator[tuple[list[str], list[PartSize]]]:
+    """Groups of parts that go together or not at all, most important first."""
+    question, size, rows = request.question, request.basis.size, sum(census.rows)
+    values = rows * len({column for _, column in uses(question)})
+
+    def effects(label: str, names: list[str]) -> tuple[list[str], list[PartSize]]:
+        means, spreads = len(names) * _MEANS, len(names) * _SPREADS
+        return names, [
+            PartSize(f"{label}: totals", means, rows),
+            PartSize(f"{label}: products", spreads, values),
+        ]
+
+    yield effects("everyone", ["everyone"])
+    if request.times:
+        yield effects("restricted mean", ["restricted mean"])
+        yield effects("time lost", ["time lost"])
+    for index in np.flatnonzero(survey.subgroups):
+        yield effects(f"subgroup {index}", [f"subgroup {index}"])
+    yield ["vectors"], [PartSize(f"basis vector {index}", size, rows) for index in range(2 + BIAS_TERMS)]
+    sources = {
+        *question.modifiers,
+        *(c for text in question.subgroups.values() for c in parse_condition(text).columns()),
+    }
+    yield (
+        ["matrices"],
+        [PartSize(name, size * (size + 1) // 2, rows * max(len(sources), 1)) for name in ("A", "C")],
+    )
+    if grids := off_basis_grids.grids(request):
+        yield ["off_basis"], [PartSize("off the basis", 2 * len(grids), rows)]
+    if request.basis.by_arm and (question.outcome_type == "continuous" or limits.min_cell == 1):
+        entries = (size + 1) * (size + 2) // 2
+        yield (
+            ["regressions"],
+            [
+                PartSize(f"arm {arm}'s regression", entries, n * (len(sources) + 1))
+                for arm, n in enumerate(census.rows)
+            ],
+        )
+    sets = len(request.gaps) + len(question.covariates)
+    yield ["knockouts"], [PartSize("knockouts", ABLATION_FIGURES * sets, values)]
+    if question.proxies:  # the other three would assume that there is no hidden confounder
+        yield ["proxies"], [PartSize("proxies", PROXY_FIGURES, rows)]
+    else:
+        yield effects("treated", ["treated"])
+        yield effects("overlap", ["overlap"])
+        yield (
+            ["sensitivity"],
+            [PartSize("sensitivity: totals", 4, rows), PartSize("sensitivity: products", 10, values)],
+        )
+    yield ["support", "explained"], [PartSize("support", 10, rows), PartSize("explained", 2, rows)]
+    yield effects("negative controls", [f"control {index}" for index in np.flatnonzero(survey.controls)])
+    yield effects("curve", [name for name in request.effects if name.startswith("curve")])
+    terms = len(balance_terms(request.encoding))
+    yield ["balance"], [PartSize(f"balance {when} weighting", terms, rows) for when in ("before", "after")]
+    described = 4 * term_count(request.encoding)
+    yield ["baseline"], [PartSize("Table 1", described, rows * len(question.covariates))]
+    yield ["histogram"], [PartSize("propensity histogram", 2 * BINS, rows)]
+
+
+def _choose(
+    request: ScoreRequest, survey: Survey, census: Census, limits: Limits
+) -> tuple[set[str], list[PartSize]]:
+    """The first group is always offered: if even that is too much for the policy, the gate declines."""
+    released: set[str] = set()
+    declared: list[PartSize] = []
+    for names, parts in _offers(request, survey, census, limits):
+        if not released or (
+            fits(parts, limits) and (_AFTER_VECTORS.isdisjoint(names) or "vectors" in released)
+        ):
+            released.update(names)
+            declared += parts
+    return released, declared
+
+
+def draft(
+    request: ScoreRequest, cohort: EncodedCohort, survey: Survey, sums: dict[str, Floats], limits: Limits
+) -> Draft:
+    """The draft's arrays are what `disclosure.score` reads. They are exact, and never leave the site."""
+    census, continuous = cohort.census, request.question.outcome_type == "continuous"
+    released, declared = _choose(request, survey, census, limits)
+    residuals = checks.residuals(sums, census)
+    effects = np.zeros((len(request.effects), summary.BIAS.stop))
+    for name, effect in zip(request.effects, effects, strict=True):
+        if name in released and sums[name][ROWS]:
+            _describe(effect, sums[name])
+            if continuous and not name.startswith("control"):
+                effect[summary.EXPECTED] *= residuals[0]
+    levelled = np.zeros(request.basis.size, np.uint8)
+    levelled[list(survey.levelled)] = "vectors" in released
+    odd = np.zeros(len(request.encoding.described) + 1, np.uint8)
+    odd[list(cohort.odd_columns)] = 1
+    counts = {name: getattr(census, name) for name in ("rows", "patients", "unknown", "reached", "lost")}
+    arrays = {
+        **{name: np.array(count, float) for name, count in counts.items()},
+        **{name: sums[name] for name in _AS_SUMMED if name in sums},
+        **({"residuals": residuals} if continuous else {}),
+        "released": np.array([name in released for name in summary.parts(request)], np.uint8),
+        "levelled": levelled,
+        "odd": odd,
+        "filled": halvings([cohort.filled[name] for name in request.question.covariates]),
+        "comparable": np.array(baseline.comparable(request.encoding, cohort), np.uint8),
+        "effects": effects,
+        "tallies": tallies.by_subgroup(sums, len(survey.subgroups), released),
+        "weights": checks.weights(sums, census),
+        "gram": sums["gram"] / (UNIT * UNIT),
+        "explained": checks.explained(sums, census),
+        "balance": checks.balance(sums, balance_terms(request.encoding), limits),
+    }
+    return Draft(Message({}, arrays), {"arms": list(census.patients)} | survey.cells, tuple(declared))
+
+
+def _describe(effect: Floats, sums: Floats) -> None:
+    moments = Moments(np.append(max(sums[TOTALS][0], 1e-9), sums[TOTALS][1:]), layout.square(sums[PRODUCTS]))
+    (control, across), (_, treated) = moments.covariance * moments.weight * moments.weight
+    effect[summary.ROWS], effect[summary.WEIGHT] = sums[ROWS], moments.weight
+    effect[summary.MEANS] = moments.means
+    effect[summary.SQUARES] = control, treated, control + treated - 2 * across
+    effect[summary.EXPECTED], effect[summary.BIAS] = sums[EXPECTED], sums[BIAS]

@@ -1,0 +1,72 @@
+"""Figures that need only a sample. They are taken on a site's leading rows, which are a random one."""
+
+from collections.abc import Sequence
+from dataclasses import fields, replace
+from typing import TypeVar
+
+import numpy as np
+
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score import off_basis_grids
+from fedeffect.estimation.messages.score.balance_terms import BINS, LEADING_ROWS
+from fedeffect.estimation.messages.score.basis import LARGEST, UNIT
+from fedeffect.estimation.site.cohort.encoded import Block
+from fedeffect.estimation.site.score import off_basis
+from fedeffect.estimation.site.score.fixed_point import fixed, product, totals
+from fedeffect.estimation.site.score.row_sums import Scored
+from fedeffect.estimation.site.score.survey import Survey
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.program import ONE
+from fedeffect.exact.whole import gram
+from fedeffect.study.conditions import Mask
+
+_LOUDEST = 64.0  # times the mean variance; a row beyond it counts as so much in that shape
+_GRAM_LIMIT = 2047
+
+Rowwise = TypeVar("Rowwise", Block, Scored)
+
+
+def kept(block: Block, scored: Scored, request: ScoreRequest) -> tuple[Block, Scored]:
+    """Of the covariates, only the basis's are held on to."""
+    return replace(block, codes=block.codes[request.basis.covariates], plain=block.plain[:0].copy()), scored
+
+
+def _joined(parts: Sequence[Rowwise]) -> Rowwise:
+    columns = ([getattr(part, field.name) for part in parts] for field in fields(parts[0]))
+    return type(parts[0])(*(np.concatenate(column, -1)[..., :LEADING_ROWS] for column in columns))
+
+
+def measure(
+    request: ScoreRequest, survey: Survey, rows: int, parts: Sequence[tuple[Block, Scored]]
+) -> dict[str, Floats]:
+    block, scored = _joined([block for block, _ in parts]), _joined([scored for _, scored in parts])
+    bins = np.minimum((scored.propensity * BINS).astype(np.intp), BINS - 1)
+    counts = np.bincount(bins + BINS * block.treated, minlength=2 * BINS).reshape(2, -1)
+    found: dict[str, Floats] = {
+        "histogram": counts.astype(np.float64) * (rows / len(bins)),
+        "variance": _variance_shape(scored),
+    }
+    if request.basis.by_arm:
+        arms = (~block.treated, block.treated)
+        found["regressions"] = np.array([_regression(scored, block, arm & block.known) for arm in arms])
+    if off_basis_grids.grids(request):
+        found["off_basis"] = off_basis.measure(request, block, scored.psi, scored.effect, survey.levelled)
+    return found
+
+
+def _variance_shape(scored: Scored) -> Floats:
+    """The sum of psi psi' v, up to a factor, for the variance v that the models expect of a row's score."""
+    usual = float(total(scored.variance)) / len(scored.variance)
+    roots = np.sqrt(np.minimum(scored.variance / max(usual, 1e-300), _LOUDEST)).astype(np.float32)
+    rooted = np.empty_like(scored.psi)
+    for row, column in zip(rooted, scored.psi, strict=True):
+        row[:] = np.rint(np.clip(column * (roots / 2), -_GRAM_LIMIT, _GRAM_LIMIT))
+    return gram(rooted).astype(np.float64)
+
+
+def _regression(scored: Scored, block: Block, rows: Mask) -> Floats:
+    """Sum of z z' over these rows, with z = (psi, Y)."""
+    psi, outcome = scored.psi[:, rows], block.outcome[rows]
+    upper = product(psi, fixed(np.vstack([psi / UNIT, outcome])), LARGEST)
+    whole = np.vstack([upper, np.r_[upper[:, -1], UNIT * totals(fixed(outcome[None] * outcome))]])
+    return whole.astype(np.float64) / (UNIT * ONE)

@@ -1,0 +1,114 @@
+"""A site's part in the Score round: its own fits, one pass over every row, and some samples' figures."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from itertools import chain, zip_longest
+from typing import TypeVar
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.draft import Draft
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest, core_of
+from fedeffect.estimation.messages.score.balance_terms import LEADING_ROWS
+from fedeffect.estimation.site import blocks
+from fedeffect.estimation.site.cohort.encoded import EncodedCohort
+from fedeffect.estimation.site.nuisance.bias import remaining_bias
+from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.proximal.scorer import ProximalScorer
+from fedeffect.estimation.site.score import ablation, baseline, positivity, release, sampled_figures
+from fedeffect.estimation.site.score.fixed_point import Integers, add_up
+from fedeffect.estimation.site.score.fourier_sums import FourierAccumulator
+from fedeffect.estimation.site.score.kept_predictions import KeptPredictions
+from fedeffect.estimation.site.score.row_pass import RowPass
+from fedeffect.estimation.site.score.row_sums import RowSums
+from fedeffect.estimation.site.score.scores import plain_scorer
+from fedeffect.estimation.site.score.survey import Survey, take_survey
+from fedeffect.estimation.site.score.survival import fit_hazards, survival_scorer
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.program import ONE
+
+T = TypeVar("T")
+_Job = Callable[[], list[dict[str, Integers]]]
+
+
+def answer(
+    request: ScoreRequest,
+    cohort: EncodedCohort,
+    predictor: Predictor,
+    limits: Limits,
+    workspace: Workspace,
+) -> Draft:
+    survey = take_survey(request, cohort, limits, workspace)
+    core = core_of(request.message), limits, tuple(sorted(cohort.miscoded))
+
+    def recall(name: str, make: Callable[[], T]) -> T:
+        """For what depends on no subgroup or modifier."""
+        return workspace.memo.recall((name, core), make)
+
+    if request.question.proxies:  # the bridges are fitted to the folds' own errors
+        predictor = replace(predictor, merged=())
+    proximal = ProximalScorer(request, cohort, predictor, limits) if request.question.proxies else None
+    scorer = proximal or plain_scorer(cohort, survey)
+    if request.times:
+        scorer = survival_scorer(cohort, recall("hazards", lambda: fit_hazards(predictor, cohort)), survey)
+    closed, causes = recall("barred", lambda: _off_support(request, cohort, predictor))
+    fourier = FourierAccumulator.if_allowed(request.basis.fourier, cohort.rows, limits)
+    row_pass = RowPass(
+        request,
+        KeptPredictions(predictor, cohort, repr(core)),
+        RowSums(request, cohort.census, survey, predictor, scorer, closed),
+        fourier,
+        reads_all=bool(proximal or closed),
+    )
+    measures: dict[str, Callable[[], Floats]] = {
+        "bias": lambda: recall("bias", lambda: np.array(remaining_bias(cohort, predictor))),
+        "knockouts": lambda: recall(
+            f"gaps {request.gaps}", lambda: ablation.measure(request, cohort, predictor)
+        ),
+        "baseline": lambda: recall("baseline", lambda: baseline.measure(request.encoding, cohort, predictor)),
+    }
+    sums = _side_by_side(row_pass, cohort, survey, measures)
+    sums["barred by"] = causes
+    if proximal:
+        sums["proxies"] = proximal.evidence
+    draft = release.draft(request, cohort, survey, sums, limits)
+    return fourier.added_to(draft) if fourier else draft
+
+
+def _side_by_side(
+    row_pass: RowPass, cohort: EncodedCohort, survey: Survey, measures: dict[str, Callable[[], Floats]]
+) -> dict[str, Floats]:
+    """The measures mostly hold the GIL and the pass mostly does not, so each goes beside one of its runs."""
+    runs, measured = cohort.runs(), dict[str, Floats]()
+
+    def sum_leading() -> list[dict[str, Integers]]:
+        sums, kept = row_pass.leading_sums([span for span in chain(*runs) if span[0] < LEADING_ROWS])
+        measured.update(sampled_figures.measure(row_pass.request, survey, cohort.rows, kept))
+        return sums
+
+    def measure(name: str) -> list[dict[str, Integers]]:
+        measured[name] = measures[name]()
+        return []
+
+    later = ([span for span in run if span[0] >= LEADING_ROWS] for run in runs)
+    summing: list[_Job] = [sum_leading, *(partial(row_pass.sums, run) for run in later if run)]
+    jobs: list[_Job] = [
+        job
+        for pair in zip_longest(summing, [partial(measure, name) for name in measures])
+        for job in pair
+        if job
+    ]
+    sums = add_up(chain.from_iterable(blocks.each(lambda job: job(), jobs, cohort.workspace)))
+    return sums | {name: sums[name] / ONE for name in sums.keys() - {"gram", "balance"}} | measured
+
+
+def _off_support(
+    request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor
+) -> tuple[positivity.OffSupport, Floats]:
+    sample = cohort.block(0, min(positivity.SAMPLE_ROWS, cohort.rows))
+    propensity = predictor.predict(sample.labelled(cohort.models)).means["treatment"]
+    closed = positivity.OffSupport.find(request.encoding, cohort.census, sample, propensity)
+    return closed, closed.causes(sample, propensity).astype(float)

@@ -1,0 +1,37 @@
+"""Crude counts that a paper reports beside its estimates. This code is traced."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.site.cohort.encoded import Block
+from fedeffect.estimation.site.cohort.selection import Ending
+from fedeffect.estimation.site.score.estimands import ByPatient
+from fedeffect.exact.maths import Floats
+
+
+def terms(block: Block, by_patient: ByPatient, *, survival: bool) -> dict[str, Floats]:
+    """By arm: the patients with an event, and for survival the rows with one and the time at risk.
+
+    A subgroup has its patients with an event in each arm, and then its treated rows.
+    """
+    arms = np.stack([~block.treated, block.treated])
+    events = arms & (block.ending == Ending.EVENT if survival else block.outcome == 1)
+
+    def patients(rows: NDArray[Any]) -> NDArray[Any]:
+        """Where no patient has two rows, there is nothing to work out."""
+        return rows if (each := by_patient(rows)) is rows else each > 0
+
+    found = {"events": patients(events)}
+    if survival:
+        found |= {"event rows": events, "time at risk": arms * block.outcome}
+    for index, inside in enumerate(block.subgroups):
+        found[f"tally {index}"] = np.vstack([patients(events & inside), block.treated & inside])
+    return found
+
+
+def by_subgroup(sums: dict[str, Floats], count: int, released: set[str]) -> Floats:
+    """(subgroups, 3), with zeros for one that is withheld."""
+    found = [sums[f"tally {at}"] * (f"subgroup {at}" in released) for at in range(count)]
+    return np.reshape(found, (count, 3))

@@ -1,0 +1,48 @@
+"""Lets traced code see its inputs as a block of rows with their predictions."""
+
+from collections.abc import Callable
+from dataclasses import fields
+from typing import Any
+
+from numpy.typing import NDArray
+
+from fedeffect.estimation.site.cohort.encoded import Block
+from fedeffect.estimation.site.score.scores import Means
+from fedeffect.exact.tracing import Arrays, Function, Outputs
+
+_FACTS = (
+    "treated",
+    "known",
+    "outcome",
+    "ending",
+    "lots",
+    "subgroups",
+    "controls",
+    "controls_known",
+    "proxies",
+    "matched",
+)
+"""The fields of a block that traced code may read."""
+
+_MODEL = "model: "
+
+
+def row_inputs(block: Block, means: Means) -> dict[str, NDArray[Any]]:
+    return {name: getattr(block, name) for name in _FACTS} | {_MODEL + name: means[name] for name in means}
+
+
+class BlockFunction:
+    """Traced when it first meets a set of inputs: `row_inputs`, and any others, which it finds by name."""
+
+    def __init__(self, function: Callable[[Block, Means, Arrays], Outputs]) -> None:
+        self._function, self._traced = function, dict[tuple[str, ...], Function]()
+
+    def __call__(self, inputs: Arrays, only: tuple[str, ...] | None = None) -> Outputs:
+        if (names := tuple(inputs)) not in self._traced:
+            self._traced[names] = Function(self._outputs, inputs)
+        return self._traced[names](inputs, only)
+
+    def _outputs(self, rows: Arrays) -> Outputs:
+        given: dict[str, Any] = {field.name: rows.get(field.name) for field in fields(Block)}
+        means = {name.removeprefix(_MODEL): rows[name] for name in rows if name.startswith(_MODEL)}
+        return self._function(Block(**given), means, rows)

@@ -1,0 +1,204 @@
+"""A Gauss-Newton step on everything continuous: coefficients, directions, and the place and width of atoms.
+
+Choosing among fixed atoms leaves every term with an error just too small to detect, and dozens of those add
+up to a bias. Fitting a parameter costs only its sampling error, which is ten times less.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.messages.nuisance.linear import Features, Linear
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
+from fedeffect.estimation.messages.nuisance.quadratic import factorise
+from fedeffect.estimation.messages.nuisance.terms import REACH, Atom, Source, Term, directions_of, product
+from fedeffect.estimation.site.nuisance.fit_sample import FitBlock
+from fedeffect.estimation.site.nuisance.likelihood import Gram, Likelihood, weigh
+from fedeffect.estimation.site.search.directions import FAINT, Space
+from fedeffect.estimation.site.search.state import State
+from fedeffect.exact import linalg
+from fedeffect.exact.features import FULL_SCALE, Shape
+from fedeffect.exact.layers import Singles
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.regression import whole_residuals
+
+_NUDGE = CODE_UNIT // 4
+_STEEPEST = 2.0  # logits to a standard deviation
+_WEIGHT_DAMPING = 100.0
+_KNOB_DAMPING = 0.5
+_STRETCH: dict[int, float] = {Shape.SIGMOID: 0.25, Shape.SINUSOID: 0.06, Shape.BUMP: 0.15}
+_SHIFTS: dict[int, int] = {Shape.SIGMOID: 3, Shape.BUMP: 20}  # to a width
+_CAUTION = 0.3
+_LEAST_ROWS = 16384
+_MOST_KNOBS = 200
+_ROWS_PER_PARAMETER = 14
+
+
+@dataclass(frozen=True)
+class _Knob:
+    """One atom's start or width, in units small enough for the atom to change almost linearly."""
+
+    term: int
+    atom: int
+    widens: bool
+
+    def turn(self, term: Term, amount: float) -> Term:
+        atom = term[self.atom]
+        if self.widens:
+            stretch = 1 + abs(amount) * _STRETCH[atom.shape]
+            size = abs(atom.width) * (stretch if amount > 0 else 1 / stretch)
+            atom = atom._replace(
+                width=round(min(max(size, 24), 24 * CODE_UNIT)) * (1 if atom.width > 0 else -1)
+            )
+        else:
+            unit = abs(atom.width) / _SHIFTS.get(atom.shape, 14)
+            atom = atom._replace(start=min(max(atom.start + round(amount * unit), -4 * REACH), 4 * REACH))
+        return (*term[: self.atom], atom, *term[self.atom + 1 :])
+
+
+def refine(state: State, space: Space) -> State:
+    """The step is kept only if the exact loss bears it out."""
+    sources, knobs = list(filter(space.holds, directions_of(state.learned))), _knobs(state)
+    if not sources and not knobs:
+        return state
+    weights, prior = space.weights(sources), state.prior
+    ends = np.cumsum([0, *map(len, state.used)])
+    shared = np.arange(len(knobs) + weights.size)
+    curvature, score = np.zeros((ends[-1] + len(shared),) * 2), np.zeros(ends[-1] + len(shared))
+    before, scores, curvatures = _linearised(state, space, sources, knobs)
+    for m, used in enumerate(state.used):
+        place, index = np.r_[ends[m] : ends[m + 1], ends[-1] + shared], np.r_[used, len(state.terms) + shared]
+        curvature[np.ix_(place, place)] += curvatures[m][np.ix_(index, index)] / state.dispersion[m]
+        score[place] += scores[m, index] / state.dispersion[m]
+    fitted = [row[used] for row, used in zip(state.coefficients, state.used, strict=True)]
+    at = np.concatenate([*fitted, np.zeros(len(knobs)), weights.ravel()])
+    sparse = (weights * weights + FAINT * FAINT).ravel()
+    penalty = 1 / np.concatenate(
+        [*(prior.variance[u] for u in state.used), np.full(len(knobs), 1 / _KNOB_DAMPING), sparse]
+    )
+    damping = _WEIGHT_DAMPING * (np.arange(len(at)) >= len(at) - weights.size)
+    for caution in (0.0, _CAUTION):  # Levenberg and Marquardt's remedy for a step too long
+        held = caution * linalg.diagonal(curvature) * (np.arange(len(at)) >= ends[-1])
+        moved = at + linalg.solve_factored(
+            factorise(curvature, penalty + damping + held), score - penalty * at
+        )
+        *fitted, turns, aims = np.split(moved, [*ends[1:], ends[-1] + len(knobs)])
+        aimed = {
+            s: space.source(row) or s for s, row in zip(sources, aims.reshape(weights.shape), strict=True)
+        }
+        trial = _rebuilt(state, fitted, dict(zip(knobs, turns.tolist(), strict=True)), aimed)
+        if trial.loss(state.dispersion) < before + weights.size / 8:  # the pull to zero may cost a little fit
+            return trial
+    return state
+
+
+def _rebuilt(
+    state: State, fitted: Sequence[Floats], turns: dict[_Knob, float], aimed: dict[Source, Source]
+) -> State:
+    coefficients, learned = state.coefficients.copy(), list(state.learned)
+    for row, used, values in zip(coefficients, state.used, fitted, strict=True):
+        row[used] = values
+    for knob, amount in turns.items():
+        learned[knob.term] = knob.turn(learned[knob.term], amount)
+    learned = [
+        product(*(atom._replace(source=aimed.get(atom.source, atom.source)) for atom in t)) for t in learned
+    ]
+    return replace(state, learned=learned, coefficients=coefficients)
+
+
+def _knobs(state: State) -> list[_Knob]:
+    return [
+        _Knob(t, a, widens)
+        for t, term in enumerate(state.learned)
+        for a, atom in enumerate(term)
+        for widens in (False, True)[: _freedom(atom)]
+    ][:_MOST_KNOBS]
+
+
+def _freedom(atom: Atom) -> int:
+    if atom.shape == Shape.RAMP:
+        return int(abs(atom.width) == REACH)
+    return 0 if atom.shape == Shape.LINE else 2
+
+
+def _linearised(
+    state: State, space: Space, sources: Sequence[Source], knobs: Sequence[_Knob]
+) -> tuple[float, Floats, list[Floats]]:
+    """The loss, and each model's score and curvature in coefficients, knobs and directions' weights."""
+    nudged, slopes, steepest = _slopes(state, sources)
+    turned = [knob.turn(state.learned[knob.term], amount) for amount in (1, -1) for knob in knobs]
+    size, models, more = len(state.terms), len(state.models), [*turned, *space.terms, *nudged]
+    likelihood, width = state.likelihood(more), size + len(knobs) + len(sources) * len(space.terms)
+    padded, splits = (
+        np.pad(state.coefficients, ((0, 0), (0, len(more)))),
+        np.cumsum([size, len(knobs), len(knobs)]),
+    )
+    found = state.likelihood(turned).evaluate(padded[:, : splits[-1]])
+    own, up, down, _ = np.split(found.score, splits, axis=1)
+    score = np.hstack([own, up - down, *_aiming_scores(state, space, nudged, slopes, found.predictors)])
+
+    subsample = likelihood.first(max(_ROWS_PER_PARAMETER * width, _LEAST_ROWS if width < 300 else 0))
+    parts: list[list[tuple[Features, Floats]]] = [[] for _ in range(models)]
+    grams = [Gram(width) for _ in range(models)]
+    for _, block, errors in subsample.stream(padded):
+        plain, raised, lowered, lines, rest = np.split(block, [*splits, splits[-1] + len(space.terms)])
+        turns = (raised.astype(np.int16) - lowered).clip(-FULL_SCALE, FULL_SCALE).astype(np.int8)
+        steepness = slopes(rest).reshape(len(sources), models, block.shape[1])
+        for m, own_parts in enumerate(parts):
+            aims = (weigh(lines, slope[m]) for slope in steepness)
+            own_parts.append((np.vstack([plain, turns, *aims]), errors.weight[m]))
+    for gram, own_parts in zip(grams, parts, strict=True):
+        gram.add_all(own_parts, likelihood.matrix_workspace)
+    rows, seen = int(state.sample.known.max()), int(subsample.sample.known.max())
+    levers = state.coefficients[:, [len(state.given) + knob.term for knob in knobs]] / 2
+    steps = np.tile(np.outer(steepest, space.unit * FULL_SCALE).ravel(), (models, 1))
+    units = np.hstack([np.ones((models, size)), levers, steps])
+    curvatures = [
+        g.matrix(rows / seen, seen) * np.outer(unit, unit) for g, unit in zip(grams, units, strict=True)
+    ]
+    return float(total(found.loss / state.dispersion)), score * units, curvatures
+
+
+def _aiming_scores(
+    state: State, space: Space, nudged: Sequence[Term], slopes: Linear, predictors: Sequence[Singles]
+) -> list[Floats]:
+    """For each direction, (models, columns): sums of residual x the predictor's slope along it x column."""
+    models, (along, lines) = len(state.models), map(state.columns.compile, (nudged, space.terms))
+    if not (count := len(slopes.whole) // models):
+        return []
+    likelihood = Likelihood(state.sample, state.models, lines)
+    own = dict(zip((chunk.number for chunk in state.sample.chunks()), predictors, strict=True))
+
+    def work(chunk: FitBlock) -> NDArray[np.int64]:
+        residual = likelihood.errors(own[chunk.number].astype(np.float64), chunk.labels, chunk.known).residual
+        pulls = slopes.of_codes(along, chunk.codes).clip(-1, 1) * np.tile(residual, (count, 1))
+        return lines.accumulate(chunk.codes, whole_residuals(np.tile(likelihood.logistic, count), pulls))
+
+    sums = np.sum(list(state.sample.each_chunk(work)), axis=0)
+    return [likelihood.unscaled(part) for part in np.split(sums, count)]
+
+
+def _slopes(state: State, sources: Sequence[Source]) -> tuple[list[Term], Linear, Floats]:
+    """Shifted terms whose differences give each model's slope along each direction, over its steepest."""
+    nudged: list[Term] = [()]
+    entries = [np.zeros((len(sources), len(state.models)))]
+    steepest = np.full(len(sources), _STEEPEST)
+    for at, term in enumerate(state.learned, len(state.given)):
+        for a, atom in enumerate(term):
+            if atom.source not in sources:
+                continue
+            row, nudge = (
+                sources.index(atom.source),
+                min(abs(atom.width), _NUDGE) if _freedom(atom) else _NUDGE,
+            )
+            slope = state.coefficients[:, at] * CODE_UNIT / (2 * nudge)
+            if nudge < _NUDGE:
+                steepest[row] = max(steepest[row], np.abs(slope).max())
+            for sign in (1, -1):
+                nudged.append((*term[:a], atom._replace(start=atom.start - sign * nudge), *term[a + 1 :]))
+                entries.append(np.zeros_like(entries[0]))
+                entries[-1][row] = sign * slope
+    scaled = np.array(entries) / steepest[:, None]
+    return nudged, Linear(scaled.reshape(len(entries), -1).T), steepest

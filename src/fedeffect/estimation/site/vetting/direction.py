@@ -1,0 +1,72 @@
+"""Finds a flag that is recorded the other way round, where its rate alone would not show it.
+
+The site's labels then run against the network's model: those whom it takes for the sickest seem to fare best,
+in both arms. The treatment's effect plays no part, so a hospital where it truly does harm passes. A model
+that may be mere noise judges nobody, since a sound site could run against it.
+"""
+
+import numpy as np
+
+from fedeffect.estimation.messages.cohort.conventions import (
+    OUTCOME,
+    TREATMENT,
+    Prescribing,
+    reversed_flag,
+    site_mark,
+)
+from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.linear import Linear
+from fedeffect.estimation.messages.protocol import NotEstimable
+from fedeffect.estimation.messages.request import Header, header_of
+from fedeffect.estimation.site.nuisance.fit_sample import with_arm
+from fedeffect.estimation.site.nuisance.rows import Cohort
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+from fedeffect.study.conditions import Mask
+from fedeffect.study.roles import uses
+
+_ROWS = 8192
+_LEAST_Z = 3.5  # a label that nothing predicts then fails at 1 site in 4,000, and others far less often
+_LEAST_CORRELATION = 0.05
+
+
+def check_named(header: Header, site: str) -> None:
+    """Against what `opposition` found."""
+    if (model := header.opposed.get(site_mark(site))) is not None:
+        raise _refusal(header, model)
+
+
+def _refusal(header: Header, model: int) -> NotEstimable:
+    wanted = "outcome" if model == OUTCOME else "treatment"
+    return NotEstimable(reversed_flag(next(name for role, name in uses(header.question) if role == wanted)))
+
+
+def check(request: Message, cohort: Cohort) -> None:
+    header, design = header_of(request), Design.of(request)
+    if not header.sure:
+        return
+    rows = cohort.read(0, min(_ROWS, cohort.rows))
+    used = [at for at, term in enumerate(design.terms[: design.width]) if design.columns.arm not in term]
+    fmap = design.columns.compile([design.terms[at] for at in used])
+    models = Linear(design.spread(design.candidates[0, 0])[: OUTCOME + 1, used])
+    expected = models.of_codes(fmap, with_arm(rows, np.arange(len(rows.first)), True))
+    counted = rows.first & rows.known[OUTCOME]
+    if OUTCOME in header.sure and _runs_against(
+        expected[OUTCOME], rows.labels[OUTCOME], counted & rows.treated, counted & ~rows.treated
+    ):
+        raise _refusal(header, OUTCOME)
+    for each in header.conventions:
+        if (
+            isinstance(each, Prescribing)
+            and TREATMENT in header.sure
+            and _runs_against(expected[TREATMENT], rows.labels[TREATMENT], rows.first)
+        ):
+            raise _refusal(header, TREATMENT)
+
+
+def _runs_against(expected: Floats, found: Floats, *groups: Mask) -> bool:
+    """Whether the two are surely and materially opposed within the groups."""
+    parts = [np.array([expected[group], found[group]]) for group in groups]
+    x, y = np.hstack([part - total(part)[:, None] / max(part.shape[1], 1) for part in parts])
+    chance = _LEAST_Z * np.sqrt(total(x * y * x * y))
+    return bool(-total(x * y) > max(chance, _LEAST_CORRELATION * np.sqrt(total(x * x) * total(y * y))))

@@ -1,0 +1,153 @@
+"""Finds numbers such as 999 that stand for "unknown", where a study would take them for measurements."""
+
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME
+from fedeffect.estimation.messages.protocol import NotEstimable
+from fedeffect.estimation.site.cohort.selection import numbers, truth
+from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, in_order
+from fedeffect.estimation.site.vetting.unrecorded import has_pile_of_zeros
+from fedeffect.exact.maths import Floats
+from fedeffect.study.conditions import Condition, Constant, Mask
+from fedeffect.study.model import Question
+from fedeffect.study.roles import Role, conditions, operands
+from fedeffect.study.table import Table, read_columns, spans, to_precision
+
+_NINES = [10**digits - 1 for digits in range(2, 10)]
+_USUAL = [
+    *(nines - less for nines in _NINES for less in (0, 1, 2)),  # 998 and 997 are "not asked" and "refused"
+    *(nines // 9 * digit for nines in _NINES for digit in (7, 8)),
+    *(nines + tail for nines in _NINES[:4] for tail in (0.9, 0.99)),
+]
+_CODES = to_precision(np.array([*_USUAL, *(-code for code in _USUAL), -9, -8, -7, -1])).astype(np.float64)
+
+_LEAST_VALUES = 20
+_MOST_UNANSWERED = 0.01
+_MOST_MISREAD = 0.005  # of the rows for which a condition holds; fewer cannot move an estimate noticeably
+
+
+def check(question: Question, table: Table, positive: Collection[str]) -> None:
+    """Rows outside the cohort do not count, so an analyst can leave the codes out with a condition.
+
+    In the `positive` columns, 0 may be such a code too.
+    """
+    stop = min(CHECKED_PATIENTS, table.rows)
+    numeric = (column for column in positive if table.kinds[column] == "number")
+    zeroed = {column for column in numeric if has_pile_of_zeros(numbers(table, column, 0, stop))}
+    for role, condition in conditions(question):
+        _check_condition(question, role, condition, table, stop, zeroed)
+    for role, column in operands(question):
+        if role not in ("covariate", "modifier", "proxy") and table.kinds[column] == "number":
+            _check_operand(question, role, column, table, stop, column in zeroed)
+    if question.outcome_type == "continuous":
+        _check_outcome(question, table, stop, question.outcome in zeroed)
+    if question.follow_up:  # for a patient with no event, a time beyond the horizon is read rightly
+        times = numbers(table, question.follow_up.time, 0, stop)
+        dated = _in_cohort(question, table, 0, stop) & truth(question.outcome, table, 0, stop).holds
+        if np.isin(times[dated & (times > 0)], codes_among(times[dated])).any():
+            raise _refusal(question.follow_up.time)
+
+
+def codes_among(values: Floats) -> Floats:
+    """A usual code counts if it stands apart from the other values, or is far commoner than its neighbours.
+
+    Any other value counts only if several patients share it, and it lies very far out.
+    """
+    distinct, counts = np.unique(in_order(values), return_counts=True)
+    usual = np.isin(distinct, _CODES)
+    if len(rest := distinct[~usual]) < 2 or counts[~usual].sum() < _LEAST_VALUES:
+        return distinct[:0]
+    low, high = rest[0], rest[-1]
+    beyond = np.maximum(low - distinct, distinct - high) / (high - low)
+    apart = (beyond > 3) | ((beyond > 0.3) & (counts >= 3)) | ((distinct < 0) & (low >= 0) & (counts >= 3))
+    apart &= (np.abs(distinct) > 1) | (len(rest) > 31)  # days free of support in a month are -1 for a death
+    found = usual & apart
+    for at in np.flatnonzero(usual & (np.abs(distinct) > 900) & (counts >= 11)):
+        around = np.r_[counts[max(at - 10, 0) : at], counts[at + 1 : at + 11]]
+        found[at] |= counts[at] > 20 * np.median(around) and counts[at] > 3 * around.max()
+    if len(distinct) > _LEAST_VALUES:
+        for end, inner, other in ((0, 1, -1), (-1, -2, 0)):
+            far = abs(distinct[end] - distinct[inner]) > 5 * abs(distinct[inner] - distinct[other])
+            found[end] |= far and counts[end] >= 11 and distinct[end] != 0
+    return distinct[found]
+
+
+def _third_answer(values: Floats, named: Sequence[Constant]) -> Floats:
+    """A 9 beside 0 and 1, which `died = 1` would count as a survivor."""
+    distinct, counts = np.unique(in_order(values), return_counts=True)
+    usual = (np.isin(distinct, _CODES) | (distinct == 9)) & ~np.isin(distinct, list(map(float, named)))
+    is_flag = distinct[~usual].tolist() in ([0, 1], [1, 2])
+    return distinct[usual & is_flag & (counts >= max(11, _MOST_UNANSWERED * len(values)))]
+
+
+def _in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
+    return (
+        truth(question.cohort, table, start, stop).holds if question.cohort else np.ones(stop - start, bool)
+    )
+
+
+def _check_operand(
+    question: Question, role: Role, column: str, table: Table, stop: int, is_zeroed: bool
+) -> None:
+    """After arithmetic, a code no longer looks like one."""
+    values, inside = numbers(table, column, 0, stop), _in_cohort(question, table, 0, stop)
+    is_summed = role == "outcome" and question.outcome_type == "continuous"
+    allowed = 0 if is_summed else max(2, _MOST_MISREAD * np.count_nonzero(inside))
+    if (
+        np.count_nonzero(np.isin(values, np.append(codes_among(values), [0.0] * is_zeroed)) & inside)
+        > allowed
+    ):
+        raise _refusal(column)
+
+
+def _check_outcome(question: Question, table: Table, stop: int, is_zeroed: bool) -> None:
+    """A few codes are enough to move a mean, so every row is looked at. The leading ones set the range."""
+    leading = numbers(table, question.outcome, 0, stop)
+    leading = leading[np.abs(leading) < LARGEST_OUTCOME]
+    low, high = leading.min(initial=np.inf), leading.max(initial=-np.inf)
+    outer = [leading]
+    for start, end in spans(table) if stop < table.rows else ():
+        values = numbers(table, question.outcome, start, end)
+        outer.append(values[((values < low) | (values > high)) & (np.abs(values) < LARGEST_OUTCOME)])
+    codes = np.append(codes_among(np.concatenate(outer)), [0.0] * is_zeroed)
+    for span in spans(table) if len(codes) else ():
+        if np.isin(numbers(table, question.outcome, *span)[_in_cohort(question, table, *span)], codes).any():
+            raise _refusal(question.outcome)
+
+
+def _check_condition(
+    question: Question, role: Role, condition: Condition, table: Table, stop: int, zeroed: Collection[str]
+) -> None:
+    """A code matters only where a blank in its place would change the answer."""
+    ordered = {test.column for test in condition.tests() if test.operator in ("<", "<=", ">", ">=")}
+    tested = ordered if role in ("cohort", "subgroup") else set(condition.columns())
+    for column in sorted(name for name in tested if table.kinds[name] == "number"):
+        values = numbers(table, column, 0, stop)
+        named = [
+            constant
+            for test in condition.tests()
+            if test.column == column and test.operator != "like"
+            for constant in test.constants
+        ]
+        if not named:  # a bare flag with other values is refused where it is read
+            continue
+        codes = np.union1d(codes_among(values) if column in ordered else [], _third_answer(values, named))
+        codes = np.append(codes, [0.0] * (column in zeroed and column in ordered))
+        if not len(codes):
+            continue
+        columns = read_columns(table, condition.columns(), 0, stop)
+        read = condition.evaluate(columns)
+        meant = condition.evaluate(columns | {column: np.where(np.isin(values, codes), np.nan, values)})
+        misread = read.holds != meant.holds if role in ("cohort", "subgroup") else read.known != meant.known
+        inside = _in_cohort(question, table, 0, stop)
+        if np.count_nonzero(misread & inside) > max(2, _MOST_MISREAD * np.count_nonzero(read.holds & inside)):
+            raise _refusal(column)
+
+
+def _refusal(column: str) -> NotEstimable:
+    return NotEstimable(
+        f"Column {column!r} seems to hold a code for 'unknown', such as nines or 0, that would be read "
+        "as a measurement. List it as missing in the site's mapping, or leave those rows out of the cohort."
+    )

@@ -1,0 +1,45 @@
+"""Finds what an extract writes in place of a value: one answer for everyone, or a pile of zeros.
+
+The limits come from journal/miscodings.md.
+"""
+
+import numpy as np
+
+from fedeffect.estimation.messages.cohort.description import FEW_VALUES
+from fedeffect.estimation.messages.cohort.fillers import Recorded
+from fedeffect.estimation.site.profile.sample import in_order
+from fedeffect.exact.maths import Floats
+from fedeffect.study.table import Labels, Table, Values, is_blank, spans
+
+_NOTHING = frozenset(
+    ("0", "n", "no", "false", "none", "absent", "negative", "u", "unk", "unknown", "missing", "not recorded")
+)
+_LEAST_ZEROS, _LEAST_SHARE_OF_ZEROS = 5, 0.001
+
+
+def is_unrecorded(recorded: Recorded, table: Table, least_expected: float, any_word: bool) -> bool:
+    """With `any_word`, any one word for everyone counts, and not only those that say no."""
+    filled = 0
+    for span in spans(table):
+        values = table.read(recorded.column, *span)
+        if not _says_nothing(values, any_word):
+            return False
+        filled += int(np.count_nonzero(~is_blank(values)))
+    return recorded.least_share * filled >= least_expected
+
+
+def has_pile_of_zeros(values: Floats) -> bool:
+    """Far more zeros than values near zero. A count, or a level below detection, has plenty of those."""
+    ordered = in_order(values)
+    above = ordered[ordered > 0]
+    zeros, distinct = len(ordered) - len(above), np.unique(above)
+    if zeros < max(_LEAST_ZEROS, _LEAST_SHARE_OF_ZEROS * len(ordered)) or len(distinct) <= FEW_VALUES:
+        return False
+    near = max(above[len(above) // 2] / 4, 2.01 * np.median(np.diff(distinct[: FEW_VALUES + 1])))
+    return bool(ordered[0] == 0 and zeros > 10 * np.count_nonzero(above <= near))
+
+
+def _says_nothing(values: Values, any_word: bool) -> bool:
+    if isinstance(values, Labels):
+        return len(values.levels) == 1 and (any_word or values.levels[0].lower() in _NOTHING)
+    return not np.nan_to_num(values).any()

@@ -1,0 +1,105 @@
+"""The network's certificate authority: a folder that an operator keeps, best offline.
+
+No node needs it to run. It holds the two root keys, the list of coordinators, and a copy of every
+certificate issued, so that a member can be revoked by name, with the revocations so far.
+"""
+
+import secrets
+from collections.abc import Collection
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedeffect.identity import pki
+from fedeffect.identity.addresses import HomeError, Network
+from fedeffect.identity.home import Grant, Home, read_toml, write_file, write_toml
+from fedeffect.wire.api import Revocation
+
+
+@dataclass(frozen=True)
+class Authority:
+    path: Path
+
+    @classmethod
+    def create(cls, path: Path, network: Network) -> "Authority":
+        if (path / "network.toml").exists():
+            raise HomeError(f"{path} already holds a network; choose another folder")
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (path / "issued").mkdir(exist_ok=True)
+        for root in ("coordinators", "members"):
+            key = pki.new_key()
+            label = f"fedeffect {root} {secrets.token_hex(8)}"
+            write_file(path / f"{root}.key", pki.key_to_pem(key))
+            write_file(path / f"{root}.pem", pki.root_certificate(key, label).encode())
+        write_toml(path / "network.toml", network)
+        return cls(path)
+
+    def network(self) -> Network:
+        return read_toml(self.path / "network.toml", Network)
+
+    def sign(self, request_pem: str, identity: pki.Identity, days: float = pki.MEMBER_DAYS) -> Grant:
+        """Grant a request, if it asks for the role and name that the operator expects."""
+        asked = pki.requested_identity(request_pem)
+        if asked != identity:
+            raise pki.CertificateError(
+                f"the request is for the {asked.role} {asked.name!r}, "
+                f"not the {identity.role} {identity.name!r}"
+            )
+        root, host = "members", None
+        if identity.role == "coordinator":
+            root, host = "coordinators", self.network().coordinator(identity.name).host
+        return self._grant(pki.member_certificate(request_pem, self._root(root), self._key(root), days, host))
+
+    def regrant(self, coordinator: str) -> Grant | None:
+        """Its last key certified for its present address, or None if it has never been enrolled."""
+        held = [each for each in self.issued() if each.identity == pki.Identity("coordinator", coordinator)]
+        if not held:
+            return None
+        last = (self.path / "issued" / f"{held[-1].serial}.pem").read_text()
+        host, root = self.network().coordinator(coordinator).host, "coordinators"
+        return self._grant(pki.moved_certificate(last, self._root(root), self._key(root), host))
+
+    def _grant(self, certificate: str) -> Grant:
+        held = pki.credential(certificate)
+        write_file(self.path / "issued" / f"{held.serial}.pem", certificate.encode())
+        revoked = tuple(sorted(self.revoked())) if held.identity.role == "coordinator" else ()
+        return Grant(certificate, self._root("coordinators"), self._root("members"), self.network(), revoked)
+
+    def keep_network(self, network: Network) -> None:
+        write_toml(self.path / "network.toml", network)
+
+    def is_that_of(self, member: Home) -> bool:
+        return (member.keys / "coordinators.pem").read_text() == self._root("coordinators")
+
+    def enrol(self, path: Path, identity: pki.Identity) -> Home:
+        """Request, sign and accept in one step, for a home on the authority's own machine."""
+        home = Home(path)
+        home.accept(self.sign(home.request_enrolment(identity), identity))
+        return home
+
+    def issued(self) -> list[pki.Credential]:
+        credentials = (pki.credential(path.read_text()) for path in (self.path / "issued").glob("*.pem"))
+        return sorted(credentials, key=lambda c: (c.identity.role, c.identity.name, c.expires))
+
+    def revocation(self, identity: pki.Identity, reason: str = "") -> Revocation:
+        """The message that revokes every certificate issued to a member so far."""
+        if identity.role == "coordinator":
+            raise pki.CertificateError(
+                "a coordinator cannot be revoked, since members and etcd trust its root and consult no list; "
+                "create a new authority and enrol everybody again (docs/operating.md), which keeps all data"
+            )
+        serials = tuple(c.serial for c in self.issued() if c.identity == identity)
+        if not serials:
+            raise pki.CertificateError(f"no certificate was issued to the {identity.role} {identity.name!r}")
+        return Revocation(serials=serials, reason=reason)
+
+    def revoked(self) -> set[str]:
+        return Home(self.path).revoked()
+
+    def keep_revoked(self, serials: Collection[str]) -> None:
+        Home(self.path).keep_revoked(serials)
+
+    def _key(self, root: str) -> pki.Key:
+        return pki.key_from_pem((self.path / f"{root}.key").read_bytes())
+
+    def _root(self, root: str) -> str:
+        return (self.path / f"{root}.pem").read_text()

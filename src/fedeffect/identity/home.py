@@ -1,0 +1,158 @@
+"""A member's folder. Every role has the same layout, and a node writes only the first and the last two.
+
+network.toml             the network's name and its coordinators' addresses
+keys/key.pem             the private key, made here and never sent
+keys/certificate.pem     this member's role and name
+keys/coordinators.pem    the root that signs coordinators
+keys/members.pem         the root that signs everybody else
+coordinator.toml         a coordinator's optional settings
+site.toml, policy.toml   a site's table, and what it may release
+data/                    mutable state; losing it loses no key and no setting
+record/                  what must outlast `data`: a site's releases, a coordinator's revocations
+"""
+
+import hashlib
+import ssl
+import tempfile
+from collections.abc import Collection
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import tomli_w
+
+from fedeffect.disk import sync_path
+from fedeffect.identity import pki
+from fedeffect.identity.addresses import HomeError, Network
+from fedeffect.study import strict
+
+T = TypeVar("T")
+
+
+class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The authority's answer to an enrolment request. Nothing in it is secret."""
+
+    certificate: str
+    coordinators_root: str
+    members_root: str
+    network: Network
+    revoked: tuple[str, ...] = ()
+    """For a coordinator, which may be a new machine that is about to restore an older backup."""
+
+
+@dataclass(frozen=True)
+class Home:
+    path: Path
+
+    @property
+    def data(self) -> Path:
+        return self.path / "data"
+
+    @property
+    def keys(self) -> Path:
+        return self.path / "keys"
+
+    def revoked(self) -> set[str]:
+        """The serial numbers of the revoked certificates that this home has been told of."""
+        return {serial for path in self.path.glob("record/revoked/*.json") for serial in _read_serials(path)}
+
+    def keep_revoked(self, serials: Collection[str]) -> None:
+        """Each call has its own file, so none can undo another."""
+        content = msgspec.json.encode(sorted(serials))
+        (folder := self.path / "record" / "revoked").mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file(folder / f"{hashlib.sha256(content).hexdigest()[:16]}.json", content)
+        for parent in folder.parents[:2]:
+            sync_path(parent)
+
+    def network(self) -> Network:
+        self._require_enrolment()
+        return read_toml(self.path / "network.toml", Network)
+
+    def learn(self, later: Network) -> Network:
+        """Takes in a later revision of the coordinators' addresses, unless another process has."""
+        if (network := self.network()).revision < later.revision:
+            write_toml(self.path / "network.toml", network := network.updated(later))
+        return network
+
+    def credential(self) -> pki.Credential:
+        self._require_enrolment()
+        return pki.credential((self.keys / "certificate.pem").read_text())
+
+    def request_enrolment(self, identity: pki.Identity) -> str:
+        """Make a key, and return the request for the authority to sign. Renewal starts the same way.
+
+        The key in use stays in use until the grant is accepted. Asking twice gives the same new key.
+        """
+        self.keys.mkdir(mode=0o700, parents=True, exist_ok=True)
+        pending = self.keys / "next-key.pem"
+        if not pending.exists():
+            write_file(pending, pki.key_to_pem(pki.new_key()))
+        return pki.signing_request(pki.key_from_pem(pending.read_bytes()), identity)
+
+    def accept(self, grant: Grant) -> pki.Credential:
+        """Install a grant. After a crash part-way, accepting it again finishes the job."""
+        key_files = [path for name in ("next-key.pem", "key.pem") if (path := self.keys / name).exists()]
+        matching = [
+            p for p in key_files if pki.certifies(grant.certificate, pki.key_from_pem(p.read_bytes()))
+        ]
+        if not matching:
+            raise HomeError(f"this grant answers a request that was not made in {self.path}")
+        if grant.revoked:
+            self.keep_revoked(grant.revoked)
+        write_toml(self.path / "network.toml", grant.network)
+        write_file(self.keys / "coordinators.pem", grant.coordinators_root.encode())
+        write_file(self.keys / "members.pem", grant.members_root.encode())
+        write_file(self.keys / "certificate.pem", grant.certificate.encode())
+        matching[0].replace(self.keys / "key.pem")
+        sync_path(self.keys)
+        return pki.credential(grant.certificate)
+
+    def client_context(self) -> ssl.SSLContext:
+        """For dialling a coordinator."""
+        return self._context(ssl.PROTOCOL_TLS_CLIENT, "coordinators.pem")
+
+    def server_context(self) -> ssl.SSLContext:
+        """For a coordinator's public port: any member of the network, and nobody else."""
+        context = self._context(ssl.PROTOCOL_TLS_SERVER, "coordinators.pem", "members.pem")
+        context.num_tickets = 0  # so every connection shows its certificate afresh
+        return context
+
+    def _context(self, protocol: int, *roots: str) -> ssl.SSLContext:
+        self._require_enrolment()
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_cert_chain(self.keys / "certificate.pem", self.keys / "key.pem")
+        for root in roots:
+            context.load_verify_locations(self.keys / root)
+        return context
+
+    def _require_enrolment(self) -> None:
+        if not (self.keys / "key.pem").exists():
+            raise HomeError(f"{self.path} is not the home of an enrolled member: it has no keys/key.pem")
+
+
+def _read_serials(path: Path) -> list[str]:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=list[str])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise HomeError(f"{path} is damaged. Delete it, and check `fedeffect network members`") from error
+
+
+def read_toml(path: Path, kind: type[T]) -> T:
+    return strict.read_settings(path, kind, HomeError)
+
+
+def write_toml(path: Path, value: msgspec.Struct) -> None:
+    write_file(path, tomli_w.dumps(msgspec.to_builtins(value), multiline_strings=True).encode())
+
+
+def write_file(path: Path, content: bytes) -> None:
+    """Replace a file in one step, readable by its owner only, so a crash never leaves half of it."""
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as scratch:
+        scratch.write(content)
+    sync_path(Path(scratch.name))
+    Path(scratch.name).replace(path)
+    sync_path(path.parent)

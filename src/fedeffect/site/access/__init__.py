@@ -1,0 +1,1 @@
+"""Who may ask what: the hospital's policy, its approvals, and each analyst's privacy budget."""

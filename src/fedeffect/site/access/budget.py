@@ -1,0 +1,106 @@
+"""Each analyst's privacy budget: how far their recent studies may single out any one patient.
+
+Noise hides a patient in one study, but many studies aimed at that patient average it away. A study that
+would pass the budget waits for the hospital's approval. No answer depends on the ledger, so a site that has
+lost it carries on, and each analyst gets one more budget.
+"""
+
+import time
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
+from functools import lru_cache
+
+import msgspec
+
+from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
+from fedeffect.estimation.disclosure.protect import Protected
+from fedeffect.exact.message import canonical_json
+from fedeffect.site.access.exposure import columns_read, exposure
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.database import Database
+from fedeffect.study.model import Question
+from fedeffect.study.table import Table
+
+WINDOW_S = 30 * 86_400
+
+_NEGLIGIBLE = 0.02
+"""Of the budget. At this cost a study, 200 of them with and without one patient just fill it. Such
+cheap answers, which are those of large cohorts with many events, are not entered."""
+
+
+class Budget:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._looks: dict[tuple[str, str], tuple[float, float]] = {}
+        """By analyst and column: when the patients were last looked at, and the largest exposure then."""
+        self._reserved: list[tuple[str, str, Question, float, float]] = []
+        """Answers that are being computed: each one's key, analyst, question, time and greatest cost."""
+
+    @contextmanager
+    def reserving(
+        self, key: str, analyst: str, question: Question, policy: Policy, dry_run: bool
+    ) -> Iterator[None]:
+        """Counts an answer against other lanes' studies. Keep the turn from the end of this to `charge`."""
+        self._reserved.append(
+            entry := (key, analyst, question, time.time(), _most(question, policy, dry_run))
+        )
+        try:
+            yield
+        finally:
+            self._reserved.remove(entry)
+
+    def charge(self, key: str, analyst: str, question: Question, sent: Protected, policy: Policy) -> None:
+        """`key` names the answer, so a repeat is free. Dry runs are quick to repeat, so all are entered."""
+        cost = sent.spent if sent.is_dry_run else sent.spent_on_outcome
+        if sent.is_dry_run or cost * question.noise_factor > _NEGLIGIBLE * policy.approval.budget:
+            row = key, analyst, time.time(), canonical_json(question).decode(), cost
+            self._database.change("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", *row)
+
+    def would_overspend(
+        self,
+        key: str,
+        analyst: str,
+        question: Question,
+        table: Table,
+        policy: Policy,
+        checkpoint: Callable[[], None],
+        dry_run: bool = False,
+    ) -> bool:
+        """What the answer will cost is not yet known, so it counts at the most that the policy allows."""
+        budget, cost = policy.approval.budget, _most(question, policy, dry_run)
+        is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
+        if is_repeat or analyst in policy.approval.trusted:
+            return False
+        query, now = "SELECT question, at, spent FROM spending WHERE analyst = ? AND at > ?", time.time()
+        rows = self._database.rows(query, analyst, now - WINDOW_S)
+        recent = [(*_read(text), at, spent) for text, at, spent in rows]
+        recent += [
+            (asked, columns_read(asked), at, most)
+            for other, whose, asked, at, most in self._reserved
+            if whose == analyst and other != key
+        ]
+        known: dict[Hashable, float] = {}
+        for column, share in sorted(columns_read(question).items()):
+            past = [
+                (asked, at, spent, shares[column]) for asked, shares, at, spent in recent if column in shares
+            ]
+            looked_at, found = self._looks.get((analyst, column), (0.0, 0.0))
+            # A look reads the whole table, so it waits until later studies could have filled the budget.
+            since = sum(spent * part for _, at, spent, part in past if at > looked_at)
+            if past and found + cost * share + since > budget:
+                studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
+                found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
+                self._looks[analyst, column] = now, found
+                if found > budget:
+                    return True
+        return False
+
+
+def _most(question: Question, policy: Policy, dry_run: bool) -> float:
+    return policy.release.mu**2 * (DRY_RUN_COST if dry_run else 1) / question.noise_factor
+
+
+@lru_cache(maxsize=4096)
+def _read(text: str) -> tuple[Question, dict[str, float]]:
+    question = msgspec.json.decode(text, type=Question)
+    return question, columns_read(question)

@@ -1,0 +1,147 @@
+"""For which rows one column's value can change a condition or a derived column.
+
+A test of the column is taken as unknown. A formula is tried with other values in the column's place, which
+finds too few rows if it reacts only to a narrow window. Interval arithmetic misses no window, but can be made
+to find too many. So both are given: only the first may hide a patient, and the second may expose one.
+"""
+
+from contextlib import suppress
+from functools import cache
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.caching import cached_property
+from fedeffect.estimation.site.table.cache import CachedTable
+from fedeffect.site.access.ranges import ANYTHING, Range, range_of
+from fedeffect.study.computing import WithDerived, typed_operands
+from fedeffect.study.conditions import All, ColumnMismatch, Condition, Mask, Not, Test
+from fedeffect.study.dates import TEMPORAL
+from fedeffect.study.derived import Formulas, sources
+from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, nodes
+from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
+
+_SPREAD, _MOST_TRIALS = 5, 24  # values from the least to the greatest; and with those that tests tell apart
+
+
+class _Everyone(CachedTable):
+    """The table as it would be if every patient had one value in a column."""
+
+    def __init__(self, table: Table, column: str, value: Values) -> None:
+        super().__init__(table, None)
+        self._column, self._value = column, value
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        if column != self._column:
+            return super().read(column, start, stop)
+        return self._value[np.zeros(stop - start, np.intp)]
+
+
+class Influence:
+    """For one block of rows. A column that has gone or changed since an earlier study sways nobody."""
+
+    def __init__(self, table: Table, derived: Formulas, column: str, start: int, stop: int) -> None:
+        self._own, self._derived, self._column, self._span = table, derived, column, (start, stop)
+        self._table, self._nobody = table, np.zeros(stop - start, bool)
+        with suppress(ColumnMismatch):
+            self._table = WithDerived(table, derived)
+        self.holds = cache(lambda condition: self._holds(condition, self._table))
+
+    def over(self, reader: Condition | ColumnReference, rows: Mask) -> NDArray[Any]:
+        """(2, rows): how far each is seen to move it and how far each might, as shares of the furthest."""
+        if isinstance(reader, Condition):
+            surely, perhaps = self._bounds(reader)
+            return rows & perhaps & ~surely
+        with suppress(ColumnMismatch):
+            if reader.name in self._table.kinds:
+                values = np.array([table.read(reader.name, *self._span) for table in self._trials])
+                seen = np.nan_to_num(np.fmax.reduce(values) - np.fmin.reduce(values)) * rows
+                low, high = self._range(reader)
+                might = np.fmax(np.where(rows, high - low, 0), seen)
+                furthest = np.where(np.isinf(might), seen, might).max() or 1.0
+                blanks = np.isnan(values)
+                return np.clip([seen / furthest, might / furthest], rows & blanks.any(0) & ~blanks.all(0), 1)
+        return np.array([self._nobody] * 2)
+
+    def _holds(self, condition: Condition, table: Table) -> Mask:
+        if table.kinds.keys() >= set(condition.columns()):
+            with suppress(ColumnMismatch):
+                return condition.evaluate(read_columns(table, condition.columns(), *self._span)).holds
+        return self._nobody
+
+    def _bounds(self, condition: Condition) -> tuple[Mask, Mask]:
+        """Where the condition holds whatever the column's value, and where it may hold.
+
+        Each is (2, rows): by the trials alone, and then with the ranges.
+        """
+        if not self._reads(condition):
+            return (holds := np.array([self.holds(condition)] * 2)), holds
+        if isinstance(condition, Not):
+            surely, perhaps = self._bounds(condition.operand)
+            return ~perhaps, ~surely
+        if isinstance(condition, All):
+            surely, perhaps = np.all([self._bounds(operand) for operand in condition.operands], axis=0)
+            return surely, perhaps
+        assert isinstance(condition, Test)
+        if condition.column == self._column or condition.column not in self._table.kinds:
+            return (nobody := np.array([self._nobody] * 2)), ~nobody
+        tried = np.array([self._holds(condition, table) for table in self._trials])
+        untried = np.array([self._nobody, self._nobody | self._is_open(condition)])
+        return tried.all(axis=0) & ~untried, tried.any(axis=0) | untried
+
+    def _reads(self, formula: Formula) -> bool:
+        return self._column in sources(names(formula), self._derived)
+
+    def _is_open(self, test: Test) -> Any:
+        """Where a derived column's range leaves a test of it undecided."""
+        with suppress(ColumnMismatch, ValueError):  # the test does not suit the column
+            within = self._range(ColumnReference(test.column))
+            if test.operator in ("like", "blank"):
+                return np.isinf(within.low) | ((within.low < within.high) & (test.operator == "like"))
+            temporal = TEMPORAL.get(self._table.kinds[test.column])
+            edges = [temporal.parse(str(each)) if temporal else float(each) for each in test.constants]
+            return np.any([within.straddles(edge) for edge in edges or [1]], axis=0)
+        return False
+
+    def _range(self, formula: Formula) -> Range:
+        """Of a formula that reads the column, as that goes from its least value to its greatest."""
+        if isinstance(formula, Condition):
+            surely, perhaps = self._bounds(formula)
+            return Range(1.0 * surely[1], 1.0 * perhaps[1])
+        if isinstance(formula, Operation):
+            operands = typed_operands(formula, self._table.kinds.__getitem__)
+            if operands[0].kind == "text":
+                return Range(0.0, 1.0)
+            ranges = [
+                self._range(part)
+                if self._reads(part)
+                else Range(*[each.values(self._table, *self._span)] * 2)
+                for part, each in zip(formula.operands, operands, strict=True)
+            ]
+            return range_of(formula.operator, ranges)
+        assert isinstance(formula, ColumnReference)
+        if formula.name in self._derived:
+            return self._range(self._derived[formula.name])
+        if isinstance(values := self._own.read(self._column, *self._span), Labels):
+            return ANYTHING
+        return Range(np.fmin.reduce(values), np.fmax.reduce(values))
+
+    @cached_property
+    def _trials(self) -> list[Table]:
+        values = read_columns(self._own, [self._column], *self._span)[self._column]
+        keys = values.codes if isinstance(values, Labels) else np.asarray(values)
+        distinct = values[np.unique(keys, return_index=True)[1]]
+        filled = np.flatnonzero(~np.asarray(is_blank(distinct)))
+        chosen = filled[np.linspace(0, len(filled) - 1, _SPREAD).astype(int)].tolist() if len(filled) else [0]
+        for formula in self._derived.values():
+            for test in nodes(formula):
+                if isinstance(test, Test) and test.column == self._column:
+                    with suppress(ColumnMismatch):
+                        holds = test.evaluate({self._column: distinct}).holds
+                        chosen += [int(holds.argmax()), int(holds.argmin())]
+        if self._own.kinds[self._column] in TEMPORAL:
+            distinct = np.asarray(distinct)
+        tried = [distinct[at : at + 1] for at in dict.fromkeys(chosen)][:_MOST_TRIALS]
+        others = (_Everyone(self._own, self._column, value) for value in tried)
+        return [self._table, *(WithDerived(table, self._derived) for table in others)]

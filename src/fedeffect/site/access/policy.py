@@ -1,0 +1,151 @@
+"""A hospital's `policy.toml`: what may leave, which columns a study may use, and what the node may spend.
+
+Only the hospital can change it. No request can relax it, and a column that it does not list is denied.
+"""
+
+import hmac
+from pathlib import Path
+from typing import Annotated, get_args
+
+import msgspec
+from msgspec import Meta
+
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.identity.home import write_toml
+from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.roles import Role
+from fedeffect.study.strict import read_settings
+from fedeffect.study.table import fold
+
+EVERY_COLUMN = "*"
+
+ROLES: tuple[Role, ...] = get_args(Role)
+Positive = Annotated[int, Meta(ge=1)]
+
+
+class PolicyError(ValueError):
+    """The policy file cannot be used. A site never guesses what a hospital meant to allow."""
+
+
+class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Release(_Section, frozen=True):
+    min_cell: Positive = 11
+    rows_per_entry: Annotated[float, Meta(gt=0)] = 3
+    mu: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
+    site_secret: bool = False
+    min_difference: Positive | None = None
+    """Ignored. Policy files written for earlier releases may hold it."""
+
+    def limits(self, version: str, site_secret: bytes) -> Limits:
+        """For one version of the table. Without `site_secret`, the same rows get the same noise anywhere."""
+        secret = hmac.digest(site_secret, version.encode(), "sha256").hex() if self.site_secret else version
+        return Limits(min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret)
+
+
+class ColumnRules(_Section, frozen=True):
+    any: tuple[str, ...] = ()
+    cohort: tuple[str, ...] = ()
+    treatment: tuple[str, ...] = ()
+    outcome: tuple[str, ...] = ()
+    covariate: tuple[str, ...] = ()
+    modifier: tuple[str, ...] = ()
+    subgroup: tuple[str, ...] = ()
+    negative_control: tuple[str, ...] = ()
+    proxy: tuple[str, ...] = ()
+    follow_up: tuple[str, ...] = ()
+    never: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        for key in self.__struct_fields__:
+            msgspec.structs.force_setattr(self, key, tuple(map(fold, getattr(self, key))))
+
+    def roles(self, column: str) -> tuple[Role, ...]:
+        """The roles in which a study may use this column. The identifier has none, whatever is listed."""
+        column = fold(column)
+        if column == IDENTIFIER or column in self.never:
+            return ()
+        listed = {column, EVERY_COLUMN}
+        if not listed.isdisjoint(self.any):
+            return ROLES
+        return tuple(role for role in ROLES if not listed.isdisjoint(getattr(self, role)))
+
+    def named(self) -> set[str]:
+        """Every column that the policy mentions by name."""
+        return {name for names in msgspec.structs.astuple(self) for name in names} - {EVERY_COLUMN}
+
+
+class Approval(_Section, frozen=True):
+    hold: bool = False
+    trusted: tuple[str, ...] = ()
+    budget: Annotated[float, Meta(gt=0)] = 4.0
+    """The squared z-score up to which an analyst's studies may tell one patient's value; see `budget.py`."""
+
+    def holds(self, analyst: str) -> bool:
+        return self.hold and analyst not in self.trusted
+
+
+class Resources(_Section, frozen=True):
+    cores: Positive = 2
+    memory_mb: Annotated[int, Meta(ge=256)] = 1024
+    disk_mb: Positive = 20_480
+
+
+class Policy(_Section, frozen=True):
+    """With no arguments, the policy of a newly enrolled hospital: default limits, and no column allowed."""
+
+    release: Release = Release()
+    columns: ColumnRules = ColumnRules()
+    approval: Approval = Approval()
+    resources: Resources = Resources()
+
+
+POLICY_TEMPLATE = """\
+# What this hospital allows. The node reads this file again whenever it changes.
+
+[release]
+min_cell = 11        # the fewest patients behind any sum
+rows_per_entry = 3   # the fewest rows behind each entry of a released vector
+mu = 1               # one patient moves a summary by about this many deviations of its noise
+site_secret = false  # true: nobody can repeat the noise, even from a copy of the table
+
+# A study may use a column only in a role that lists it. "*" stands for every column but patient_id.
+[columns]
+cohort = []
+treatment = []
+outcome = []
+covariate = []
+modifier = []
+subgroup = []
+negative_control = []
+proxy = []
+follow_up = []
+
+[approval]
+hold = false         # true: each study waits for `fedeffect site approve`
+trusted = []         # analysts whose studies never wait
+budget = 4           # a study waits if its analyst's recent studies single out a patient further than this
+
+[resources]
+cores = 2
+memory_mb = 1024
+disk_mb = 20480
+"""
+
+
+def open_policy() -> Policy:
+    """For a local network: the default limits, and every column but the identifier in every role."""
+    return Policy(columns=ColumnRules(any=(EVERY_COLUMN,)))
+
+
+def read_policy(path: Path) -> Policy:
+    policy = read_settings(path, Policy, PolicyError)
+    if IDENTIFIER in policy.columns.named() and IDENTIFIER not in policy.columns.never:
+        raise PolicyError(f"{path} lists {IDENTIFIER}, which no study may use. Remove it.")
+    return policy
+
+
+def write_policy(path: Path, policy: Policy) -> None:
+    write_toml(path, policy)

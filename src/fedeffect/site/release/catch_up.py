@@ -1,0 +1,55 @@
+"""Finds what the network holds from this site that its release log lacks, and adds it to the log.
+
+The site cannot tell by itself that its disk is an old copy, so it asks after every start and every break in
+contact, before it answers anything. To keep that short it notes a study before which nothing is missing. The
+note names the log's last line then, so it is void beside an older or another log.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from fedeffect.site.database import Database
+from fedeffect.site.release.gate import Gate
+from fedeffect.site.release.release_log import Head
+from fedeffect.wire import api
+
+
+class LogCatchUp:
+    def __init__(self, gate: Gate, database: Database) -> None:
+        self._gate, self._database = gate, database
+        self._horizon: str | None = None
+        self._noted: str | None = None
+        self._breaks = 0
+        self.done = asyncio.Event()
+
+    def contact_broke(self) -> None:
+        """Another copy of this site may have answered in its place meanwhile."""
+        self._breaks += 1
+        self._horizon = None
+        self.done.clear()
+
+    def heard(self, work: api.Work) -> None:
+        if self.done.is_set():
+            self._horizon = work.horizon
+
+    async def run(self, ask: Callable[[api.Enquiry], Awaitable[api.Received]]) -> int:
+        """Gives the number of messages that were missing."""
+        breaks, missing = self._breaks, 0
+        since = await asyncio.to_thread(self._whole_before)
+        while True:
+            received = await ask(api.Enquiry(since=since))
+            missing += await asyncio.to_thread(self._gate.account_for, received.answers)
+            if (since := received.next) is None:
+                break
+        if breaks == self._breaks:
+            self.done.set()
+        return missing
+
+    def note_progress(self) -> None:
+        if (horizon := self._horizon) not in (None, self._noted):
+            self._database.change("REPLACE INTO caught_up VALUES (1, ?, ?, ?)", horizon, *self._gate.log.head)
+            self._noted = horizon
+
+    def _whole_before(self) -> str | None:
+        noted = self._database.rows("SELECT study, log_bytes, log_line FROM caught_up")
+        return next((study for study, *head in noted if self._gate.log.has(Head(*head))), None)

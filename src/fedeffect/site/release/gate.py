@@ -1,0 +1,239 @@
+"""The one way out of a site.
+
+`Gate.release` adds the noise to a summary, checks the message, writes it to the release log, and only then
+makes the `Envelope` that the node can send. An answer that fails a check comes out as a refusal, never as a
+blanked summary.
+"""
+
+import dataclasses
+import re
+import threading
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedeffect.estimation.disclosure.draft import Draft
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import BadSummary, Limits
+from fedeffect.estimation.messages.request import question_of
+from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
+from fedeffect.exact.message import Message, canonical_json
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.policy import ROLES, Policy, Release
+from fedeffect.site.database import Database
+from fedeffect.site.release.outbox import Outbox
+from fedeffect.site.release.release_log import Kind, ReleaseLog
+from fedeffect.study.model import Question
+from fedeffect.study.roles import uses
+from fedeffect.wire import api
+
+REASON_LENGTH = 600
+_LONGEST_COUNT = 1 << 40
+_LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 256, 65_536
+_PROFILE_BYTES_A_COLUMN = 2000  # a number takes about 1,200, a flag 170, and the pairs up to 60,000 in all
+_REGISTRATION_BYTES = 480 << 10  # a coordinator stores it as one record, of at most 512 KiB
+_MISSHAPEN = "The summary did not have the fixed shape that the request sets, so the site kept it."
+_NUMBER = re.compile(r"\d+")
+
+
+@dataclass(frozen=True)
+class ProposedSummary:
+    """A summary that a site proposes to send. `key` names all that it was computed from.
+
+    With no draft, it proposes the summary that passed the gate under this key before.
+    """
+
+    task: api.Task
+    pin: str
+    request: Message
+    limits: Limits
+    key: str
+    draft: Draft | None
+
+
+@dataclass(frozen=True)
+class ProposedRefusal:
+    task: api.Task
+    pin: str | None
+    status: Literal["declined", "not_estimable"]
+    reason: str
+    question: Question | None = None
+    cohort_rows: int | None = None
+
+
+@dataclass(frozen=True)
+class Withdrawal:
+    pass
+
+
+@dataclass(frozen=True)
+class Envelope:
+    """A call that is in the release log. Sending it again sends the same bytes."""
+
+    kind: Kind
+    route: api.Route
+    body: bytes
+    note: str
+    task: api.Task | None = None
+    query: Mapping[str, str | None] = field(default_factory=dict)
+
+
+Outgoing = ProposedSummary | ProposedRefusal | api.Registration | api.Poll | api.Enquiry | Withdrawal
+
+
+class Gate:
+    def __init__(self, site: str, log: ReleaseLog, database: Database) -> None:
+        self._site, self.log = site, log
+        self._outbox, self._budget = Outbox(database), Budget(database)
+        self._writing = threading.Lock()
+
+    def release(self, outgoing: Outgoing, policy: Policy) -> Envelope:
+        """If this raises, as on a full disk, there is nothing to send."""
+        if isinstance(outgoing, ProposedSummary):
+            outgoing = self._protected(outgoing, policy)
+        envelope = self._pack(outgoing, policy)
+        self._outbox.keep(envelope.body, outgoing.key if isinstance(outgoing, ProposedSummary) else None)
+        with self._writing:
+            self.log.append(envelope.kind, envelope.body, envelope.note, envelope.task)
+        return envelope
+
+    def account_for(self, received: Iterable[api.ReceivedAnswer]) -> int:
+        """Log those of the site's earlier answers that the log has lost, and count them."""
+        with self._writing:
+            return self.log.recover(received)
+
+    def _protected(self, answer: ProposedSummary, policy: Policy) -> ProposedSummary | ProposedRefusal:
+        """The exact sums go no further than this."""
+        if answer.draft is None:
+            return self._objection(answer, policy) or answer
+        try:
+            sent = protect(answer.request, self._site, answer.draft.summary, answer.limits)
+        except (LookupError, ValueError, ArithmeticError):  # its text may quote the sums
+            return ProposedRefusal(answer.task, answer.pin, "declined", _MISSHAPEN)
+        answer = dataclasses.replace(answer, draft=dataclasses.replace(answer.draft, summary=sent.summary))
+        if refusal := self._objection(answer, policy):
+            return refusal
+        question = question_of(answer.request)
+        self._budget.charge(answer.key, answer.task.owner, question, sent, policy)
+        return answer
+
+    def _objection(self, answer: ProposedSummary, policy: Policy) -> ProposedRefusal | None:
+        question = question_of(answer.request)
+        reason = denied_use(question, policy)
+        if answer.draft and not reason:
+            reason = broken_limit(answer.draft, policy.release) or self._wrong_shape(answer, answer.draft)
+        return ProposedRefusal(answer.task, answer.pin, "declined", reason, question) if reason else None
+
+    def _wrong_shape(self, answer: ProposedSummary, draft: Draft) -> str | None:
+        try:
+            check_summary(answer.request, self._site, draft.summary)
+            if len(draft.summary.encode()) == summary_bytes(answer.request, self._site):
+                return None
+        except BadSummary:
+            pass  # its message may quote the summary
+        return _MISSHAPEN
+
+    def _pack(self, outgoing: Outgoing, policy: Policy) -> Envelope:
+        match outgoing:
+            case ProposedSummary(task=task, pin=pin, draft=draft):
+                body = draft.summary.encode() if draft else self._outbox.answer(outgoing.key)
+                if body is None:
+                    raise FileNotFoundError("the stored answer was dropped")
+                return Envelope("summary", api.SUMMARY, body, task.step, task, {"pin": pin})
+            case ProposedRefusal(task=task, pin=pin, cohort_rows=rows):
+                reason = _safe_reason(outgoing, policy.release)
+                rows = None if rows is None else _coarse(rows, policy.release)
+                refusal = api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
+                body = _padded(refusal, replace(refusal, cohort_rows=_LONGEST_COUNT))
+                return Envelope("refusal", api.REFUSE, body, reason, task, {"pin": pin})
+            case api.Registration():
+                offer = _offer(outgoing, policy)
+                note = f"about {offer.rows} rows, {len(offer.columns)} columns"
+                return Envelope("registration", api.REGISTER, _padded_offer(offer), note)
+            case api.Poll():
+                note = f"{len(outgoing.activity)} tasks in hand" + f"; stuck: {outgoing.trouble}" * bool(
+                    outgoing.trouble
+                )
+                return Envelope("poll", api.POLL, msgspec.json.encode(outgoing), note)
+            case api.Enquiry():
+                note = "asked what the network holds from this site"
+                return Envelope("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)
+            case Withdrawal():
+                return Envelope("withdrawal", api.WITHDRAW, b"", "left the network")
+
+
+def denied_use(question: Question, policy: Policy) -> str | None:
+    """Why the policy does not allow the question's columns, if it does not."""
+    for role, column in uses(question):
+        if role not in policy.columns.roles(column):
+            return f"The site's policy does not allow the column {column!r} in the role {role!r}."
+    return None
+
+
+def broken_limit(draft: Draft, release: Release) -> str | None:
+    """The same sentence whatever broke it, since naming the cell would say which one is small."""
+    for counts in map(np.asarray, draft.cells.values()):
+        if not np.all((counts == 0) | (counts >= release.min_cell)):
+            return f"A sum would have covered fewer than {release.min_cell} patients."
+    if any(part.entries * release.rows_per_entry > part.behind for part in draft.parts):
+        return "The summary would have held too many numbers for the rows behind it."
+    return None
+
+
+def _safe_reason(refusal: ProposedRefusal, release: Release) -> str:
+    """A reason may only hold numbers that the analyst wrote, or that the policy sets."""
+    public = f"0 1 {release.min_cell} {canonical_json(refusal.question).decode()}"
+    if set(_NUMBER.findall(refusal.reason)) <= set(_NUMBER.findall(public)):
+        return refusal.reason[:REASON_LENGTH]
+    return "The site cannot contribute, for a reason that it may not release."
+
+
+def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
+    """A column that no study may use is not even named."""
+    columns = tuple(
+        replace(column, roles=None if roles == ROLES else roles)
+        for column in registration.columns
+        if (roles := policy.columns.roles(column.name))
+    )
+    rows = max(_coarse(registration.rows, policy.release), min(registration.rows, 1))
+    profile = {name: each for name, each in registration.profile.items() if policy.columns.roles(name)}
+    paired = registration.pairs.indicators if registration.pairs else ()
+    pairs = (
+        registration.pairs if all("cohort" in policy.columns.roles(each.column) for each in paired) else None
+    )
+    return replace(registration, rows=rows, columns=columns, profile=profile, pairs=pairs)
+
+
+def _coarse(count: int, release: Release) -> int:
+    """Rounded down, so that subtracting an exact cohort size does not count the few who were left out."""
+    return count - count % release.min_cell
+
+
+def _padded_offer(offer: api.Registration) -> bytes:
+    """More rows make more levels common enough to name, so levels get a fixed room, or go unnamed.
+
+    The standing profile has a fixed room too, which its shortest entries fill first, and its pairs last.
+    """
+    profile, pairs, offer = offer.profile, offer.pairs, replace(offer, profile={}, pairs=None)
+    bare = replace(offer, columns=tuple(replace(c, levels=(), complete=False) for c in offer.columns))
+    room = min(_LEVEL_BYTES_A_COLUMN * len(offer.columns), _LEVEL_BYTES)
+    fits = len(msgspec.json.encode(offer)) <= len(msgspec.json.encode(bare)) + room
+    longest_columns = tuple(replace(column, kind="number") for column in bare.columns)
+    longest = replace(bare, rows=_LONGEST_COUNT, columns=longest_columns)
+    left = max(_REGISTRATION_BYTES - room - len(msgspec.json.encode(longest)), 0)
+    profile_room = min(_PROFILE_BYTES_A_COLUMN * (len(offer.columns) + 8), left)
+    sizes = sorted((len(msgspec.json.encode({name: each})), name) for name, each in profile.items())
+    ends = np.cumsum([size for size, _ in sizes])
+    kept = {name: profile[name] for _, name in sizes[: np.count_nonzero(ends <= profile_room)]}
+    if len(msgspec.json.encode([kept, pairs])) > profile_room:
+        pairs = None
+    return _padded(replace(offer if fits else bare, profile=kept, pairs=pairs), longest, room + profile_room)
+
+
+def _padded(message: api.Wire, longest: api.Wire, room: int = 0) -> bytes:
+    """JSON whose length does not depend on the rows."""
+    return msgspec.json.encode(message).ljust(len(msgspec.json.encode(longest)) + room)

@@ -1,0 +1,172 @@
+"""A child process that computes a site's second task, since two in one interpreter fight for its lock.
+
+It is started only when tasks queue at a large site. It reads the snapshot and the working files, and hands
+back a draft; the gate and the network stay with the node. If it fails in any way, the node does the task.
+Only these two processes see what the pool pickles. journal/site-scheduling.md compares it with threads.
+"""
+
+import ctypes
+import multiprocessing
+import os
+import signal
+import threading
+import time
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, wait
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+
+import threadpoolctl
+
+from fedeffect.estimation.disclosure.draft import Draft
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.memo import Memo
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.message import Message
+from fedeffect.site.events import Events
+from fedeffect.site.tasks import memory
+from fedeffect.site.tasks.workspaces import RELEASE, Abandoned
+from fedeffect.study.table import Table
+
+LEAST_ROWS = 100_000
+"""At a smaller site, starting a process would take longer than the task."""
+IDLE_S = 600.0
+
+_LOOK_EVERY_S = 0.02
+
+Refused = tuple[str, int | None]
+
+
+class _Shared(ctypes.Structure):
+    """What the node and its child process tell each other while a task runs."""
+
+    _fields_ = (("pid", ctypes.c_int), ("stop", ctypes.c_bool), ("crowded", ctypes.c_bool))
+
+
+class Offloader:
+    """Computes a task in this process, or in the child process if this process is computing another."""
+
+    def __init__(self, events: Events) -> None:
+        self._events, self._here, self._there = events, threading.Lock(), threading.Lock()
+        self._pool: ProcessPoolExecutor | None = None
+        self._shared: Any = None
+        self._used_at = 0.0
+
+    def answer(
+        self, request: Message, site: str, table: Table, limits: Limits, workspace: Workspace, *, spare: bool
+    ) -> Draft:
+        """A `spare` task pauses for any other, so it does not take up this process."""
+        if not spare and table.rows >= LEAST_ROWS:
+            if self._here.acquire(blocking=False):
+                try:
+                    return answers.answer(request, site, table, limits, workspace)
+                finally:
+                    self._here.release()
+            if reply := self._ask_child((request.encode(), site, table, limits), workspace):
+                if isinstance(reply, Draft):
+                    return reply
+                raise NotEstimable(*reply)
+        return answers.answer(request, site, table, limits, workspace)
+
+    def rest(self, idle_s: float = IDLE_S) -> None:
+        """End the child process if it has had no task for so long."""
+        if self._there.acquire(blocking=False):
+            if time.monotonic() >= self._used_at + idle_s:
+                self._end()
+            self._there.release()
+
+    def _ask_child(self, task: tuple[object, ...], workspace: Workspace) -> Draft | Refused | None:
+        if not self._there.acquire(blocking=False):
+            return None
+        try:
+            return self._await_reply(task, workspace)
+        except (BrokenExecutor, OSError) as error:
+            self._events.log("fault", error=type(error).__name__, at="helper")
+            self._end()
+            return None
+        finally:
+            self._used_at = time.monotonic()
+            self._there.release()
+
+    def _await_reply(self, task: tuple[object, ...], workspace: Workspace) -> Draft | Refused | None:
+        if self._pool is None:
+            context = multiprocessing.get_context("spawn")
+            self._shared = context.RawValue(_Shared)
+            self._pool = ProcessPoolExecutor(1, context, _begin, (self._shared, RELEASE))
+        shared, lent = self._shared, (workspace.folder, workspace.threads, workspace.table_cache)
+        shared.stop, shared.crowded = False, True
+        reply = self._pool.submit(_reply, task, *lent)
+        try:
+            while not wait([reply], _LOOK_EVERY_S).done:
+                memory.children.update([shared.pid] if shared.pid else [])
+                workspace.checkpoint()
+                shared.crowded = workspace.crowded()
+        except BaseException:
+            shared.stop = True
+            if not wait([reply], 1.0).done:
+                self._end()
+            raise
+        return reply.result()
+
+    def _end(self) -> None:
+        pool, self._pool = self._pool, None
+        if pool:
+            for child in multiprocessing.active_children():
+                child.kill()
+            pool.shutdown()
+            memory.children.clear()
+
+
+_shared: Any = None
+
+
+def _begin(shared: Any, release: str) -> None:
+    global _shared
+    if release != RELEASE:  # the package was upgraded under the running node
+        os._exit(0)
+    _shared, shared.pid = shared, os.getpid()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    with suppress(OSError):  # a system that is out of memory should end this process, and not the node
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    threadpoolctl.threadpool_limits(1)
+    memory.keep_between_blocks()
+    memory.settle()
+    threading.Thread(target=_exit_with_node, daemon=True).start()
+
+
+def _exit_with_node() -> None:
+    node = multiprocessing.parent_process()
+    assert node is not None
+    node.join()
+    os._exit(0)
+
+
+def _reply(
+    task: tuple[Any, ...], folder: Path, threads: int, table_cache: Path | None
+) -> Draft | Refused | None:
+    """None for any fault. The node then meets it too, and knows what to do about it."""
+    request, site, table, limits = task
+    workspace = Workspace(
+        folder, threads, _checkpoint, table_cache, _memo(table_cache), lambda: _shared.crowded
+    )
+    try:
+        return answers.answer(Message.decode(request), site, table, limits, workspace)
+    except NotEstimable as refusal:
+        return str(refusal), refusal.cohort_rows
+    except Exception:
+        return None
+    finally:
+        memory.give_back()
+
+
+def _checkpoint() -> None:
+    if _shared.stop:
+        raise Abandoned
+
+
+@lru_cache(maxsize=1)
+def _memo(table_cache: Path | None) -> Memo:
+    """The cache folder stands for the version of the table."""
+    return Memo()

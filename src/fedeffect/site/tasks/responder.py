@@ -1,0 +1,257 @@
+"""Turns a request into an answer or a refusal. All of a site's work on patients' rows starts here.
+
+Only the holder of the turn (see `threads`) may call it.
+"""
+
+import json
+import shutil
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from functools import lru_cache, partial
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from fedeffect.checked import Damaged
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.messages.request import essence, header_of, question_of
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.site import catalogue
+from fedeffect.site.access.approvals import Approvals
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.permitted import Permitted
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.database import Database
+from fedeffect.site.events import Events, fault
+from fedeffect.site.home import RecordLost, SiteHome
+from fedeffect.site.release.gate import ProposedRefusal, ProposedSummary, denied_use
+from fedeffect.site.release.outbox import Outbox
+from fedeffect.site.tables.snapshots import Snapshot, Snapshots
+from fedeffect.site.tasks.child_process import Offloader
+from fedeffect.site.tasks.memory import MB, give_back
+from fedeffect.site.tasks.pins import PinLost, Pins, token
+from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, threads
+from fedeffect.site.troubles import PASSING_FAULTS
+from fedeffect.sources.readers import signature
+from fedeffect.study.model import Question, StudyError
+from fedeffect.study.nesting import wider
+from fedeffect.study.parse import parse_study
+from fedeffect.wire import api
+
+Aside = Callable[[], AbstractContextManager[None]]
+
+_OUTBOX_SHARE = 10
+_ROOM_EVERY_S = 2.0
+"""Measuring the working files takes as long as a short round, and few can be written in this time."""
+
+_REGISTRATION = "registration"  # stands for a study's id
+
+
+class Held(Exception):
+    """The study waits for the hospital's approval."""
+
+
+class _Rejected(Exception):
+    pass
+
+
+@lru_cache(maxsize=256)
+def _check_limits(question: bytes) -> None:
+    """Those on a study's size hold here too. Each of its rounds brings the same question."""
+    parse_study(json.loads(question))
+
+
+def _study_of(request: Message) -> Question:
+    """What the hospital judges. A round may ask about that study's `fit_cohort`, and about nothing else."""
+    header = header_of(request)
+    question = header.on_behalf_of or header.question
+    _check_limits(canonical_json(question))
+    if header.on_behalf_of and (question.fit_cohort is UNSET or wider(question) != header.question):
+        raise StudyError("The request asks about another cohort than its study names.")
+    return question
+
+
+class Responder:
+    def __init__(self, home: SiteHome, site: str, database: Database, events: Events) -> None:
+        self._site, self._events = site, events
+        self._home = home
+        self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
+        self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
+        self._kept_versions: set[str] = set()
+        self._studied: str | None = None  # the version on which a study last began
+        self._pins = Pins(database, self._snapshots)
+        self.approvals = Approvals(database)
+        self._outbox, self._budget = Outbox(database), Budget(database)
+        self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
+        self.cores = Offloader(events)
+
+    def registration(self, policy: Policy) -> api.Registration:
+        """Reads the table again if it has changed. The gate trims this to what the policy allows."""
+        table = self._snapshots.recent()
+        limits = policy.release.limits(table.version, self._home.pin_secret())
+        allowed = tuple(
+            name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
+        )
+        selecting = tuple(name for name in allowed if "cohort" in policy.columns.roles(name))
+        key = (table.version, limits, allowed, selecting)
+        if key not in self._offers:
+            lent = self._workspaces.lend(_REGISTRATION, table.version, policy.resources, lambda: True)
+            profiled = partial(catalogue.registration, table, allowed, selecting, limits)
+            try:
+                self._offers = {
+                    key: profiled(Workspace(lent.folder, lent.threads, table_cache=lent.table_cache))
+                }
+            except OSError:  # the cached files only save time, and a full disk must not keep a site out
+                self._offers = {key: profiled(Workspace(lent.folder))}
+            give_back()  # a new table has been read
+        return replace(self._offers[key], extract_date=table.extract_date.isoformat())
+
+    @property
+    def table_is_new(self) -> bool:
+        """Whether a study began on rows that have not been profiled. Safe to ask without the turn."""
+        return self._studied not in (None, *(version for version, *_ in self._offers))
+
+    @property
+    def table_hangs(self) -> bool:
+        """Unlike the rest, safe to ask without the turn."""
+        return self._snapshots.source_hangs
+
+    def table_is_there(self) -> bool:
+        try:
+            return bool(signature(self._home.source()))
+        except PASSING_FAULTS:
+            return False
+
+    def respond(
+        self,
+        task: api.Task,
+        body: bytes,
+        policy: Policy,
+        wanted: Callable[[], bool],
+        aside: Aside = nullcontext,
+        crowded: Callable[[], bool] = lambda: False,
+    ) -> ProposedSummary | ProposedRefusal:
+        """Raises only what is worth another try. No unexpected exception's text is released.
+
+        `aside` is entered for any computing that may overlap with another task.
+        """
+        question, pin = None, task.pin
+        try:
+            request = Message.decode(body)
+            question = _study_of(request)
+            if reason := denied_use(question, policy):
+                return ProposedRefusal(task, pin, "declined", reason, question)
+            if policy.approval.holds(task.owner):
+                self._await_approval(task, question)
+            snapshot = self._pins.snapshot(task)
+            pin = token(task.study, snapshot.version)
+            self._studied = snapshot.version if task.step == "profile" else self._studied
+            workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
+            return self._answer(task, pin, request, snapshot, policy, workspace, aside)
+        except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):
+            raise
+        except (NotEstimable, StudyError) as error:
+            rows = error.cohort_rows if isinstance(error, NotEstimable) else None
+            return ProposedRefusal(task, pin, "not_estimable", str(error), question, rows)
+        except _Rejected:
+            reason = "The hospital reviewed this study and declined it."
+        except PinLost:
+            reason = (
+                "The site no longer has the version of its table that this study began on, or another copy "
+                "of the site began it on another table. Submit it again."
+            )
+        except Exception as error:
+            self._events.log("fault", study=task.study, round=task.round, **fault(error))
+            reason = "The site met an unexpected fault, which its own log locates."
+        return ProposedRefusal(task, pin, "declined", reason, question)
+
+    @contextmanager
+    def repairing(self) -> Iterator[None]:
+        """Around any use of the data folder. What is found damaged or gone is rebuilt at the next try."""
+        self._home.make_folders()
+        self._home.work_folder.mkdir(exist_ok=True)
+        try:
+            yield
+        except Damaged as damage:
+            self._events.log("damaged", file=str(damage.path))
+            self._snapshots.doubt()
+            self._workspaces.discard(damage.path)
+            raise
+
+    def open_studies(self) -> list[str]:
+        """Those that something is kept for, until the coordinators say that they have finished."""
+        return [*self._pins.studies(), *self.approvals.waiting()]
+
+    def forget(self, studies: Iterable[str]) -> None:
+        for study in studies:
+            self._kept_versions = set()
+            self._workspaces.drop(study)
+            self.approvals.forget_undecided(study)
+            self._pins.drop(study)
+
+    def make_room(self, policy: Policy, in_use: Collection[str] = ()) -> None:
+        if time.monotonic() < self._room_until:
+            return
+        self._room_until = time.monotonic() + _ROOM_EVERY_S
+        limit_bytes = policy.resources.disk_mb * MB
+        self._outbox.shrink(limit_bytes // _OUTBOX_SHARE)
+        self._workspaces.shrink(limit_bytes - limit_bytes // _OUTBOX_SHARE, in_use)
+
+    def free_memory(self) -> None:
+        self._workspaces.free_memory()
+        self.cores.rest(0)
+        give_back()
+
+    def drop_old_tables(self) -> None:
+        """Delete each version of the table that no study is pinned to, and all that was derived from it."""
+        versions = {*self._pins.versions(), self._snapshots.recent().version}
+        if versions != self._kept_versions:
+            self._workspaces.keep_versions(versions)
+            self._snapshots.prune(versions)
+            self._kept_versions = versions
+
+    def drop_all_tables(self) -> None:
+        self._workspaces.keep_versions(())
+        for path in self._home.snapshots_folder.glob("*"):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+    def _await_approval(self, task: api.Task, question: Question) -> None:
+        if (decision := self.approvals.ask(task, question)) != "approved":
+            raise _Rejected if decision else Held
+
+    def _answer(
+        self,
+        task: api.Task,
+        pin: str,
+        request: Message,
+        snapshot: Snapshot,
+        policy: Policy,
+        workspace: Workspace,
+        aside: Aside,
+    ) -> ProposedSummary:
+        limits = policy.release.limits(snapshot.version, self._home.pin_secret())
+        key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
+        if self._outbox.answer(key) is not None:
+            return ProposedSummary(task, pin, request, limits, key, None)
+        question = question_of(request)
+        header = header_of(request)
+        with ExitStack() as stack:
+            if header.step == "score" or header.dry_run:
+                asked = key, task.owner, question
+                stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
+                if self._budget.would_overspend(
+                    *asked, snapshot, policy, workspace.checkpoint, header.dry_run
+                ):
+                    self._await_approval(task, question)
+            stack.enter_context(aside())
+            draft = self.cores.answer(
+                request,
+                self._site,
+                Permitted(snapshot, question),
+                limits,
+                workspace,
+                spare=task.late or task.need == "spare",
+            )
+        return ProposedSummary(task, pin, request, limits, key, draft)

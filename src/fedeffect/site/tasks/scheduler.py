@@ -1,0 +1,218 @@
+"""Which task a site computes next. No I/O: the node tells it what is listed, and the time.
+
+Analysts take turns by start-time fair queueing. Each has a tag, which grows by the seconds spent on their
+work; the lowest tag goes next. An analyst who has been away starts at the lowest tag that was waiting, so
+waits for little more than one task from each of the others, and has saved up no credit.
+
+Each analyst's leading study keeps the tag that it began with. So the studies of several analysts finish
+one after another, where taking turns round by round would make them all finish last.
+
+Among analysts whose tags are about level, need decides: first a study that waits for this site alone, and
+within each need the rounds that shape the models, which are short and hold up every other site. Spare work,
+which no pending study waits for, runs only while there is nothing else, and pauses when something comes.
+A backlog of studies that wait for this site alone goes smallest first, so that the fewest wait long.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import takewhile
+from typing import Literal, NamedTuple
+
+from fedeffect.wire.api import Activity, Task, Trouble
+
+TASK_THREADS = 2
+"""Tasks that compute at once. Each has serial stretches, so one alone leaves a second core partly idle."""
+MOST_IN_HAND = TASK_THREADS + 2
+"""With those that have paused."""
+LAG_S = 3.0
+"""How far need may put one analyst's time ahead of another's: about one large task."""
+SPARE_WAIT_S = 300.0
+"""If no spare task has finished for this long, one takes its turn with the others."""
+STALLED_S = 0.5
+"""Many blocks of rows. Too short a time only lets spare work share the cores."""
+MOST_REQUEST_BYTES = 32 << 20
+"""Of the requests that came with polls, and are kept until their tasks begin."""
+LEAD_S = 120.0
+"""A study that has had no task here for this long may have been cancelled, and no longer leads."""
+FIRST_RETRY_S = 0.25
+LAST_RETRY_S = 30.0
+STUCK_RETRY_S = 1.0
+"""One stuck task is tried this often, or with a rest as long as its last try if that is longer."""
+
+State = Literal["queued", "computing", "sending", "held", "answered"]
+
+
+@dataclass(eq=False)
+class Job:
+    task: Task
+    listed_at: float
+    state: State = "queued"
+    began_at: float = 0.0
+    tries: int = 0
+    trouble: Trouble | None = None
+    """Set from its second fault in a row until a try gets through."""
+    has_faulted: bool = False
+    not_before: float = 0.0
+    alone: bool = False
+    """It ran short of memory beside another task."""
+    frugal: bool = False
+    """It ran out of memory, and gets one more try, alone and on one thread."""
+    wanted: bool = True
+    """The computing thread reads this between blocks of rows."""
+    request: bytes | None = None
+    overdue: bool = False
+    paused: bool = False
+    fetching: bool = False
+    """Its request is on its way. That time is the coordinator's, so the task is reported as queued."""
+    moved_at: float = 0.0
+    """When it last went on from one block of rows to the next."""
+
+    @property
+    def is_spare(self) -> bool:
+        return (self.task.late or self.task.need == "spare") and not self.overdue
+
+    @property
+    def is_blocking(self) -> bool:
+        return self.task.need == "blocking"
+
+    @property
+    def urgency(self) -> tuple[bool, bool, int]:
+        """The lowest goes first."""
+        return not self.is_blocking, self.task.final, self.task.rows if self.is_blocking else 0
+
+    def must_pause(self, in_hand: Sequence["Job"], now: float) -> bool:
+        """Only while all the others get on: a stalled one may be waiting for a lock that this holds."""
+        ahead = takewhile(lambda job: job is not self, by_precedence(in_hand))
+        moves = [max(job.began_at, job.moved_at) for job in ahead if not job.paused]
+        return self.is_spare and bool(moves) and now < min(moves) + STALLED_S
+
+
+def by_precedence(in_hand: Iterable[Job]) -> list[Job]:
+    """Given in the order that they began."""
+    return sorted(in_hand, key=lambda job: job.is_spare)
+
+
+class _Lead(NamedTuple):
+    study: str
+    tag: float
+    listed_at: float
+
+
+@dataclass
+class Scheduler:
+    jobs: dict[tuple[str, int, str], Job] = field(default_factory=dict)
+    _tags: dict[str, float] = field(default_factory=dict)
+    _leads: dict[str, _Lead] = field(default_factory=dict)
+    _turn: float = 0.0
+    _probe_at: float = 0.0
+    _spare_done_at: float = 0.0
+
+    def update(self, tasks: Iterable[Task], asked_at: float) -> None:
+        """Take a full list of tasks, oldest study first, from a poll that was sent at `asked_at`."""
+        before, self.jobs = self.jobs, {}
+        for task in tasks:
+            key = (task.study, task.round, task.request)
+            job = self.jobs[key] = before.pop(key, Job(task, asked_at))
+            job.task = task
+            if job.state == "answered" and asked_at >= job.not_before:
+                job.state = "queued"  # its coordinator was lost before the round closed
+        for job in before.values():
+            job.wanted = False
+        listed = {job.task.study for job in self.jobs.values()}
+        self._leads = {
+            owner: lead._replace(listed_at=asked_at) if lead.study in listed else lead
+            for owner, lead in self._leads.items()
+            if lead.study in listed or asked_at < lead.listed_at + LEAD_S
+        }
+
+    def keep_requests(self, requests: Mapping[str, bytes]) -> None:
+        room = MOST_REQUEST_BYTES - sum(len(job.request or b"") for job in self.jobs.values())
+        for job in self.in_state("queued"):
+            if not job.request and (request := requests.get(job.task.request)) and len(request) <= room:
+                job.request, room = request, room - len(request)
+
+    def take(self, now: float, beside: Sequence[Job] = (), task_threads: int = TASK_THREADS) -> Job | None:
+        """The next task, if it may start `beside` those in hand."""
+        self._hasten_spare(now)
+        working, ready = [job for job in beside if not job.is_spare], self._ready(now, beside)
+        ready = [job for job in ready if not job.is_spare] or ([] if beside else ready)
+        if not ready or len(working) >= task_threads or len(beside) >= MOST_IN_HAND:
+            return None
+        least = min(map(self._tag, ready))
+        level = (job for job in ready if self._tag(job) <= least + LAG_S)
+        job = min(level, key=lambda job: (*job.urgency, self._tag(job)))
+        would_slow = job.task.final and not job.is_blocking and any(each.is_blocking for each in working)
+        if would_slow or (beside and any(each.alone for each in (job, *beside))):
+            return None
+        if not job.is_spare:
+            self._begin_turn(job, least, now)
+        job.state, job.began_at = "computing", now
+        return job
+
+    def charge(self, job: Job, seconds: float) -> None:
+        if not job.is_spare:
+            self._tags[job.task.owner] = self._tags.get(job.task.owner, self._turn) + seconds
+
+    def put_back(self, job: Job, state: State, now: float) -> None:
+        """Each further try at one task waits twice as long as the last."""
+        if state == "answered" and (job.is_spare or job.overdue):
+            self._spare_done_at = now
+        job.state = state
+        job.not_before = now + min(FIRST_RETRY_S * 2.0 ** min(job.tries, 16), LAST_RETRY_S)
+        job.tries += 1
+
+    def faulted(self, job: Job, trouble: Trouble, now: float) -> None:
+        """A single fault is often mended by the next try, as a damaged file is."""
+        job.state, job.trouble, job.has_faulted = "queued", trouble if job.has_faulted else None, True
+        self._probe_at = now + max(STUCK_RETRY_S, now - job.began_at)
+
+    def got_through(self, job: Job) -> None:
+        """If it was stuck, the others need not wait their turns to be tried."""
+        for each in self.jobs.values() if job.trouble else ():
+            each.trouble = None
+        job.trouble, job.has_faulted = None, False
+
+    @property
+    def trouble(self) -> Trouble | None:
+        return next((job.trouble for job in self.jobs.values() if job.trouble), None)
+
+    def in_state(self, state: State) -> list[Job]:
+        return [job for job in self.jobs.values() if job.state == state]
+
+    def activity(self) -> tuple[Activity, ...]:
+        return tuple(
+            Activity(
+                study=job.task.study,
+                round=job.task.round,
+                state="stuck" if job.trouble else "queued" if job.paused or job.fetching else job.state,
+            )
+            for job in self.jobs.values()
+            if job.state != "answered"
+        )
+
+    def _ready(self, now: float, beside: Sequence[Job]) -> list[Job]:
+        """A study's rounds share one folder, so no two of them run at once."""
+        busy = {job.task.study for job in beside}
+        ready = [j for j in self.in_state("queued") if j.not_before <= now and j.task.study not in busy]
+        stuck = min((job for job in ready if job.trouble), key=lambda job: job.began_at, default=None)
+        may_probe = now >= self._probe_at and not any(job.trouble for job in beside)
+        return [job for job in ready if not job.trouble or (job is stuck and may_probe)]
+
+    def _hasten_spare(self, now: float) -> None:
+        waiting = [job for job in (*self.in_state("computing"), *self.in_state("queued")) if job.is_spare]
+        if waiting and now >= max(waiting[0].listed_at, self._spare_done_at) + SPARE_WAIT_S:
+            waiting[0].overdue, self._spare_done_at = True, now
+
+    def _begin_turn(self, job: Job, least: float, now: float) -> None:
+        task, tag = job.task, self._tag(job)
+        self._turn = max(self._turn, least)
+        self._tags = {owner: later for owner, later in self._tags.items() if later > self._turn}
+        lead = self._leads.setdefault(task.owner, _Lead(task.study, tag, now))
+        if lead.study == task.study and (task.final or task.dry_run):
+            del self._leads[task.owner]
+
+    def _tag(self, job: Job) -> float:
+        lead = self._leads.get(job.task.owner)
+        if lead is not None and lead.study == job.task.study:
+            return lead.tag
+        return self._tags.get(job.task.owner, self._turn)

@@ -1,0 +1,256 @@
+"""Does a site's tasks: fetches the request, computes off the event loop, and delivers what the gate packs."""
+
+import asyncio
+import threading
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from fedeffect.site.access.policy import Policy, Resources
+from fedeffect.site.events import Events, cause
+from fedeffect.site.home import SiteHome
+from fedeffect.site.release.gate import Envelope, Gate, ProposedRefusal, ProposedSummary
+from fedeffect.site.release.link import Link
+from fedeffect.site.tasks import memory
+from fedeffect.site.tasks.responder import Held, Responder
+from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, TASK_THREADS, Job, Scheduler, by_precedence
+from fedeffect.site.tasks.threads import TaskThreads
+from fedeffect.site.tasks.workspaces import Abandoned, memory_share, threads
+from fedeffect.site.troubles import TROUBLE, trouble_of
+from fedeffect.wire.endpoint import Rejected
+
+T = TypeVar("T")
+
+UNSENT_AT_ONCE = 8
+"""Tasks in hand or being sent. Summaries must not pile up behind a slow link."""
+ROOM_FOR_TWO, CROWDED, TIGHT = 0.45, 0.7, 0.9
+"""Shares of the memory limit: a second task starts only below the first, and stops above the second. Above
+the third, a task that has had company starts again alone."""
+KEPT_FOR_NEXT = 0.3
+"""Below this share, freed memory stays with the process until it is idle: fresh pages are slow to get."""
+_PAUSE_S = 0.02
+_SUMMARY_REFUSED = (400, 409, 413)
+
+
+@dataclass
+class Worker:
+    home: SiteHome
+    gate: Gate
+    responder: Responder
+    scheduler: Scheduler
+    link: Link
+    events: Events
+    caught_up: asyncio.Event
+    """No task starts while this is clear."""
+    declare: Callable[[], Awaitable[None]]
+    """Registers the table, if it is new."""
+    stirred: asyncio.Event = field(default_factory=asyncio.Event)
+    """Set when the scheduler may have a new task."""
+    _unsent: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(UNSENT_AT_ONCE))
+    _task_threads: TaskThreads = field(default_factory=TaskThreads)
+    in_hand: list[Job] = field(default_factory=list)
+    """In the order that they began."""
+
+    async def run(self) -> None:
+        """Until cancelled. Then the tasks in hand stop at their next block of rows."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    await self._unsent.acquire()
+                    self.in_hand.append(job := await self._next_job())
+                    tasks.create_task(self._do(job))
+        finally:
+            self.scheduler.update((), time.monotonic())
+            await asyncio.to_thread(self._task_threads.close)
+            self.responder.cores.rest(0)
+
+    async def call(self, work: Callable[[], T]) -> T:
+        """Run with the sole use of the responder."""
+        return await self._task_threads.run(work)
+
+    async def _next_job(self) -> Job:
+        while not (
+            await self.caught_up.wait()
+            and self.scheduler.jobs
+            and (job := self.scheduler.take(time.monotonic(), self.in_hand, self._task_threads_open()))
+        ):
+            self.stirred.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(FIRST_RETRY_S if self.scheduler.in_state("queued") else None):
+                    await self.stirred.wait()
+        return job
+
+    def _task_threads_open(self) -> int:
+        with suppress(*TROUBLE):
+            if self.in_hand and memory_share(resources := self.home.policy().resources) < ROOM_FOR_TWO:
+                return min(TASK_THREADS, threads(resources))
+        return 1
+
+    async def _do(self, job: Job) -> None:
+        try:
+            envelope = await self._attempt(job)
+            self.in_hand.remove(job)
+            self.stirred.set()
+            if envelope:
+                self.scheduler.got_through(job)
+                job.state = "sending"
+                await self._deliver(job, envelope)
+        finally:
+            self._unsent.release()
+
+    async def _attempt(self, job: Job) -> Envelope | None:
+        names = {"study": job.task.study, "round": job.task.round}
+        watch = _Watch(self, job)
+        try:
+            request = await self._request(job)
+            return await self._task_threads.run(lambda: self._compute(job, request, watch))
+        except Abandoned:
+            self.scheduler.put_back(job, "queued", time.monotonic())
+            self.events.log("abandoned", **names)
+        except Held:
+            self.scheduler.got_through(job)
+            job.state = "held"
+            self.events.log("held", **names, analyst=job.task.owner)
+        except TROUBLE as error:
+            if not job.trouble:
+                self.events.log("retrying", **names, cause=cause(error))
+            if trouble := trouble_of(error):
+                self.scheduler.faulted(job, trouble, time.monotonic())
+            else:
+                self.scheduler.put_back(job, "queued", time.monotonic())
+        finally:
+            seconds = max(time.monotonic() - job.began_at - watch.paused_s, 0.0)
+            self.scheduler.charge(job, seconds)
+            self.events.busy_seconds.inc(seconds)
+        return None
+
+    async def _request(self, job: Job) -> bytes:
+        carried, job.request, job.fetching = job.request, None, True
+        try:
+            return await self.link.request(job.task, carried)
+        finally:
+            job.fetching = False
+
+    def _compute(self, job: Job, request: bytes, watch: "_Watch") -> Envelope:
+        policy = self.home.policy()
+        watch.resources = resources = policy.resources
+        if job.alone or (len(self.in_hand) == 1 and memory_share(resources) > ROOM_FOR_TWO):
+            self.responder.free_memory()
+        lent = replace(policy, resources=replace(resources, cores=1)) if job.frugal else policy
+        try:
+            answer = self._respond(job, request, lent, watch)
+        finally:
+            if memory_share(resources) > KEPT_FOR_NEXT:
+                memory.give_back()
+        if not watch.wanted():
+            raise Abandoned
+        latest = self.home.policy()
+        if latest != policy or (isinstance(answer, ProposedRefusal) and self.home.policy_is_fresh()):
+            raise Abandoned
+        return self.gate.release(answer, latest)
+
+    def _respond(
+        self, job: Job, request: bytes, policy: Policy, watch: "_Watch"
+    ) -> ProposedSummary | ProposedRefusal:
+        """A lack of memory costs time, unless the task cannot fit even on its own."""
+        task = job.task
+
+        @contextmanager
+        def aside() -> Iterator[None]:
+            with self._task_threads.aside(), watch.may_pause():
+                yield
+
+        try:
+            with self.responder.repairing():
+                self.responder.make_room(policy, [each.task.study for each in list(self.in_hand)])
+                return self.responder.respond(task, request, policy, watch.wanted, aside, watch.crowded)
+        except MemoryError:
+            if job.frugal:
+                reason = "The study needs more memory than the site allows."
+                return ProposedRefusal(task, task.pin, "declined", reason)
+        job.alone = job.frugal = True
+        raise Abandoned
+
+    async def _deliver(self, job: Job, envelope: Envelope) -> None:
+        """Whatever happens, the answer goes again only if the task is still listed after a wait."""
+        try:
+            if job.task.step == "profile":
+                await self.declare()
+            outcome = await self._send(job, envelope)
+        except TROUBLE as error:
+            outcome = cause(error)
+        self.scheduler.put_back(job, "answered", time.monotonic())
+        self.events.log(
+            envelope.kind,
+            study=job.task.study,
+            round=job.task.round,
+            note=envelope.note,
+            bytes=len(envelope.body),
+            seconds=round(time.monotonic() - job.began_at, 3),
+            outcome=outcome,
+        )
+
+    async def _send(self, job: Job, envelope: Envelope) -> str:
+        try:
+            return (await self.link.send(envelope)).outcome
+        except Rejected as error:
+            if envelope.kind != "summary" or error.status not in _SUMMARY_REFUSED:
+                raise
+            # The same bytes would be refused again, and a strict study would wait for this site for ever.
+            reason = "The coordinators refused the site's summary; its own log says why."
+            refusal = ProposedRefusal(job.task, job.task.pin, "declined", reason)
+            await self.link.send(await asyncio.to_thread(self.gate.release, refusal, self.home.policy()))
+            return str(error)
+
+
+@dataclass
+class _Watch:
+    """What one try at a task looks at between blocks of rows, from any of its threads."""
+
+    worker: Worker
+    job: Job
+    resources: Resources = field(default_factory=Resources)
+    paused_s: float = 0.0
+    _pausing: threading.Lock = field(default_factory=threading.Lock)
+    _may_pause: bool = False
+    _had_company: bool = False
+    _gave_way: bool = False
+
+    @contextmanager
+    def may_pause(self) -> Iterator[None]:
+        """Only without the turn, which the task that it pauses for needs."""
+        self._may_pause = True
+        try:
+            yield
+        finally:
+            self._may_pause = False
+
+    def wanted(self) -> bool:
+        with self._pausing:
+            while (
+                (wanted := self._is_wanted())
+                and self._may_pause
+                and self.job.must_pause(self._in_hand(), time.monotonic())
+            ):
+                self.job.paused, self.paused_s = True, self.paused_s + _PAUSE_S
+                time.sleep(_PAUSE_S)
+            self.job.paused, self.job.moved_at = False, time.monotonic()
+        return wanted
+
+    def crowded(self) -> bool:
+        return sum(not job.is_spare for job in self._in_hand()) > 1
+
+    def _is_wanted(self) -> bool:
+        """Short of memory, the lesser of two tasks gives way; only a task on its own is ever declined."""
+        first, *others = by_precedence(self._in_hand())
+        self._had_company |= bool(others)
+        if self._had_company and memory_share(self.resources) > (TIGHT if first is self.job else CROWDED):
+            self._gave_way, self.job.alone = True, not self.job.is_spare
+        return self.job.wanted and not self._gave_way and not self.worker.home.withdrawn_file.exists()
+
+    def _in_hand(self) -> list[Job]:
+        return list(self.worker.in_hand) or [self.job]

@@ -1,0 +1,135 @@
+"""The folders, threads and memory that a site lends to computations, within the hospital's limits.
+
+Working files hold patients' rows in encoded form. They live under the version of the table that they came
+from, so they cannot be read for another version, and are deleted with it.
+"""
+
+import os
+import shutil
+import time
+from collections import defaultdict
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from importlib import metadata
+from pathlib import Path
+
+from fedeffect.checked import UNFINISHED
+from fedeffect.estimation.site.memo import Memo
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.message import sha256
+from fedeffect.site.access.policy import Resources
+from fedeffect.site.tasks.memory import MB, private_bytes
+
+RELEASE = metadata.version("fedeffect")
+
+_TABLE_CACHE = "common"
+_LOOK_EVERY_S = 0.005
+"""A checkpoint reads files, which takes longer than a small block of rows does."""
+
+
+class Abandoned(Exception):
+    """Nobody wants this answer any more."""
+
+
+def threads(resources: Resources) -> int:
+    available = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+    return min(resources.cores, available or 1)
+
+
+def memory_share(resources: Resources) -> float:
+    return private_bytes() / (resources.memory_mb * MB)
+
+
+class Workspaces:
+    def __init__(self, folder: Path) -> None:
+        """Working files outlive a restart, as their checksums show any page that a power cut lost.
+
+        Another release may compute them otherwise, so each release has folders of its own.
+        """
+        self._folder = folder
+        self._memos: defaultdict[str, Memo] = defaultdict(Memo)
+        folder.mkdir(exist_ok=True)
+        for unfinished in folder.rglob(f"{UNFINISHED}*"):
+            unfinished.unlink()
+
+    def lend(
+        self,
+        study: str,
+        version: str,
+        resources: Resources,
+        wanted: Callable[[], bool],
+        crowded: Callable[[], bool] = lambda: False,
+    ) -> Workspace:
+        due_at = 0.0
+
+        def checkpoint() -> None:
+            nonlocal due_at
+            if (now := time.monotonic()) < due_at:
+                return
+            if not wanted():
+                raise Abandoned
+            if memory_share(resources) > 1:
+                raise MemoryError
+            due_at = now + _LOOK_EVERY_S
+
+        folder = self._folder / _of_release(version) / _name(study)
+        folder.mkdir(parents=True, exist_ok=True)
+        folder.touch()
+        table_cache = folder.with_name(_TABLE_CACHE)
+        return Workspace(folder, threads(resources), checkpoint, table_cache, self._memos[version], crowded)
+
+    def free_memory(self) -> None:
+        for memo in self._memos.values():
+            memo.clear()
+
+    def drop(self, study: str) -> None:
+        for folder in self._folder.glob(f"*/{_name(study)}"):
+            shutil.rmtree(folder)
+
+    def discard(self, file: Path) -> None:
+        """With the rest of its folder, since one file's presence may stand for another's."""
+        if file.is_relative_to(self._folder):
+            shutil.rmtree(file.parent, ignore_errors=True)
+
+    def keep_versions(self, versions: Collection[str]) -> None:
+        for version in self._memos.keys() - versions:
+            del self._memos[version]
+        for folder in self._folder.iterdir():
+            if folder.name not in map(_of_release, versions):
+                shutil.rmtree(folder)
+
+    def shrink(self, limit_bytes: int, in_use: Collection[str] = ()) -> None:
+        """Delete the least recently used folders. Also leave the disk half its room.
+
+        One of the studies `in_use` is about to begin. Any other may be reading the cache folder.
+        """
+        spared = {_name(study) for study in in_use} | ({_TABLE_CACHE} if len(in_use) > 1 else set())
+        sizes = {
+            folder: _bytes_under(folder) for folder in self._folder.glob("*/*") if folder.name not in spared
+        }
+        used = sum(sizes.values())
+        limit_bytes = min(limit_bytes, (used + shutil.disk_usage(self._folder).free) // 2)
+        for folder in sorted(sizes, key=lambda folder: folder.stat().st_mtime):
+            if used <= limit_bytes:
+                return
+            shutil.rmtree(folder)
+            used -= sizes[folder]
+
+
+def _of_release(version: str) -> str:
+    return f"{version}-{RELEASE}"
+
+
+def _name(study: str) -> str:
+    """A study's id comes from outside the hospital, so it is never used as a path."""
+    return sha256(study.encode())[:24]
+
+
+def _bytes_under(folder: Path) -> int:
+    """Another task may be deleting files meanwhile."""
+    size = 0
+    with suppress(FileNotFoundError), os.scandir(folder) as entries:
+        for entry in entries:
+            with suppress(FileNotFoundError):
+                size += _bytes_under(Path(entry)) if entry.is_dir() else entry.stat().st_size
+    return size

@@ -1,0 +1,88 @@
+"""Reads SAS and Stata files, some rows at a time."""
+
+import io
+from collections.abc import Callable, Iterator
+from functools import partial
+from importlib.metadata import version
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+
+from fedeffect.sources.sas_pages import SasPages
+from fedeffect.sources.source import Source, TableError, optional
+
+_READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
+_OLDEST_PYREADSTAT = (1, 3, 6)
+"""Earlier releases read the rows that SAS has marked as deleted."""
+_BATCH_CELLS = 750_000  # cells arrive as Python objects, which take ten times the memory of Arrow's
+_MAX_BATCH_ROWS = 65_536
+_RECORD_BYTES = 80
+_HEADER = b"HEADER RECORD*******"
+
+Read = Callable[..., tuple[dict[str, Any], Any]]
+
+
+def read_batches(path: Path, source: Source) -> Iterator[Any]:
+    pyreadstat, suffix = optional("pyreadstat", "sas"), path.suffix.lower()
+    if tuple(map(int, version("pyreadstat").split(".")[:3])) < _OLDEST_PYREADSTAT:
+        raise TableError("This pyreadstat would read deleted rows. Upgrade it: pip install -U '.[sas]'.")
+    encoding = None if source.encoding == "utf-8" else source.encoding
+    read = partial(getattr(pyreadstat, _READERS[suffix]), output_format="dict", encoding=encoding)
+    try:
+        _, metadata = read(path, metadataonly=True)
+        rows = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1))
+        batches = {".xpt": _transported, ".sas7bdat": _paged, ".dta": _by_offset}[suffix]
+        for cells in batches(read, path, metadata, rows):
+            yield pa.record_batch({name: pa.array(each, from_pandas=True) for name, each in cells.items()})
+    except UnicodeError:
+        raise TableError(f'{path} is not {source.encoding} text. Set `encoding`, such as "cp1252".') from None
+    except (pyreadstat.ReadstatError, pyreadstat.PyreadstatError) as error:
+        remedy = ' Set `encoding`, such as "cp1252".' * ("encoding" in str(error))
+        raise TableError(f"Cannot read {path}: {error}.{remedy}") from None
+
+
+def _by_offset(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
+    for offset in range(0, max(metadata.number_rows, 1), rows):
+        yield read(path, row_offset=offset, row_limit=rows)[0]
+
+
+def _paged(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
+    with path.open("rb") as file:
+        try:
+            pages = SasPages(file, metadata.number_rows)
+        except EOFError:
+            raise TableError(f"{path} is cut short. Copy it again.") from None
+        for start in range(0, max(metadata.number_rows, 1), rows):
+            stop = min(start + rows, metadata.number_rows)
+            excerpt, offset = pages.around(start, stop)
+            yield read(excerpt, row_offset=offset, row_limit=stop - start)[0]
+
+
+def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
+    """The library reaches an offset by reading up to it. So each batch is handed over as a file of its own.
+
+    A transport file is a header and then rows of one width, all in records of 80 bytes.
+    """
+    cut = TableError(f"{path} is cut short, or is no SAS transport file. Copy it again.")
+    if path.stat().st_size % _RECORD_BYTES:
+        raise cut
+    size = sum(metadata.variable_storage_width.values()) * (rows // _RECORD_BYTES + 1) * _RECORD_BYTES
+    with path.open("rb") as file:
+        header = bytearray()
+        for record in iter(partial(file.read, _RECORD_BYTES), b""):
+            header += record
+            if record.startswith(_HEADER + b"OBS"):
+                break
+        stated = header[-_RECORD_BYTES:][48:63].strip()
+        left = int(stated) if stated.isdigit() else 0  # version 8 must be told, or it reads padding as rows
+        while True:
+            if _HEADER + b"MEMB" in (body := file.read(size)):
+                raise TableError(f"{path} holds more than one data set. Export the table by itself.")
+            cells, _ = read(io.BytesIO(header + body), row_limit=max(left, 0))
+            yield cells
+            left -= len(next(iter(cells.values())))
+            if not file.peek(1):
+                break
+    if left > 0:
+        raise cut

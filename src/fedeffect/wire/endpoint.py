@@ -1,0 +1,158 @@
+"""The connections to one coordinator, and whether it seems to be there.
+
+A dead coordinator refuses at once, but a paused or cut-off one just says nothing, and no timeout is
+both short enough to hide that and long enough for a large upload. So a slow call is judged by pings.
+
+Failing over costs a handshake, so a thousand impatient sites can keep a coordinator down. Coordinators
+therefore tell sites their `beat`: how long to wait before a ping, and for its answer.
+"""
+
+import asyncio
+import errno
+import math
+import ssl
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from fedeffect.wire.api import BEAT_HEADER, PING, REVISION_HEADER, SLOW_HEADER, Problem
+
+T = TypeVar("T")
+Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
+
+SILENT_S = 60.0
+IDLE_S = 55.0
+"""A caller drops an idle connection a little before the coordinator would."""
+SLOWEST_PING_S, LAST_LOOK_S = 5.0, 0.02
+SLOW_LINK_BYTES_S, LINK_QUEUE_BYTES = 5e6, 2e6
+"""A ping may queue behind this caller's own uploads, and that is no reason to send them twice."""
+CONNECT_S = (10.0, 80.0)
+"""The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
+queue of handshakes would only ever reach those whose callers had already left."""
+
+
+class Rejected(Exception):
+    """A coordinator understood the call and said no. Repeating it will not help, except after a 429."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Failed(Exception):
+    """One coordinator could not serve the call; another may."""
+
+
+class Endpoint:
+    def __init__(self, url: str, session: aiohttp.ClientSession, beat_s: float) -> None:
+        self.url, self._session, self.beat_s = url, session, beat_s
+        self.answered_at = -math.inf
+        self.is_slow = False
+        self.revision = 0
+        self.cuts = 0
+        """Pings that were never answered at all."""
+        self._clock = asyncio.get_running_loop().time
+        self._connect_s = CONNECT_S[0]
+        self._slowness_s = 0.0
+        self._sending_bytes = 0
+        self._ping: asyncio.Task[None] | None = None
+        self._silent = asyncio.Event()
+
+    async def request(
+        self, method: str, path: str, read: Reader[T], silent_s: float = SILENT_S, **options: Any
+    ) -> T:
+        connect_s, began = self._connect_s, self._clock()
+        timeout = aiohttp.ClientTimeout(sock_connect=connect_s, sock_read=silent_s)
+        self._sending_bytes += (size := len(options.get("data") or b""))
+        try:
+            async with self._session.request(method, self.url + path, timeout=timeout, **options) as response:
+                self._connect_s = CONNECT_S[0]
+                self._slowness_s = min(self._slowness_s, self._clock() - began)
+                self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
+                self.is_slow = SLOW_HEADER in response.headers
+                self.revision = int(response.headers.get(REVISION_HEADER, 0))
+                await _raise_for_status(response)
+                self.answered_at = self._clock()
+                return await read(response)
+        except (aiohttp.ClientError, TimeoutError) as error:
+            if isinstance(error, aiohttp.ConnectionTimeoutError):
+                self._connect_s = min(2 * connect_s, CONNECT_S[1])
+            raise Failed(_cause(error)) from error
+        finally:
+            self._sending_bytes -= size
+
+    async def until_silent(self, *, suspicious: bool, every_s: float = 0.0) -> None:
+        """Returns when a ping is late or fails. A line that has just answered any call needs none."""
+        wait_s = 0.0 if suspicious else max(self.beat_s, every_s)
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):
+                    await self._silent.wait()
+                return
+            beat_s = max(self.beat_s, every_s)
+            if (wait_s := self.answered_at + beat_s - self._clock()) < LAST_LOOK_S:
+                wait_s = beat_s
+                if self._ping is None or self._ping.done():
+                    self._ping = asyncio.create_task(self._send_ping())
+
+    async def close(self) -> None:
+        if self._ping is not None:
+            self._ping.cancel()
+            await asyncio.wait([self._ping])
+
+    async def _send_ping(self) -> None:
+        """A late ping is left to finish, as dropping its connection would add a handshake to an overload.
+
+        It also makes the next one wait longer, until any quick answer shows that the link is not slow.
+        """
+        sent, late_s = self._clock(), max(1.1 * self.beat_s, min(2 * self._slowness_s, SLOWEST_PING_S))
+        alarm = asyncio.create_task(
+            self._sound_alarm(late_s + min(self._sending_bytes, LINK_QUEUE_BYTES) / SLOW_LINK_BYTES_S)
+        )
+        try:
+            await self.request("GET", PING.path, aiohttp.ClientResponse.read, self._connect_s)
+            self._slowness_s = self._clock() - sent
+        except (Failed, Rejected) as error:
+            self.cuts += isinstance(error.__cause__, aiohttp.SocketTimeoutError)
+            self._silent.set()
+        finally:
+            alarm.cancel()
+            self._silent.clear()
+
+    async def _sound_alarm(self, after_s: float) -> None:
+        """In two steps, so that a caller which was held up itself first reads what has arrived meanwhile."""
+        heard_at = self._clock()
+        while (left_s := heard_at + after_s - self._clock()) > LAST_LOOK_S:
+            await asyncio.sleep(left_s - LAST_LOOK_S)
+            await asyncio.sleep(LAST_LOOK_S)
+            heard_at = max(heard_at, self.answered_at)
+        self._silent.set()
+
+
+def _cause(error: Exception) -> str:
+    """In a reader's words. Only a fault of certificates keeps the library's, which say what to mend."""
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        reason = getattr(error.certificate_error, "verify_message", None) or error.certificate_error
+        return f"certificate verify failed: {reason}"
+    if isinstance(error, aiohttp.ClientConnectorDNSError):
+        return "its host name is not known"
+    if isinstance(error, TimeoutError):
+        return "no answer in time"
+    if isinstance(error, aiohttp.ClientSSLError) or isinstance(error.__cause__, ssl.SSLError):
+        return f"no secure connection could be made: {error}"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        is_refused = error.errno == errno.ECONNREFUSED
+        return "not running, or its port is closed" if is_refused else "cannot be reached"
+    return "the connection was cut"
+
+
+async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
+    if response.status < 400:
+        return
+    message = response.reason or ""
+    if response.content_type == "application/json":
+        message = msgspec.json.decode(await response.read(), type=Problem).error
+    raise Failed(message) if response.status >= 500 else Rejected(response.status, message)

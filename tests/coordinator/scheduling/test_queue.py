@@ -1,0 +1,140 @@
+"""Submissions, admission and listing."""
+
+import asyncio
+import re
+
+import pytest
+
+from fedeffect.coordinator.scheduling.admission import admit
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.wire import api
+from tests.coordinator.toy import STUDY, Analyst
+
+TWO = {name: {"rows": 1000} for name in ("s1", "s2")}
+
+
+async def listed(analyst, limit=50, before=None, owner=None, state=None):
+    return await analyst.call(lambda c: c.studies.list(limit, before, owner, state))
+
+
+def test_one_key_queues_one_study_even_from_three_coordinators_at_once(simulated):
+    @simulated
+    async def _(net):
+        await net.start(TWO)
+        selves = [Analyst(net.world, "ann") for _ in net.world.machines]
+        for analyst, name in zip(selves, net.world.machines, strict=True):
+            analyst.reaches = [name]
+        (study,) = set(await asyncio.gather(*(analyst.submit("k") for analyst in selves)))
+        assert [status.study for status in (await listed(net.analyst)).studies] == [study]
+        with pytest.raises(Denied, match="already names another study"):
+            await net.analyst.submit("k", seed=1)
+        assert await Analyst(net.world, "bob").submit("k", seed=1) != study
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        ({"covariates": ["xx"]}, "'xx'"),
+        ({"cohrt": "x > 1"}, "cohort"),
+        ({"coverage": {"required": ["s9"]}}, "s9"),
+    ],
+)
+def test_a_wrong_study_is_refused_before_any_site_works(simulated, change, named):
+    @simulated
+    async def _(net):
+        await net.start(TWO)
+        with pytest.raises(Denied, match=named):
+            await net.analyst.submit("k", **change)
+        assert (await listed(net.analyst)).studies == ()
+
+
+def test_one_study_does_not_queue_behind_another_analysts_forty(simulated):
+    @simulated
+    async def _(net):
+        await net.start(TWO, running_studies=2)
+        await asyncio.gather(*(net.analyst.submit(f"k{seed}", seed=seed) for seed in range(40)))
+        await net.analyst.until(await Analyst(net.world, "bob").submit("k"))
+        assert len((await listed(net.analyst, state="published", owner="ann")).studies) < 8
+        await asyncio.sleep(40)
+        assert (await listed(net.analyst, state="pending")).studies == ()
+
+
+def test_studies_that_wait_for_an_offline_site_hold_no_place(simulated):
+    @simulated
+    async def _(net):
+        await net.start(TWO, running_studies=1)
+        net.sites["s2"].stop()
+        for seed in range(5):
+            await net.analyst.submit(f"k{seed}", seed=seed)
+        study = await net.analyst.submit("lenient", coverage={"min_patient_share": 0.5, "wait_s": 0})
+        assert (await net.analyst.until(study, within_s=10)).state == "published"
+
+
+def test_the_backlog_of_a_site_that_returns_keeps_no_new_study_queued(simulated):
+    @simulated
+    async def _(net):
+        await net.start(TWO | {"s3": {"rows": 500, "took_s": 2}}, running_studies=2)
+        net.sites["s3"].stop()
+        for seed in range(8):
+            await net.analyst.submit(f"k{seed}", seed=seed)
+        await asyncio.sleep(20)
+        net.sites["s3"].start()
+        await asyncio.sleep(2)
+        study = await (bob := Analyst(net.world, "bob")).submit("k")
+        await bob.until(study, lambda status: status.progress.step != "queued", within_s=1)
+
+
+def test_a_series_that_was_cut_short_is_completed_by_its_key(simulated, monkeypatch):
+    variants = {"a": {"seed": 1}, "b": {"seed": 2}}
+    submission = api.Submission(key="k", study=STUDY | {"variants": variants})
+
+    @simulated
+    async def _(net):
+        await net.start(TWO)
+        net.sites["s2"].stop()
+        monkeypatch.setattr(api, "MAX_PENDING_STUDIES_EACH", 2)
+        with pytest.raises(Denied, match=r"In 'b'.*partly queued.*the key 'k'") as refusal:
+            await net.analyst.call(lambda c: c.series.submit("ann", submission), 5)
+        id = re.search(r"series-\w+", str(refusal.value))[0]
+        before = (await net.analyst.call(lambda c: c.series.show(id))).members
+        assert [member.state for member in before] == ["pending", "pending", "unsubmitted"]
+        monkeypatch.setattr(api, "MAX_PENDING_STUDIES_EACH", 3)
+        after = (await net.analyst.call(lambda c: c.series.submit("ann", submission), 5)).members
+        assert [(each.study, each.state) for each in after] == [(each.study, "pending") for each in before]
+        assert len((await listed(net.analyst)).studies) == 3
+
+
+def test_a_full_queue_refuses_new_studies_but_not_a_retry(simulated, monkeypatch):
+    monkeypatch.setattr(api, "MAX_PENDING_STUDIES_EACH", 2)
+    monkeypatch.setattr(api, "MAX_PENDING_STUDIES", 3)
+
+    @simulated
+    async def _(net):
+        await net.start(TWO)
+        net.sites["s2"].stop()
+        bob = Analyst(net.world, "bob")
+        first, _ = await net.analyst.submit("a"), await net.analyst.submit("b")
+        with pytest.raises(Denied, match="You have 2 pending"):
+            await net.analyst.submit("c")
+        await bob.submit("a")
+        with pytest.raises(Denied, match="queue is full"):
+            await bob.submit("b")
+        assert await net.analyst.submit("a") == first
+
+
+def test_pages_list_every_study_once_newest_first(simulated):
+    @simulated
+    async def _(net):
+        await net.start(TWO)
+        studies = [await net.analyst.submit(f"k{seed}") for seed in range(7)]
+        pages = [await listed(net.analyst, 3)]
+        while pages[-1].before is not None:
+            pages.append(await listed(net.analyst, 3, pages[-1].before))
+        assert [status.study for page in pages for status in page.studies] == studies[::-1]
+
+
+def test_places_go_to_the_analyst_with_the_fewest():
+    queued = [("a1", "ann"), ("a2", "ann"), ("b1", "bob"), ("b2", "bob"), ("c1", "cy")]
+    assert admit(queued, ["ann"], places=4) == ["b1", "c1", "a1"]
+    assert admit(queued, ["ann", "ann"], places=2) == ["b1", "c1"]
+    assert admit(queued, ["x", "y", "z", "w"], places=2) == []

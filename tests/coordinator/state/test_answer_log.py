@@ -1,0 +1,41 @@
+from fedeffect.coordinator.state.answer_log import FileAnswerLog
+from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
+from fedeffect.coordinator.state.records import Answer
+from fedeffect.wire.api import Refusal
+
+ROUND = RoundKey("study", 2, "ab" * 32)
+ENTRIES = [
+    AnswerEntry(ROUND, "hospital_01", Answer("cd" * 32, None, 1200, "pin")),
+    AnswerEntry(ROUND, "hospital_02", Answer(refusal=Refusal(status="declined", reason="Two\nlines."))),
+    AnswerEntry(ROUND, "hospital_03", None, 1),
+]
+
+
+def written(folder):
+    answer_log = FileAnswerLog(folder)
+    for entry in ENTRIES:
+        answer_log.add(entry)
+    return answer_log, *folder.iterdir()
+
+
+def test_entries_come_back_until_their_round_is_dropped(tmp_path):
+    answer_log, _ = written(tmp_path)
+    assert list(FileAnswerLog(tmp_path).read()) == ENTRIES
+    answer_log.drop(ROUND)
+    assert list(answer_log.read()) == []
+
+
+def test_damage_can_lose_an_entry_but_never_change_one(tmp_path):
+    answer_log, path = written(tmp_path)
+    sound = path.read_bytes()
+    for at in range(len(sound)):
+        path.write_bytes(sound[:at] + bytes([sound[at] ^ 2]) + sound[at + 1 :])
+        read = list(answer_log.read())
+        assert read and all(entry in ENTRIES for entry in read)
+
+
+def test_an_entry_after_a_torn_line_is_kept(tmp_path):
+    answer_log, path = written(tmp_path)
+    path.write_bytes(path.read_bytes()[:-5])
+    answer_log.add(ENTRIES[2])
+    assert list(answer_log.read()) == ENTRIES

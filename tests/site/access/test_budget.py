@@ -1,0 +1,209 @@
+"""The budget holds studies that are aimed at one patient, and no number of ordinary ones."""
+
+import asyncio
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import asdict, replace
+
+from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
+from fedeffect.estimation.disclosure.protect import Protected
+from fedeffect.exact.message import Message
+from fedeffect.site import operator
+from fedeffect.site.access import budget
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.exposure import exposure
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.database import Database
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.series import parse_series
+from tests.site.harness import Hospital, question, until
+
+ROWS = 1000
+
+
+def hospital(rows_a_patient=1):
+    random, n = np.random.default_rng(0), np.arange(ROWS)
+    columns = {"patient_id": n, "n": n, "age": random.integers(18, 95, ROWS)}
+    columns |= {name: random.random(ROWS) < 0.3 for name in ("drug", "other_drug", "died", "fell", "hiv")}
+    columns["cost"] = random.lognormal(size=ROWS)
+    return MemoryTable.of({name: np.repeat(values, rows_a_patient) for name, values in columns.items()})
+
+
+def answered(studies, table=None, ledger=None, analyst="ann"):
+    """How many are answered before the first is held, if each costs the most that it can."""
+    table, ledger = table or hospital(), ledger or Budget(Database(":memory:"))
+    for count, changes in enumerate(studies):
+        asked = replace(question(), **changes)
+        if ledger.would_overspend(repr(asked), analyst, asked, table, Policy(), lambda: None):
+            return count
+        ledger.charge(
+            repr(asked), analyst, asked, Protected(Message(), *[1 / asked.noise_factor] * 2), Policy()
+        )
+    return len(studies)
+
+
+def in_turn(*variants):
+    return [variants[seed % len(variants)] | {"seed": seed} for seed in range(200)]
+
+
+FOR_ONE = {"outcome": "died AND n = 17"}
+COST = {"outcome": "cost", "outcome_type": "continuous"}
+CAMPAIGNS = {
+    "with and without": (in_turn({}, {"cohort": "n <> 17"}), 20),
+    "a continuous outcome": (in_turn(COST, COST | {"cohort": "n <> 17"}), 20),
+    "two subtractions": (in_turn({}, {"cohort": "n < 500"}, {"cohort": "n > 500"}), 45),
+    "new padding each time": (
+        [{"cohort": f"n > {300 + k // 2} OR n = {17 if k % 2 else -1}"} for k in range(200)],
+        20,
+    ),
+    "an outcome for one patient": (in_turn(FOR_ONE), 4),
+    "in unlike cohorts": ([FOR_ONE | {"cohort": f"n < {100 + 30 * k}"} for k in range(30)], 4),
+    "a control for one patient": (in_turn({"negative_controls": ("hiv AND n = 17",)}), 4),
+    "a trait in the cohort": (in_turn({"cohort": "n > 500 OR (n = 17 AND hiv)"}), 8),
+    "a formula for one patient": (in_turn({"outcome": "died * (n = 17) > 0"}), 4),
+    "a named condition": (in_turn({"outcome": "x", "derived": {"x": "hiv AND n = 17"}}), 4),
+    "a measure for one patient": (
+        in_turn(COST | {"outcome": "x", "derived": {"x": "age + hiv / (1 + 1e6 * ABS(n - 17))"}}),
+        4,
+    ),
+    "a derived cohort": (in_turn({}, {"cohort": "ABS(n - 17) > 0"}), 20),
+    "a covariate for one patient": (in_turn({"covariates": ("x",), "derived": {"x": "hiv * (n = 17)"}}), 33),
+    "with more noise": (in_turn(FOR_ONE | {"noise": 4}), 16),
+    "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 20),
+    "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 40),
+}
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_a_campaign_is_held_before_its_z_score_passes_two(name):
+    studies, most = CAMPAIGNS[name]
+    assert most // 3 <= answered(studies) <= most
+
+
+WINDOWS = [
+    "ABS(cost - {at}) + ABS(n - 17) < 1e-5",
+    "ABS(3 * cost - 3 * {at}) + ABS(n - 17) + 1e9 * (cost - cost) < 1e-5",
+    "FLOOR(1e5 * (cost - {at}) + 0.5) + 1e9 * (n - 17) = 0",
+    "(cost + 0 > {at} - 1e-5) * (cost + 0 < {at} + 1e-5) * (n = 17) = 1",
+    "SQRT(cost - {at} + 1e-5) + ABS(n - 17) < 0.01",
+]
+
+
+@pytest.mark.parametrize("window", WINDOWS)
+@pytest.mark.parametrize("miss", [0, 0.001])
+def test_a_narrow_window_is_charged_whether_or_not_the_patient_is_in_it(window, miss):
+    text = window.format(at=hospital().read("cost", 17, 18)[0] + miss)
+    diluted = COST | {"outcome": "x", "derived": {"x": f"1e-3 * cost + 1e3 * ({text})"}}
+    for changes in ({"outcome": text}, *[diluted] * ("SQRT" not in text)):
+        assert exposure("cost", [(replace(question(), **changes), 5.0)], hospital(), 11, lambda: None) > 3.9
+
+
+@pytest.mark.parametrize("cohort", ["age + cost >= 0", "cost / (age * age) < 100", "ABS(age - cost) < 500"])
+def test_a_formula_that_nobody_can_fail_is_never_held(cohort):
+    assert answered(in_turn({"cohort": cohort})[:30]) == 30
+
+
+def test_table_one_counts_against_each_covariate():
+    """Fifty studies with a patient and fifty without, each of which spends 0.12 on the covariate."""
+    studies = in_turn(*({"covariates": ("hiv",), "cohort": cohort} for cohort in (None, "n <> 17")))
+    asked = [(replace(question(), **changes), 1.0) for changes in studies[:100]]
+    assert exposure("hiv", asked, hospital(), 11, lambda: None) == pytest.approx(0.8 * 0.12 * 25, rel=0.01)
+
+
+def test_dry_runs_aimed_at_one_patient_are_held_in_time():
+    ledger, table, count = Budget(Database(":memory:")), hospital(), 0
+    sent = Protected(Message(), DRY_RUN_COST, 0.03, is_dry_run=True)
+    for count, changes in enumerate(in_turn(FOR_ONE)):
+        asked = replace(question(), **changes)
+        if ledger.would_overspend(str(count), "ann", asked, table, Policy(), lambda: None, dry_run=True):
+            break
+        ledger.charge(str(count), "ann", asked, sent, Policy())
+    assert 30 < count < 4 / 0.03
+
+
+def test_a_patient_with_many_rows_is_one_patient():
+    assert answered(in_turn({}, {"cohort": "n <> 17"}), hospital(5)) <= 20
+
+
+def test_ordinary_studies_are_never_held():
+    random = np.random.default_rng(1)
+    choices = {
+        "cohort": [None, "age >= 18", "age >= 40", "age < 90", "age >= 65 AND hiv = 0"],
+        "treatment": ["drug", "other_drug", "drug OR other_drug"],
+        "outcome": ["died", "fell", "died OR fell"],
+        "subgroups": [{}, {"old": "age >= 80"}, {"old": "age >= 75", "hiv": "hiv"}],
+    }
+    week = [{key: among[random.integers(len(among))] for key, among in choices.items()} for _ in range(200)]
+    assert answered([study | {"seed": seed} for seed, study in enumerate(week)]) == 200
+
+
+def test_ordinary_formulas_are_never_held():
+    derived = {"rate": "cost / age", "frail": "age >= 75 AND fell", "score": "fell + hiv + (age > 65)"}
+    study = COST | {"outcome": "rate", "covariates": ("frail", "score"), "cohort": "age + 10 * hiv > 30"}
+    assert answered(in_turn(study | {"derived": derived})[:60]) == 60
+
+
+@pytest.mark.parametrize("count", [9, 19, 20, 29])
+def test_a_series_is_not_held_even_if_half_of_its_cohorts_lack_one_patient(count):
+    study = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["age", "n"]}
+    study["subgroups"] = {"old": "age >= 60", "adult": "age >= 18", "no falls": "NOT fell", "few": "n < 500"}
+    variants = {str(k): {"restrict": f"n <> 17 AND age < {100 + k}"} for k in range(0, count, 2)}
+    variants |= {str(k): {"restrict": f"age < {100 + k}"} for k in range(1, count, 2)}
+
+    def members(**changes):
+        series = parse_series(study | changes | {"variants": variants})
+        return [asdict(member.study.question()) for member in series]
+
+    assert answered(members()) == count + 1
+    assert count < 15 or answered(members(noise=1)) < count + 1
+
+
+def test_exposure_is_the_squared_z_score_of_the_best_guess():
+    """Ten studies with a patient and ten without: the difference of two means, each of ten draws."""
+    studies = [(question(cohort=cohort), 10.0) for cohort in (None, "n <> 17")]
+    assert exposure("died", studies, hospital(), 11, lambda: None) == pytest.approx(0.8 * 5, rel=0.01)
+
+
+def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(monkeypatch):
+    ledger = Budget(Database(":memory:"))
+    count = answered(campaign := in_turn(FOR_ONE), ledger=ledger)
+    assert answered(campaign, ledger=ledger) == count
+    assert answered([{"outcome": "fell"}], ledger=ledger) == 1
+    assert answered(campaign[count : count + 1], ledger=ledger, analyst="bob") == 1
+    later = time.time() + budget.WINDOW_S + 1
+    monkeypatch.setattr(time, "time", lambda: later)
+    assert answered(campaign[100:], ledger=ledger) >= 3
+
+
+def test_an_answer_that_another_lane_is_computing_counts():
+    ledger, campaign = Budget(Database(":memory:")), in_turn(FOR_ONE)
+    last = answered(campaign) - 1
+    answered(campaign[:last], ledger=ledger)
+    with ledger.reserving("other", "ann", question(**campaign[100]), Policy(), False):
+        assert answered([campaign[last]], ledger=ledger) == 0
+    assert answered([campaign[last]], ledger=ledger) == 1
+
+
+def test_a_column_that_the_site_has_lost_stops_nothing():
+    assert answered(in_turn({"subgroups": {"a": "gone = 1"}})[:10]) == 10
+
+
+async def test_a_running_site_holds_a_campaign_until_the_hospital_decides(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 0.5')
+        site.start()
+        aimed = [question(outcome="died AND n = 17", seed=seed) for seed in range(3)]
+        first = (await site.script.run("first", aimed[0]))[-1][1]
+        assert (await site.script.run("repeat", aimed[0]))[-1][1].body == first.body
+        for study, decide, route in (("no", operator.reject, "refuse"), ("yes", operator.approve, "summary")):
+            running = asyncio.create_task(site.script.run(study, aimed[1]))
+            (held,) = await until(lambda: operator.held_studies(site.home.path))
+            assert (held.study, held.over_budget) == (study, True)
+            decide(site.home.path, study)
+            assert (answer := (await running)[-1][1]).route == route
+        site.kill()
+        site.home.database_file.unlink()
+        site.start()
+        assert (await site.script.run("ledger lost", aimed[1]))[-1][1].body == answer.body

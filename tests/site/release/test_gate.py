@@ -1,0 +1,97 @@
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedeffect.estimation.disclosure.draft import PartSize
+from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.message import Message
+from fedeffect.site.access.policy import ColumnRules, Policy, open_policy
+from fedeffect.site.catalogue import offer
+from fedeffect.site.database import Database
+from fedeffect.site.release.gate import Gate, ProposedRefusal, ProposedSummary
+from fedeffect.site.release.outbox import Outbox
+from fedeffect.site.release.release_log import ReleaseLog, read_log
+from fedeffect.study.check import Offer
+from fedeffect.study.memory import MemoryTable
+from fedeffect.wire import api
+from tests.site.harness import SITE, patients, question
+
+TASK = api.Task(study="s", round=0, step="profile", request="", owner="ann")
+
+
+@pytest.fixture
+def database(tmp_path):
+    return Database(tmp_path / "site.sqlite")
+
+
+@pytest.fixture
+def gate(tmp_path, database):
+    return Gate(SITE, ReleaseLog(tmp_path / "log"), database)
+
+
+@pytest.fixture
+def answer(tmp_path):
+    request = first_step(question()).request
+    draft = answers.answer(request, SITE, MemoryTable.of(patients()), Limits(), Workspace(tmp_path))
+    return lambda **changes: ProposedSummary(
+        TASK, "pin", request, Limits(), "key", dataclasses.replace(draft, **changes)
+    )
+
+
+def test_a_sound_summary_is_logged_and_remembered(gate, answer, database, tmp_path):
+    envelope = gate.release(
+        answer(cells={"arms": [0, 11]}, parts=(PartSize("gradient", 10, 30),)), open_policy()
+    )
+    sent = protect(answer().request, SITE, answer().draft.summary, Limits()).summary
+    assert envelope.body == sent.encode() != answer().draft.summary.encode()
+    assert [(e.kind, e.study, e.analyst, e.bytes) for e in read_log(tmp_path / "log")] == [
+        ("summary", "s", "ann", len(envelope.body))
+    ]
+    assert Outbox(database).answer("key") == envelope.body
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"cells": {"arms": [500, 10]}},
+        {"cells": {"levels": np.array([[0, 1], [50, 50]])}},
+        {"cells": {"rest": -1}},
+        {"cells": {"rest": np.nan}},
+        {"parts": (PartSize("gradient", 11, 32),)},
+        {"summary": Message({"row": "a patient"})},
+        {"summary": Message({}, {"rows": np.full(2, 300), "attrition": np.zeros(4), "patient": np.ones(9)})},
+    ],
+)
+def test_a_summary_that_breaks_a_limit_becomes_a_refusal(gate, answer, database, tmp_path, changes):
+    envelope = gate.release(answer(**changes), open_policy())
+    assert msgspec.json.decode(envelope.body, type=api.Refusal).status == "declined"
+    assert [entry.kind for entry in read_log(tmp_path / "log")] == ["refusal"]
+    assert Outbox(database).answer("key") is None
+
+
+def test_a_column_is_checked_in_its_role(gate, answer):
+    columns = ColumnRules(covariate=("*",), treatment=("drug",), cohort=("died",))
+    assert "'died' in the role 'outcome'" in gate.release(answer(), Policy(columns=columns)).note
+
+
+@pytest.mark.parametrize(
+    ("reason", "released"),
+    [("Fewer than 11 patients.", True), ("No column 'x37'.", True), ("Only 4 patients.", False)],
+)
+def test_a_reason_holds_only_numbers_that_the_analyst_knows(gate, reason, released):
+    refusal = ProposedRefusal(TASK, None, "not_estimable", reason, question(covariates=("x37",)))
+    assert (gate.release(refusal, open_policy()).note == reason) == released
+
+
+def test_only_values_that_enough_patients_share_are_registered():
+    ward = ["north"] * 11 + ["south"] * 10 + ["east"] * 30
+    table = MemoryTable.of({"patient_id": [*range(21), *[99] * 30], "ward": ward, "same": ["x"] * 51})
+    assert offer(table, "ward", 11) == Offer("text", ("north",), complete=False)
+    assert offer(table, "ward", 1) == Offer("text", ("east", "north", "south"), complete=True)
+    assert offer(table, "same", 11) == Offer("text")

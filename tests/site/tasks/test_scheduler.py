@@ -1,0 +1,149 @@
+from msgspec.structs import replace
+
+from fedeffect.site.tasks.scheduler import LAG_S, SPARE_WAIT_S, STALLED_S, Job, Scheduler
+from fedeffect.wire.api import Task
+
+
+def task(study, owner="ann", **parts):
+    return Task(study=study, round=0, step="profile", request=study, owner=owner, **parts)
+
+
+def finish(scheduler, seconds, now=0.0):
+    job = scheduler.take(now)
+    scheduler.charge(job, seconds)
+    job.state, job.not_before = "answered", float("inf")
+    return job.task
+
+
+def test_one_study_does_not_wait_behind_another_analysts_hundred():
+    scheduler, hundred = Scheduler(), [task(f"a{i}") for i in range(100)]
+    scheduler.update(hundred, 0)
+    assert [finish(scheduler, 5).study for _ in range(3)] == ["a0", "a1", "a2"]
+    scheduler.update([*hundred, task("b", "bob")], 0)
+    assert finish(scheduler, 5).study == "b"
+
+
+def test_analysts_share_time_and_not_turns():
+    scheduler, seconds, spent = Scheduler(), {"ann": 10, "bob": 1}, {"ann": 0, "bob": 0}
+    scheduler.update([task(f"{owner}{i}", owner) for owner in seconds for i in range(100)], 0)
+    for _ in range(88):
+        job = scheduler.take(0)
+        scheduler.charge(job, seconds[job.task.owner])
+        spent[job.task.owner] += seconds[job.task.owner]
+    assert abs(spent["ann"] - spent["bob"]) <= 10
+
+
+def test_a_backlog_goes_smallest_first_but_starves_nobody():
+    scheduler, sizes = Scheduler(), {"a": 900, "b": 10, "c": 500}
+    backlog = [task(s, s, final=True, need="blocking", rows=rows) for s, rows in sizes.items()]
+    scheduler.update(backlog, 0)
+    assert [finish(scheduler, 1).study for _ in sizes] == ["b", "c", "a"]
+    small = [task(f"b{i}", "b", final=True, need="blocking", rows=10) for i in range(50)]
+    scheduler.update([*small, task("large", "a", final=True, need="blocking", rows=900)], 0)
+    assert "large" in [finish(scheduler, 1).study for _ in range(int(LAG_S) + 2)]
+
+
+def test_time_away_earns_no_credit():
+    scheduler, first = Scheduler(), [task(f"a{i}") for i in range(60)]
+    scheduler.update(first, 0)
+    for _ in range(50):
+        finish(scheduler, 1)
+    scheduler.update([*first, *(task(f"b{i}", "bob") for i in range(60))], 0)
+    assert [finish(scheduler, 1).owner for _ in range(10)].count("bob") == 5
+
+
+def test_the_studies_of_several_analysts_finish_one_after_another():
+    scheduler, rounds, finished = Scheduler(), dict.fromkeys("abc", 1), []
+    while rounds:
+        listed = [
+            replace(task(s, s), round=n, final=n == 4, need="blocking" if n == 4 else "usual")
+            for s, n in rounds.items()
+        ]
+        scheduler.update(listed, 0)
+        done = finish(scheduler, 5)
+        finished.append(done.study)
+        rounds[done.study] += 1
+        if done.final:
+            del rounds[done.study]
+    assert "".join(finished) == "aaaabbbbcccc"
+
+
+def test_a_second_task_is_never_of_the_same_study_nor_beside_one_that_needs_all_the_memory():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    stopping = scheduler.take(0)
+    scheduler.update([replace(task("a"), round=1), task("b")], 0)
+    stopping.alone = True
+    assert scheduler.take(0, [stopping]) is None
+    stopping.alone = False
+    assert scheduler.take(0, [stopping]).task.study == "b"
+
+
+def test_late_tasks_give_way_but_not_for_ever():
+    scheduler = Scheduler()
+    scheduler.update([task("late", late=True), task("a"), task("b")], 0)
+    assert finish(scheduler, 1).study == "a"
+    assert finish(scheduler, 1, now=SPARE_WAIT_S).study == "late"
+
+
+def test_a_task_that_leaves_the_list_is_stopped():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    job = scheduler.take(0)
+    scheduler.update([task("a")], 1)
+    assert job.wanted
+    assert scheduler.take(1) is None
+    scheduler.update([], 2)
+    assert not job.wanted
+
+
+def test_an_answer_goes_again_only_if_a_later_poll_still_lists_it():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    scheduler.put_back(scheduler.take(0), "answered", 5)
+    scheduler.update([task("a")], 4)
+    assert scheduler.take(100) is None
+    scheduler.update([task("a")], 6)
+    assert scheduler.take(100).task.study == "a"
+
+
+def test_a_study_that_waits_for_this_site_alone_goes_first_and_then_the_short_rounds():
+    scheduler = Scheduler()
+    needs = {
+        "spare": (False, "spare"),
+        "score": (True, "usual"),
+        "plan": (False, "usual"),
+        "last": (True, "blocking"),
+    }
+    scheduler.update([task(name, name, final=final, need=need) for name, (final, need) in needs.items()], 0)
+    assert [finish(scheduler, 10).study for _ in needs] == ["last", "plan", "score", "spare"]
+
+
+def test_need_puts_no_analyst_far_ahead_of_another():
+    scheduler = Scheduler()
+    scheduler.update([*(task(f"a{i}", need="blocking") for i in range(100)), task("b", "bob", final=True)], 0)
+    assert "b" in [finish(scheduler, LAG_S / 2).study for _ in range(5)]
+
+
+def test_only_a_short_round_shares_the_cores_with_a_blocking_task():
+    scheduler, listed = Scheduler(), [task("a", final=True, need="blocking"), task("b", "bob", final=True)]
+    scheduler.update(listed, 0)
+    blocking = scheduler.take(0)
+    assert scheduler.take(0, [blocking]) is None
+    scheduler.update([*listed, task("c", "cy")], 0)
+    assert scheduler.take(0, [blocking]).task.study == "c"
+
+
+def test_spare_work_takes_no_lane_and_pauses_until_it_is_needed_or_overdue():
+    scheduler, late = Scheduler(), [task(study, late=True, final=True) for study in "ab"]
+    scheduler.update(late, 0)
+    first = scheduler.take(0)
+    assert scheduler.take(1, [first]) is None
+    scheduler.update([*late, task("c")], 1)
+    in_hand = [first, scheduler.take(1, [first], task_threads=1)]
+    assert [job.must_pause(in_hand, 1) for job in in_hand] == [True, False]
+    moving = Job(task("d"), 0, moved_at=1 + STALLED_S)
+    assert not first.must_pause([*in_hand, moving], 1 + STALLED_S)
+    in_hand[1].moved_at = SPARE_WAIT_S
+    assert scheduler.take(SPARE_WAIT_S, in_hand) is None
+    assert not first.must_pause(in_hand, SPARE_WAIT_S)
