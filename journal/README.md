@@ -14,12 +14,17 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [existing-tools](existing-tools.md) | Could an existing project be patched to serve 60M rows? |
 | [summary-federation](summary-federation.md) | Why do sites send fixed-size summaries? |
+| [layout](layout.md) | How does the code show, and keep, the line between what reads patients' rows and what does not? |
 | [exact-arithmetic](exact-arithmetic.md) | How does an estimate come out the same, bit for bit, on any machine? |
 | [native-kernels](native-kernels.md) | Which loops are worth compiling, and how do they keep the same bits? |
 | [speed](speed.md) | Where did the time go, and what moved it? |
 | [score-pass](score-pass.md) | How is the pass over all rows one native loop, with the statistics still in Python? |
+| [merged-models](merged-models.md) | Why does a large site score most rows with one short model, and where does Score's time still go? |
 | [fast-fits](fast-fits.md) | What makes the fits quicker, and why did the search stay slow? |
+| [quick-planning](quick-planning.md) | How are the planning rounds made cheaper without losing accuracy? |
+| [training-steps](training-steps.md) | Where does the time go in a step of the neural network's training? |
 | [cold-path](cold-path.md) | Where does the time go between a file and its first study? |
+| [listed-columns](listed-columns.md) | What is the least work between a file and its first round? |
 
 ## The statistics
 
@@ -27,6 +32,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [encoding](encoding.md) | How do sites code a value alike with no pooled sample? |
 | [coding](coding.md) | How are a site's units and codes judged, and thousands of levels adjusted for? |
+| [miscodings](miscodings.md) | How are fillers, small factors and reversed flags found, and what can the data not tell? |
 | [standing-encoding](standing-encoding.md) | Can a request survive a missing site? |
 | [lacking-columns](lacking-columns.md) | What is done with a site that lacks a confounder? |
 | [no-overlap](no-overlap.md) | Why did a sign reverse, and what can be said where one arm is empty? |
@@ -36,6 +42,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [nuisance-fit](nuisance-fit.md) | How are the models fitted in few rounds, when a site may be corrupt? |
 | [bias-allowance](bias-allowance.md) | Can the bias that is left be measured, and how does an interval allow for the rest? |
 | [sharp-intervals](sharp-intervals.md) | Can the expected bias be taken out, so that intervals narrow? |
+| [small-studies](small-studies.md) | What can be done about bias that a study is too small to find? |
 | [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |
 | [transfer-model](transfer-model.md) | Who borrows from whom? |
 | [restraint](restraint.md) | How far may small sites borrow, if only they differ? |
@@ -73,6 +80,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [ledger-epochs](ledger-epochs.md) | How does an acknowledged write survive a replica's old or empty disk? |
 | [ledger-arbiters](ledger-arbiters.md) | Should etcd or our own Paxos decide races? |
 | [restores-and-sickness](restores-and-sickness.md) | How is a disk from another history told apart, and a sick coordinator kept from the rest? |
+| [changing-coordinators](changing-coordinators.md) | How do coordinators join, move and leave while the network runs? |
 | [coordinator-routing](coordinator-routing.md) | How does an answer reach the coordinator that drives its study? |
 | [stragglers](stragglers.md) | Whom does a round wait for? |
 | [jams](jams.md) | Why did healthy sites look like stragglers at 1,000 machines? |
@@ -81,6 +89,9 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [cohort-bounds](cohort-bounds.md) | How closely can an absent site's cohort be bounded? |
 | [coordinator-scale](coordinator-scale.md) | What does a coordinator cost at 1,000 sites? |
 | [coordinator-speed](coordinator-speed.md) | What slows reads, failover, starting and 1,000 sites? |
+| [reads-and-stalls](reads-and-stalls.md) | Where does a read's time go, and why did writes stall at a pause? |
+| [own-slowness](own-slowness.md) | Why did busy coordinators lose healthy sites? |
+| [thousand-machines](thousand-machines.md) | What happened on 1,000 machines? |
 | [large-estimates](large-estimates.md) | How does an estimate stay linear in its sites? |
 | [upgrades](upgrades.md) | What happens while nodes run different releases? |
 | [certificates](certificates.md) | Why two roots, and revocation in the ledger? |
@@ -90,6 +101,10 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | Entry | Question |
 |---|---|
 | [local-network](local-network.md) | How does a whole network start quickly on one machine? |
+| [table-one](table-one.md) | How do Table 1 and attrition leave a site without showing a patient? |
+| [derived-columns](derived-columns.md) | How do a hospital's checks see through an analyst's formula? |
+| [choosing-sites](choosing-sites.md) | Where does a choice of sites belong, and what can it disclose? |
+| [series](series.md) | What can a study's variants share, and what do twenty cost? |
 | [console](console.md) | How does a browser get in, and why do the pages have no script? |
 | [console-without-script](console-without-script.md) | How do pages with no script print, search and tell of a newer version? |
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
