@@ -108,6 +108,12 @@ The slope charges every steep, smooth effect. The second difference charges only
 it costs no further features. The sigmoid's error is in four and five modifiers at once, which no feature reads, so three stand in for them. The product takes 0.4.
 
 On fresh seeds the error at 60M rows is 0.48, and the half-width 0.39, of the small basis's. The worst of the nine shapes covers 93.5% there, and 93.8% at 6M.
+These are the geometric means over the shapes, on a 20% risk with six modifiers and 40 sites (`python -m benchmarks.fourier`):
+
+| Rows | Error: features, small basis | Median half-width: features, small basis | Mean coverage |
+|---|---|---|---|
+| 60M | 0.0022, 0.0045 | 0.0048, 0.0123 | 98% |
+| 6M | 0.0036, 0.0056 | 0.0080, 0.0130 | 98% |
 
 ## Curves along one modifier
 

@@ -59,3 +59,8 @@ and far above zero at a sound site, so -2.5 is safe. The others must agree among
 Swapped arms and an opposite policy both reverse the treatment's model, but only the first mirrors the effect. **I tried that among five sites or more, and took it out.** It caught
 60% at 6 x 500. But several synthetic worlds have a hospital with a contrary policy, and a site's effect from 48 terms is both noisy and confounded: one such site was refused in 1 of 12 draws of `products`. It
 also judged the effect, which these checks must not do. Over 102 draws of the sound worlds, the outcome's test named no site.
+
+## How often the rules fire
+
+`python -m benchmarks.refusals --data FOLDER --seeds 1` refused or set aside none of 856 sound sites in the synthetic worlds, and none of 3,629 in three
+public data sets, with a cohort on each covariate. Among 2,000 to 3,000 patients, a reversed outcome was found every time at an AUC of 0.73, and in 45% to 70% of draws at 0.6.

@@ -42,6 +42,8 @@ successive commits, over which one study fell from 97 to 64 core-seconds and a s
 | It waits for the main study to reach Score, and takes that request | 6.4, 5.2, 7.9 | 6.6, 6.1, 8.3 |
 | The same, for two outcomes with eight cohorts and one dropped covariate each | 8.6 | 10.6 |
 
+The last run of each had 40 sites and 6M rows on four shared cores. One study took 20 s and 64 core-seconds, twenty cohorts 162 and 534, and the two outcomes 174 and 677.
+
 The first needs no link between studies, and I thought it free. But a round that closes without one straggler has other sizes, so another map, and the search
 is run again. It remains the definition, and what happens with no main study at hand; a test shows that both give the same request. If a hospital's table is refreshed between the two
 studies, the variant has models of the older extract, which are still valid as folds follow the patient.
