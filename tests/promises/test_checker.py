@@ -372,6 +372,13 @@ def test_an_absent_site_cannot_be_counted_as_smaller_than_it_is():
     assert "coverage_is_honoured" in failed(belittled(rule(min_patient_share=0.95)(sound())))
 
 
+def test_an_absent_site_that_refused_an_earlier_round_counts_at_the_rounded_size_that_it_gave():
+    rounded = both(SMALL_WAS_SILENT, change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=990))))
+    refusal = replace(sent("small", "late", "It has one arm.", "any"), kind="refusal")
+    assert "coverage_is_honoured" in failed(rounded(sound()))
+    assert "coverage_is_honoured" not in failed(both(rounded, add(refusal))(sound()))
+
+
 def test_a_twin_may_differ_only_if_it_says_that_a_site_missed_planning():
     differs = everywhere("twin", digest="other")
     excused = both(differs, everywhere("twin", missed_planning=("small",)))
