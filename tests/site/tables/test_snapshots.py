@@ -2,6 +2,7 @@ import datetime
 import gzip
 import os
 import re
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +10,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from fedeffect.site.tables import ordering, permutation
+from fedeffect.site.tables import ingest, ordering, permutation, spill
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.sources.source import Source, TableError, find_sources
 from fedeffect.study.conditions import ColumnMismatch
@@ -68,6 +69,23 @@ def test_the_order_on_disk_is_the_order_in_memory(tmp_path, monkeypatch, identif
             assert ours.levels == theirs.levels
             ours, theirs = ours.codes, theirs.codes
         np.testing.assert_array_equal(ours, theirs)
+
+
+@pytest.mark.parametrize("held_bytes", [1, 20, 1000])
+def test_flags_are_the_same_however_much_of_them_is_held_in_memory(tmp_path, monkeypatch, held_bytes):
+    """In files of odd lengths, and with one column that proves late to be no flag."""
+    monkeypatch.setattr(spill, "_HELD_BYTES", held_bytes)
+    monkeypatch.setattr(spill, "_BLOCK_ROWS", 64)
+    monkeypatch.setattr(ingest, "_WIDE_COLUMNS", 4)
+    flags = np.random.default_rng(0).integers(0, 2, (10, 701))
+    flags[3, -1] = 2
+    columns = {"patient_id": np.arange(701)} | {f"flag_{at}": row for at, row in enumerate(flags)}
+    (tmp_path / "parts").mkdir()
+    for start, stop in pairwise([0, 3, 5, 210, 216, 477, 701]):
+        write_parquet(tmp_path / f"parts/{start:03}.parquet", {k: v[start:stop] for k, v in columns.items()})
+    table, expected = snapshot_of(tmp_path / "parts"), MemoryTable.of(columns)
+    for name in expected.kinds:
+        assert np.array_equal(table.read(name, 0, 701), expected.read(name, 0, 701))
 
 
 def test_spans_never_split_a_patient(clean):

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 from typing import Any, Literal
 
 import pyarrow as pa
@@ -23,6 +24,8 @@ from fedeffect.sources.readers import files
 from fedeffect.sources.source import Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
+
+_WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # see journal/small-runs.md
 
 
 class SnapshotManifest(Struct, frozen=True, kw_only=True):
@@ -108,6 +111,17 @@ class _Spilled:
             rows += len(cells)
         return rows
 
+    def start(self, part: MappedColumns, pool: Executor) -> Iterable[list[int]]:
+        """Their lengths. Many short columns go to one thread, since two would queue for the interpreter."""
+
+        def write_all(names: list[str]) -> list[int]:
+            return [self.write(name, part[name]) for name in names]
+
+        names = list(part)
+        probed = write_all([names.pop()] if len(names) > _WIDE_COLUMNS else [])
+        is_short = any(rows < _SHORT_ROWS for rows in probed)
+        return chain([probed], pool.map(write_all, [names] if is_short else [[name] for name in names]))
+
 
 def _spill(scratch: Scratch, pool: Executor, parts: Iterator[MappedColumns]) -> _Spilled:
     """Columns are written side by side, while the next part is read."""
@@ -123,9 +137,9 @@ def _spill(scratch: Scratch, pool: Executor, parts: Iterator[MappedColumns]) -> 
         else:
             spilled.writers[name] = ColumnWriter(scratch, str(len(spilled.writers)))
     while part:
-        writing = pool.map(spilled.write, part.keys(), part.values())
+        writing = spilled.start(part, pool)
         part = next(parts, None)
-        lengths = set(writing)
+        lengths = set(chain.from_iterable(writing))
         if len(lengths) > 1:
             raise pa.ArrowInvalid("its columns differ in length")
         spilled.rows += lengths.pop()
@@ -135,10 +149,11 @@ def _spill(scratch: Scratch, pool: Executor, parts: Iterator[MappedColumns]) -> 
 def _finish(writers: dict[str, ColumnWriter], scratch: Scratch, pool: Executor) -> dict[str, StoredColumn]:
     flags = [(name, writer) for name, writer in writers.items() if writer.is_flag]
     bundles = {f"flags-{at // 8}": dict(flags[at : at + 8]) for at in range(0, len(flags), 8)}
-    columns = dict(zip(writers, pool.map(ColumnWriter.finish, writers.values()), strict=True))
+    others = {name: writer for name, writer in writers.items() if not writer.is_flag}
+    columns = dict(zip(others, pool.map(ColumnWriter.finish, others.values()), strict=True))
     for bundled in pool.map(partial(bundle_flags, scratch), bundles.keys(), bundles.values()):
         columns |= bundled
-    return columns
+    return {name: columns[name] for name in writers}
 
 
 def redated(

@@ -21,6 +21,7 @@ MOST_LISTED, LEAST_LISTED_ROWS = 4096, 50_000
 _BLOCK_ROWS = 1 << 18
 _ROOM = 2 * MOST_LISTED  # places go by a number's bits, and a blank has many forms
 _LOOK_FIRST = 64
+_HELD_BYTES = 1 << 15  # of a flag. A file for each of 1,000 flags took longer than decoding them
 
 
 class ColumnWriter:
@@ -30,14 +31,13 @@ class ColumnWriter:
         self._scratch, self._file = scratch, file
         self._dtype: np.dtype[Any] = np.dtype(bool)
         self._rows = 0
-        self._odd_bits = np.zeros(0, bool)  # those that do not yet fill a byte
+        self._held, self._spilled = np.zeros(0, np.uint8), 0  # a flag's last bytes, and how many are on disk
         self._kind: Kind = "blank"
         self._codes: dict[str, int] = {}
         self._numbering: Numbering | None = None  # while the file holds places
         self._is_varied = False  # it has too many numbers for that
         self.problem: str | None = None
         self.has_infinity = False
-        scratch.create(file)
 
     def add(self, cells: Any) -> None:
         if self.problem or not len(cells):
@@ -62,6 +62,8 @@ class ColumnWriter:
 
     def finish(self) -> StoredColumn:
         """Codes and places are renumbered so that they follow the values' order, not the rows'."""
+        if not self._rows:
+            self._scratch.create(self._file)
         if self._numbering:
             if len(np.unique(self._numbering.values)) <= MOST_LISTED:
                 return self._finish_places(self._numbering)
@@ -100,9 +102,7 @@ class ColumnWriter:
         for start in range(0, self._rows, _BLOCK_ROWS):
             stop = min(start + _BLOCK_ROWS, self._rows)
             if self.is_flag:
-                packed = self._scratch.load(StoredColumn(self._file, "uint8"), start // 8, stop // 8)
-                bits = np.unpackbits(packed).view(bool)
-                yield np.r_[bits, self._odd_bits] if stop % 8 else bits
+                yield np.unpackbits(self._packed(start // 8, -(-stop // 8)), count=stop - start).view(bool)
             else:
                 yield self._scratch.load(StoredColumn(self._file, dtype), start, stop)
 
@@ -115,14 +115,29 @@ class ColumnWriter:
             self._is_varied = True
         if dtype != self._dtype or self._numbering:
             self._store_as(dtype)
-        self._rows += len(stored)
-        if self.is_flag:
-            bits = np.r_[self._odd_bits, stored] if len(self._odd_bits) else stored
-            whole = len(bits) - len(bits) % 8
-            stored, self._odd_bits = np.packbits(bits[:whole]), bits[whole:].copy()
+        if self._dtype.kind == "b":
+            self._append_bits(stored)
         else:
-            stored = widen(stored, self._dtype)
-        self._scratch.append(self._file, stored)
+            self._scratch.append(self._file, widen(stored, self._dtype))
+        self._rows += len(stored)
+
+    def _append_bits(self, bits: NDArray[np.bool_]) -> None:
+        held = self._held
+        if odd := self._rows % 8:
+            held, bits = held[:-1], np.concatenate([np.unpackbits(held[-1:], count=odd).view(bool), bits])
+        self._held = held = np.concatenate([held, np.packbits(bits)])
+        if len(held) > _HELD_BYTES:
+            if not self._spilled:
+                self._scratch.create(self._file)
+            self._scratch.append(self._file, held[:-1])
+            self._held, self._spilled = held[-1:].copy(), self._spilled + len(held) - 1
+
+    def _packed(self, start: int, stop: int) -> NDArray[np.uint8]:
+        held = self._held[max(start - self._spilled, 0) : max(stop - self._spilled, 0)]
+        if start >= self._spilled:
+            return held
+        spilled = self._scratch.load(StoredColumn(self._file, "uint8"), start, min(stop, self._spilled))
+        return np.append(spilled, held)
 
     def _store_as(self, dtype: np.dtype[Any]) -> None:
         self._rewrite(widen(block, dtype) for block in self.blocks())
@@ -175,10 +190,10 @@ class ColumnWriter:
         return pa.array(table).take(cells.indices).fill_null(-1).to_numpy()
 
     def _rewrite(self, blocks: Iterable[NDArray[Any]]) -> None:
+        self._scratch.create(new := f"{self._file}.new" if self._rows else self._file)
+        for block in blocks:
+            self._scratch.append(new, block)
         if self._rows:
-            self._scratch.create(new := f"{self._file}.new")
-            for block in blocks:
-                self._scratch.append(new, block)
             self._scratch.rename(new, self._file)
 
 
