@@ -11,7 +11,7 @@ such things as a threshold on a points score.
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import chain
+from itertools import chain, count
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -31,6 +31,10 @@ _FIRST_UNIT = 1 << 16
 
 REACH = 4 * CODE_UNIT
 """The width of a line or a hinge: four standard deviations."""
+
+_UNBOUNDED = Shape.LINE, Shape.RAMP
+_GAINS = np.array([1 << max(wide - 1, 0) for wide in range(LONGEST_RULE + 1)], np.int16)
+"""By a term's wide atoms. Their products are enlarged, or eight bits would leave little of them."""
 
 _LADDER_END = 1690  # 3.3 standard deviations
 T = TypeVar("T")
@@ -113,27 +117,30 @@ class DesignColumns:
         return len(source) == 1 and source[0][0] >= self.numbers
 
     def compile(self, terms: Sequence[Term]) -> Map:
-        atoms = _numbered(chain.from_iterable(terms))
-        directions = _numbered(atom.source for atom in atoms if len(atom.source) > 1)
+        atoms: dict[Atom, int] = {}  # each is hashed once, since a direction's hash takes all its weights
+        held = [atoms.setdefault(atom, len(atoms)) for atom in chain.from_iterable(terms)]
+        sources: dict[Source, int] = {}
+        read = [sources.setdefault(atom.source, len(sources)) for atom in atoms]
+        directions = [source for source in sources if len(source) > 1]
         mixed = _numbered(index for source in directions for index, _ in source)
-        used = _numbered([*mixed, *(atom.source[0][0] for atom in atoms)])
+        used = _numbered([*mixed, *(source[0][0] for source in sources)])
         order = [*used, *list(used)[: len(mixed) % 2]]  # directions take their columns in pairs
         weights = np.zeros((len(directions), len(mixed) + len(mixed) % 2), np.int16)
-        for source, row in directions.items():
+        for row, source in enumerate(directions):
             weights[row, [mixed[index] for index, _ in source]] = [weight for _, weight in source]
-        sources = {column(index): at for index, at in used.items()}
-        sources |= {source: len(order) + row for source, row in directions.items()}
+        following = count(len(order))
+        by_source = [next(following) if len(source) > 1 else used[source[0][0]] for source in sources]
         units = _numbered((index for index in used if index >= _FIRST_UNIT), int(self.covariate.max()) + 1)
         levels = [NUMBER if i in units else int(self.level[i]) for i in order]
-        places = [sources[atom.source] for atom in atoms]
+        places = [by_source[at] for at in read]
         indicators = [level != NUMBER for level in levels] + [False] * len(directions)
         table = np.array(
             [exact.atom(*atom[1:], indicators[place]) for atom, place in zip(atoms, places, strict=True)],
             np.int16,
         ).reshape(-1, 6)
-        factors = np.array(
-            [[atoms[atom] for atom in term] + [-1] * (LONGEST_RULE - len(term)) for term in terms], np.int32
-        ).reshape(-1, LONGEST_RULE)
+        factors = np.full((len(terms), LONGEST_RULE), -1, np.int32)
+        factors[np.arange(LONGEST_RULE) < np.array(list(map(len, terms)))[:, None]] = held
+        wide = np.array([*map(_is_wide, atoms), False])[factors].sum(axis=1)
         late = np.append(table[:, 0] >= BinaryGate.ABOVE, 2)[factors]
         outer = FeatureMap(
             covariate=np.array([units[i] if i in units else self.covariate[i] for i in order], np.int32),
@@ -142,7 +149,7 @@ class DesignColumns:
             atoms=table,
             source=np.array(places, np.int32),
             factors=np.take_along_axis(factors, late.argsort(axis=1, kind="stable"), 1),
-            gain=FULL_SCALE * np.array(list(map(gain, terms)), np.int16),
+            gain=FULL_SCALE * _GAINS[wide],
         )
         inner = self.compile(list(map(_term_of, units))).outer if units else None
         return Map(outer, inner, np.array([_unit_scale(index) for index in units], np.int16)[:, None])
@@ -174,16 +181,17 @@ def product(*atoms: Atom) -> Term:
     return tuple(sorted(atoms))
 
 
-@lru_cache(maxsize=8192)
+def _is_wide(atom: Atom) -> bool:
+    return abs(atom.width) >= REACH and atom.shape in _UNBOUNDED
+
+
 def wide_atoms(term: Term) -> int:
     """How many of its atoms are lines or hinges, which use only a small part of their range."""
-    return sum(atom.shape in (Shape.LINE, Shape.RAMP) and abs(atom.width) >= REACH for atom in term)
+    return sum(map(_is_wide, term))
 
 
-@lru_cache(maxsize=8192)
 def gain(term: Term) -> int:
-    """Products of wide atoms are enlarged, or eight bits would leave little of them."""
-    return 1 << max(wide_atoms(term) - 1, 0)
+    return int(_GAINS[wide_atoms(term)])
 
 
 def is_cut(atom: Atom) -> bool:

@@ -147,7 +147,9 @@ def _count(sample: FitSample, fmap: Map, ends: Sequence[int]) -> tuple[Counts, l
 
 def shared_bits(masks: Words) -> Counts:
     """For each two masks, the bits that are set in both."""
-    lower = pair_counts(np.pad(masks, ((0, 0), (0, -masks.shape[1] % _WORDS)))).astype(np.int32)
+    padded = np.zeros((len(masks), -(-masks.shape[1] // _WORDS) * _WORDS), masks.dtype)
+    padded[:, : masks.shape[1]] = masks
+    lower = pair_counts(padded).astype(np.int32)
     return np.maximum(lower, lower.T)
 
 
