@@ -4,6 +4,7 @@ before any work, and its standing profile.
 
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from fedeffect.wire import api
 MOST_LEVELS = 32
 """Text with more values than this, or with only one, is not a category that a study would misspell."""
 LONGEST_LEVEL = 64
+_THREADED_ROWS = 1_000_000  # with fewer, two threads only queue for the interpreter: journal/small-runs.md
 
 _Kept = tuple[dict[str, Offer], dict[str, ColumnProfile], Pairs]
 
@@ -38,6 +40,7 @@ def registration(
         with suppress(checked.Damaged, msgspec.DecodeError):
             found = msgspec.json.decode(checked.read(path).data, type=_Kept)
     if found is None:
+        workspace = replace(workspace, threads=1) if table.rows < _THREADED_ROWS else workspace
         offers = {name: offer(table, name, limits.min_cell) for name in sorted(table.kinds)}
         profile = standing_profile(table, allowed, limits, workspace)
         pairs = count_pairs(table, {name: profile[name] for name in selecting}, limits, workspace)

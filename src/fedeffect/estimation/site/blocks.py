@@ -1,9 +1,11 @@
 """Passes over a site's rows, on the site's threads and in bounded memory."""
 
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TypeVar
+import os
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
+from typing import Any, TypeVar
 
 from fedeffect.estimation.site.workspace import Workspace
 
@@ -13,6 +15,9 @@ Span = tuple[int, int]
 
 BLOCK_ROWS = 32_768
 BLOCK_VALUES = 1 << 22
+
+_idle: defaultdict[int, list[ThreadPoolExecutor]] = defaultdict(list)
+os.register_at_fork(after_in_child=_idle.clear)
 
 
 def block_rows(columns: int) -> int:
@@ -29,8 +34,8 @@ def each_block(
             workspace.checkpoint()
             yield work(*span)
         return
-    with ThreadPoolExecutor(workspace.threads) as pool:
-        running: deque[Future[Result]] = deque()
+    running: deque[Future[Result]] = deque()
+    with _borrowed(workspace.threads, running) as pool:
         for span in spans:
             workspace.checkpoint()
             if workspace.crowded():
@@ -44,6 +49,28 @@ def each_block(
             yield running.popleft().result()
 
 
+@contextmanager
+def _borrowed(threads: int, running: Collection[Future[Result]]) -> Iterator[ThreadPoolExecutor]:
+    """Threads outlive a pass, as starting them takes as long as a short one: journal/small-runs.md."""
+    try:
+        pool = _idle[threads].pop()
+    except IndexError:
+        pool = ThreadPoolExecutor(threads)
+    try:
+        yield pool
+    finally:
+        wait(running)
+        _idle[threads].append(pool)
+
+
 def each(work: Callable[[Item], Result], items: Sequence[Item], workspace: Workspace) -> Iterator[Result]:
     """Likewise for any items, such as columns."""
     return each_block(lambda at, _: work(items[at]), ((at, at) for at in range(len(items))), workspace)
+
+
+def both(
+    first: Callable[[], Item], second: Callable[[], Result], workspace: Workspace
+) -> tuple[Item, Result]:
+    jobs: list[Callable[[], Any]] = [first, second]
+    one, other = each(lambda job: job(), jobs, workspace)
+    return one, other

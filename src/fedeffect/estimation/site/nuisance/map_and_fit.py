@@ -29,7 +29,7 @@ from fedeffect.estimation.site.nuisance.fit_sample import FitSample
 from fedeffect.estimation.site.nuisance.likelihood import Likelihood
 from fedeffect.estimation.site.nuisance.neural_turn import take_turn
 from fedeffect.estimation.site.nuisance.newton import Fit, curvature_rows, fit
-from fedeffect.estimation.site.nuisance.rows import Cohort, OneThread
+from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.nuisance.small_cells import (
     WITHHELD,
     ReleasableTerms,
@@ -92,7 +92,7 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
 def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Arrays) -> Draft:
     plan, columns = design.plan, design.columns
     guides = design.plan.problem.guides
-    sample = FitSample(OneThread(cohort), guides, rows := min(cohort.rows, search_rows(plan.problem)))
+    sample = FitSample(cohort, guides, rows := min(cohort.rows, search_rows(plan.problem)))
     room = MapCapacity(*map(min, search_room(columns, rows, limits), plan.room))
     parts = tuple(PartSize(name, math.prod(shape), rows) for name, shape in room.shapes(columns).items())
     if sample.known.min() < 100 or not room.terms:

@@ -56,18 +56,6 @@ class Derived:
 
 
 @dataclass(frozen=True)
-class OneThread(Derived):
-    """For short passes, which a second thread only makes dearer. See journal/quick-planning.md."""
-
-    @property
-    def workspace(self) -> Workspace:
-        return replace(self.cohort.workspace, threads=1)
-
-    def read(self, start: int, stop: int) -> ModelRows:
-        return self.cohort.read(start, stop)
-
-
-@dataclass(frozen=True)
 class Recoded(Derived):
     """The same cohort, with each block's codes replaced by a function of the block."""
 

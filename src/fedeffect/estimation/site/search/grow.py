@@ -7,12 +7,14 @@ it only a little variance.
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
 from fedeffect.estimation.messages.nuisance.fixed_terms import arrange
 from fedeffect.estimation.messages.nuisance.problem import Model
 from fedeffect.estimation.messages.nuisance.terms import DesignColumns, MapCapacity, Term, directions_of
+from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.nuisance.fit_sample import FitSample
 from fedeffect.estimation.site.search.choose import Selected, renew
 from fedeffect.estimation.site.search.directions import discover
@@ -73,14 +75,26 @@ def stages(
             continue
         for _ in range(most):
             state = refine(replace(found.state, sample=rows), scope.space)
-            new = discover(state, scope.space, wanted, stream) if wanted > 0 else []
-            state, offered = scope.offers(state, offered, mixed=stage >= _FIRST_MIXED_STAGE)
-            offered += functions_of({source: scope.space.centre(source) for source in new})
+            state, offered = _candidates(state, scope, offered, stage >= _FIRST_MIXED_STAGE, wanted, stream)
             found = renew(state, offered, room.terms, guesses * (rows is sample))
             stage, wanted = stage + 1, 0
             if found.gain < enough:
                 break
     return found
+
+
+def _candidates(
+    state: State, scope: Scope, earlier: Sequence[Term], mixed: bool, directions: int, stream: Stream
+) -> tuple[State, list[Term]]:
+    """The scope's offers, and curves along new directions. Those take one thread, so the two run abreast."""
+    offers = partial(scope.offers, state, earlier, mixed=mixed)
+    if directions <= 0:
+        return offers()
+    state.evaluate()
+    seek = partial(discover, state, scope.space, directions, stream)
+    new, found = blocks.both(seek, offers, state.sample.cohort.workspace)
+    state, offered = found
+    return state, offered + functions_of({source: scope.space.centre(source) for source in new})
 
 
 def _share(sample: FitSample, share: float) -> FitSample:

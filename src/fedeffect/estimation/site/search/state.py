@@ -89,6 +89,10 @@ class State:
     def losses(self) -> Floats:
         return self._pass[0] / LOSS_UNIT
 
+    def evaluate(self) -> None:
+        """Makes the pass now, so that two threads do not each make it."""
+        _ = self._pass
+
     def loss(self, dispersion: Floats) -> float:
         return float(total(self.losses / dispersion))
 
