@@ -137,7 +137,7 @@ def fill(folder, records):
     initialise(folder)
     with open_store(folder, replicated=True) as store:
         store.seal(1000, "fill", store.ticket)
-        store.install("fill", [], [])
+        store.install("fill", store.origin, [], [])
         for start in range(0, records, 10_000):
             store.put("fill", [Record(f"old/{i}", os.urandom(300)) for i in range(start, start + 10_000)])
 
