@@ -29,3 +29,8 @@ def test_the_largest_table_is_handed_over_whole_or_not_at_all(tmp_path, last_row
     command = [sys.executable, "-c", _SCRIPT, sites, tmp_path / "data" / "snapshots"]
     done = subprocess.run(command, capture_output=True, text=True, check=True)
     assert (done.stdout.strip(), done.stderr) == (said, "")
+
+
+def test_a_site_that_has_no_table_to_read_does_not_load_arrow():
+    script = "import sys, fedeffect.cli.local, fedeffect.site.node; print('pyarrow' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, text=True).stdout == "False\n"

@@ -73,6 +73,7 @@ def _read(source: Source, folder: Path, lifeline: int) -> NoReturn:
         threading.Thread(target=end_with_parent, daemon=True).start()
         without_pandas.keep_out()
         memory.keep_between_blocks()
+        importing.load("fedeffect.site.tables.ingest")
         snapshots, unfinished = importing.load("fedeffect.site.tables.snapshots"), folder.with_suffix(".new")
         snapshots.Snapshots(unfinished, source, _THREADS).current()
         unfinished.rename(folder)

@@ -85,7 +85,8 @@ def local_network(
         processes = Processes()
         stack.callback(processes.stop, grace_s)
         write_file(
-            home / "processes.json", json.dumps(list(_start(nodes, processes, steps)), indent=1).encode()
+            home / "processes.json",
+            json.dumps(list(_start(nodes, processes, steps, ahead)), indent=1).encode(),
         )
         network = LocalNetwork(home, stack.enter_context(Client(home)), nodes, processes)
         wait_until_ready(home, processes, _cores(), steps)
@@ -115,9 +116,11 @@ def _only_one_in(home: Path) -> Iterator[None]:
         yield
 
 
-def prepare_to_fork(role: str) -> None:
+def prepare_to_fork(role: str, *, reads_tables: bool = True) -> None:
     """One role at a time, so that coordinators and their workers start while the sites' code loads."""
     importing.load(f"fedeffect.{role}.node")
+    if role == "site" and reads_tables:
+        importing.load("fedeffect.site.tables.ingest")
     # A coordinator holds a connection or two for each site, and the usual soft limit is 1,024 files.
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
@@ -128,7 +131,9 @@ def _cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def _start(nodes: Sequence[NodeProcess], processes: Processes, steps: Steps) -> Iterator[dict[str, object]]:
+def _start(
+    nodes: Sequence[NodeProcess], processes: Processes, steps: Steps, ahead: HeadStart | None
+) -> Iterator[dict[str, object]]:
     """Deployed coordinators have their own cores. Here a crowd of sites would starve them, so it yields."""
     crowding = 2 * len(nodes) / _cores()  # a site has two busy threads
     niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25
@@ -136,7 +141,7 @@ def _start(nodes: Sequence[NodeProcess], processes: Processes, steps: Steps) -> 
     for done, node in enumerate(nodes):
         steps.show("Starting nodes", done, len(nodes))
         if (is_site := node.role == "site") or replicas > 1:  # a lone coordinator loads its own, meanwhile
-            prepare_to_fork(node.role)
+            prepare_to_fork(node.role, reads_tables=not ahead or node.name != ahead.site)
         pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
 

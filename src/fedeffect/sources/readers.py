@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedeffect.sources import delimited, identifier_names, postgres, statistical
+from fedeffect.sources.files import existing
 from fedeffect.sources.source import PARQUET_SUFFIXES, STATISTICAL_SUFFIXES, TEXT_SUFFIXES, Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
@@ -36,7 +37,7 @@ def read_parts(source: Source) -> Iterator[RowRange]:
     """At least one part, so that an empty table still has its columns."""
     if source.postgres is not None:
         return _gathered(postgres.read_batches(source, partial(_may_identify, source)))
-    path = _existing(source)
+    path = existing(source)
     if path.is_dir():
         return _parquet_folder(path)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
@@ -62,29 +63,6 @@ def is_number(kind: Any) -> bool:
         pa.types.is_null,
     )
     return any(test(kind) for test in tests)
-
-
-def signature(source: Source) -> object:
-    """A value that changes whenever the source's rows may have."""
-    if source.postgres is not None:
-        return postgres.checksum(source)
-    states = ((file.name, file.stat()) for file in files(source))
-    return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
-
-
-def files(source: Source) -> list[Path]:
-    if source.postgres is not None:
-        return []
-    path = _existing(source)
-    return sorted(file for file in path.rglob("*") if file.is_file()) if path.is_dir() else [path]
-
-
-def _existing(source: Source) -> Path:
-    if source.path is None:
-        raise TableError("The source needs either `path`, or both `postgres` and `query`.")
-    if not Path(source.path).exists():
-        raise TableError(f"{source.path} does not exist.")
-    return Path(source.path)
 
 
 def _may_identify(source: Source, column: str) -> bool:

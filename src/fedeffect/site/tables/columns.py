@@ -35,6 +35,9 @@ class StoredColumn(Struct, frozen=True):
         return np.not_equal(stored & (1 << self.bit), 0)
 
 
+KEYS = StoredColumn("keys", "uint64")
+
+
 def widen(numbers: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     wide = numbers.astype(dtype, copy=False)
     if numbers.dtype.kind == "i" and dtype.kind == "f" and numbers.min(initial=0) < 0:

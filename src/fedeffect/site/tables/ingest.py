@@ -1,52 +1,30 @@
 """Builds one snapshot from a source, and says what it holds."""
 
 import csv
-import datetime
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
-from typing import Any, Literal
+from typing import Any
 
 import pyarrow as pa
-from msgspec import Struct, structs
 
 from fedeffect.checked import Damaged
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables import identifiers
-from fedeffect.site.tables.columns import StoredColumn
-from fedeffect.site.tables.ordering import KEYS, Sorter
+from fedeffect.site.tables.columns import KEYS, StoredColumn
+from fedeffect.site.tables.manifest import SnapshotManifest
+from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
+from fedeffect.sources.files import last_change
 from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
-from fedeffect.sources.readers import files
 from fedeffect.sources.source import Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
 
 _WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # see journal/small-runs.md
-
-
-class SnapshotManifest(Struct, frozen=True, kw_only=True):
-    layout: Literal[1, 2, 3] = 1
-    """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
-    rows: int
-    columns: dict[str, StoredColumn]
-    problems: dict[str, str]
-    """For each column that cannot be used, a sentence that holds no patient's value."""
-    notes: tuple[str, ...]
-    extract_date: datetime.date
-    stated_date: datetime.date | None = None
-    settings: str = ""
-    """A hash of the source's settings."""
-    blanks: tuple[str, ...] = ()
-    """The text that was read as a blank."""
-    seal: str = ""
-    """From layout 3, a hash of all the rest. The snapshot's version covers only what describes its rows."""
-
-    def sealed(self) -> "SnapshotManifest":
-        return structs.replace(self, seal=sha256(canonical_json(structs.replace(self, seal=""))))
 
 
 def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest:
@@ -91,7 +69,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest
         columns=columns,
         problems={name: f"Column {name!r} {problem}." for name, problem in sorted(problems.items())},
         notes=tuple(notes),
-        extract_date=source.extract_date or _last_change(source),
+        extract_date=source.extract_date or last_change(source),
         stated_date=source.extract_date,
         settings=sha256(canonical_json(source)),
         blanks=tuple(sorted(map(fold, source.missing))),
@@ -154,20 +132,3 @@ def _finish(writers: dict[str, ColumnWriter], scratch: Scratch, pool: Executor) 
     for bundled in pool.map(partial(bundle_flags, scratch), bundles.keys(), bundles.values()):
         columns |= bundled
     return {name: columns[name] for name in writers}
-
-
-def redated(
-    new: SnapshotManifest, version: str, earlier: Mapping[str, SnapshotManifest], source: Source
-) -> SnapshotManifest:
-    """A stated `extract_date` is that of the rows that it was first given for. Later rows have their own."""
-    dated = {name: old for name, old in earlier.items() if old.stated_date == new.stated_date is not None}
-    if version in dated:
-        return structs.replace(new, extract_date=dated[version].extract_date)
-    if any(old.settings == new.settings or old.extract_date != old.stated_date for old in dated.values()):
-        return structs.replace(new, extract_date=_last_change(source))
-    return new
-
-
-def _last_change(source: Source) -> datetime.date:
-    changes = [datetime.date.fromtimestamp(file.stat().st_mtime) for file in files(source)]
-    return max(changes, default=datetime.date.today())

@@ -13,12 +13,11 @@ from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import StoredColumn
+from fedeffect.site.tables.columns import KEYS, StoredColumn
 from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.keys import content_hashes, separate_twins
 
-KEYS = StoredColumn("keys", "uint64")
 RUN_ROWS = 1 << 19
 PART_ROWS = 1 << 23
 """Sorting a part takes 14 bytes for each of its rows, or 22 with doubles: journal/cold-path.md."""

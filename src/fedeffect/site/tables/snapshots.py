@@ -20,12 +20,11 @@ from fedeffect.checked import Checksums, Damaged, FixedWidthFile
 from fedeffect.disk import sync_path
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import StoredColumn
-from fedeffect.site.tables.ingest import SnapshotManifest, ingest, redated
-from fedeffect.site.tables.ordering import KEYS
+from fedeffect.site.tables.columns import KEYS, StoredColumn
+from fedeffect.site.tables.manifest import SnapshotManifest, redated
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.versions import LAYOUT, Map, measure
-from fedeffect.sources.readers import signature
+from fedeffect.sources.files import signature
 from fedeffect.sources.source import Source, TableError
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
@@ -102,6 +101,13 @@ class Snapshot:
         if name not in self.manifest.columns:
             raise ColumnMismatch(self.problems.get(name) or unknown("column", name, ()))
         return self.manifest.columns[name]
+
+
+def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest:
+    """Arrow is an eighth of a site's imports, and one that finds its snapshot does without it."""
+    from fedeffect.site.tables import ingest as reading
+
+    return reading.ingest(source, scratch, pool)
 
 
 class Snapshots:

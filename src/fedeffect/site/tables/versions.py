@@ -8,8 +8,8 @@ from typing import Any
 
 from fedeffect.checked import Checksums
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.site.tables.ingest import SnapshotManifest
-from fedeffect.site.tables.ordering import KEYS
+from fedeffect.site.tables.columns import KEYS
+from fedeffect.site.tables.manifest import SnapshotManifest
 
 LAYOUT = 3
 """Its version is a hash of the files' block checksums, where those of layouts 1 and 2 hash the files."""

@@ -34,7 +34,7 @@ from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.pins import PinLost, Pins, token
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, threads
 from fedeffect.site.troubles import PASSING_FAULTS
-from fedeffect.sources.readers import signature
+from fedeffect.sources.files import signature
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.nesting import wider
 from fedeffect.study.parse import parse_study

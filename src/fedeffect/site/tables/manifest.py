@@ -1,0 +1,45 @@
+"""What a snapshot says of itself."""
+
+import datetime
+from collections.abc import Mapping
+from typing import Literal
+
+from msgspec import Struct, structs
+
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.site.tables.columns import StoredColumn
+from fedeffect.sources.files import last_change
+from fedeffect.sources.source import Source
+
+
+class SnapshotManifest(Struct, frozen=True, kw_only=True):
+    layout: Literal[1, 2, 3] = 1
+    """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
+    rows: int
+    columns: dict[str, StoredColumn]
+    problems: dict[str, str]
+    """For each column that cannot be used, a sentence that holds no patient's value."""
+    notes: tuple[str, ...]
+    extract_date: datetime.date
+    stated_date: datetime.date | None = None
+    settings: str = ""
+    """A hash of the source's settings."""
+    blanks: tuple[str, ...] = ()
+    """The text that was read as a blank."""
+    seal: str = ""
+    """From layout 3, a hash of all the rest. The snapshot's version covers only what describes its rows."""
+
+    def sealed(self) -> "SnapshotManifest":
+        return structs.replace(self, seal=sha256(canonical_json(structs.replace(self, seal=""))))
+
+
+def redated(
+    new: SnapshotManifest, version: str, earlier: Mapping[str, SnapshotManifest], source: Source
+) -> SnapshotManifest:
+    """A stated `extract_date` is that of the rows that it was first given for. Later rows have their own."""
+    dated = {name: old for name, old in earlier.items() if old.stated_date == new.stated_date is not None}
+    if version in dated:
+        return structs.replace(new, extract_date=dated[version].extract_date)
+    if any(old.settings == new.settings or old.extract_date != old.stated_date for old in dated.values()):
+        return structs.replace(new, extract_date=last_change(source))
+    return new

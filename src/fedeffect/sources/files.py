@@ -1,0 +1,36 @@
+"""A source's files, and whether they have changed. Asking that of files does not load Arrow."""
+
+import datetime
+from pathlib import Path
+
+from fedeffect.sources.source import Source, TableError
+
+
+def signature(source: Source) -> object:
+    """A value that changes whenever the source's rows may have."""
+    if source.postgres is not None:
+        from fedeffect.sources import postgres
+
+        return postgres.checksum(source)
+    states = ((file.name, file.stat()) for file in files(source))
+    return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
+
+
+def files(source: Source) -> list[Path]:
+    if source.postgres is not None:
+        return []
+    path = existing(source)
+    return sorted(file for file in path.rglob("*") if file.is_file()) if path.is_dir() else [path]
+
+
+def existing(source: Source) -> Path:
+    if source.path is None:
+        raise TableError("The source needs either `path`, or both `postgres` and `query`.")
+    if not Path(source.path).exists():
+        raise TableError(f"{source.path} does not exist.")
+    return Path(source.path)
+
+
+def last_change(source: Source) -> datetime.date:
+    changes = [datetime.date.fromtimestamp(file.stat().st_mtime) for file in files(source)]
+    return max(changes, default=datetime.date.today())
