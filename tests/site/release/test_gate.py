@@ -89,6 +89,14 @@ def test_a_reason_holds_only_numbers_that_the_analyst_knows(gate, reason, releas
     assert (gate.release(refusal, open_policy()).note == reason) == released
 
 
+@pytest.mark.parametrize(("rows", "told"), [(0, 0), (11, 11), (12, 22), (21, 22), (1000, 1001)])
+def test_a_refusal_never_understates_the_patients_who_are_left_out(gate, rows, told):
+    refusal = ProposedRefusal(TASK, None, "not_estimable", "The site has only one arm.", question(), rows)
+    assert (
+        msgspec.json.decode(gate.release(refusal, open_policy()).body, type=api.Refusal).cohort_rows == told
+    )
+
+
 def test_only_values_that_enough_patients_share_are_registered():
     ward = ["north"] * 11 + ["south"] * 10 + ["east"] * 30
     table = MemoryTable.of({"patient_id": [*range(21), *[99] * 30], "ward": ward, "same": ["x"] * 51})

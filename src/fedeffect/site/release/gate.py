@@ -146,7 +146,8 @@ class Gate:
                 return Envelope("summary", api.SUMMARY, body, task.step, task, {"pin": pin})
             case ProposedRefusal(task=task, pin=pin, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
-                rows = None if rows is None else _coarse(rows, policy.release)
+                # These rows count against the share of patients covered, so they are rounded up.
+                rows = None if rows is None else -_coarse(-rows, policy.release)
                 refusal = api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
                 body = _padded(refusal, replace(refusal, cohort_rows=_LONGEST_COUNT))
                 return Envelope("refusal", api.REFUSE, body, reason, task, {"pin": pin})
