@@ -27,9 +27,9 @@ def hospital(seed, rows=8000, treats_by="creatinine", dies_by="creatinine", stre
     }
 
 
-def network(gaps, count=8, **law):
+def network(gaps, count=8, seed=0, **law):
     """`gaps` gives the first sites' missing columns."""
-    sites = {f"site_{at}": hospital(at, **law) for at in range(count)}
+    sites = {f"site_{at}": hospital(100 * seed + at, **law) for at in range(count)}
     for columns, gap in zip(sites.values(), gaps, strict=False):
         for name in gap:
             del columns[name]
@@ -72,6 +72,24 @@ def test_a_lab_that_confounds_nothing_costs_nothing(law, late, monkeypatch):
     assert not set_aside(estimate) and not estimate.warnings
     assert width(estimate.effect) < 1.08 * width(whole.effect)
     assert "'sodium' at 4 of 8 sites" in check(estimate, "lacking_columns").sentence
+
+
+def test_a_harmless_lab_costs_nothing_on_average_with_every_allowance_in_place():
+    """Chance in the misfit's allowance moves one study's width by up to a third, either way."""
+    ratios = []
+    for seed in range(8):
+        law = {"dies_by": "sodium", "strength": 0.3} if seed % 2 else {}
+        whole, lacking = (study(network([["sodium"]] * n, seed=seed, **law)).estimate for n in (0, 4))
+        assert not set_aside(lacking) and not lacking.warnings
+        ratios.append(width(lacking.effect) / width(whole.effect))
+    assert np.median(ratios) < 1.03 and np.mean(ratios) < 1.08 and max(ratios) < 1.35
+
+
+def test_the_reason_claims_no_size_for_a_bias_that_is_only_bounded():
+    """Arriving late, the site has no measure of its own gap, and the bound on it is far above the bias."""
+    estimate = study(network([["creatinine", "urea"]], count=4), ["site_0"]).estimate
+    reason = entry(estimate, "site_0").reason
+    assert "would widen the network's interval" in reason and not any(map(str.isdigit, reason))
 
 
 def test_each_site_is_judged_by_the_columns_that_it_lacks():

@@ -175,6 +175,7 @@ def _reason(lack: Lack | None) -> str:
             "Map the column, or take it out of the study's covariates."
         )
     return (
-        f"{head}. By the sites that have them, leaving that out biases the effect by about "
-        f"{lack.allowance:.2g}, which is too much to correct. Map the column at this site."
+        f"{head}. By the sites that have them, the bias of leaving that out may be so large that allowing "
+        "for it would widen the network's interval more than the site narrows it. "
+        "Map the column at this site."
     )
