@@ -36,7 +36,7 @@ from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.local.network import local_network
 from fedeffect.site.access.budget import Budget
-from fedeffect.site.access.exposure import columns_read
+from fedeffect.site.access.groups import columns_read
 from fedeffect.site.access.policy import Approval, Policy, open_policy, write_policy
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable

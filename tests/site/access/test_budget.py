@@ -3,21 +3,32 @@
 import asyncio
 import time
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import asdict, replace
 
 from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
-from fedeffect.estimation.disclosure.protect import Protected
+from fedeffect.estimation.disclosure.protect import Protected, protect
+from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED, term_units
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score import summary as at
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.cohort.selection import truth
+from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.site import operator
 from fedeffect.site.access import budget
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.exposure import exposure
+from fedeffect.site.access.groups import columns_read
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
+from fedeffect.study.model import Question
 from fedeffect.study.series import parse_series
+from tests.estimation.pipeline import wards
 from tests.site.harness import Hospital, question, until
 
 ROWS = 1000
@@ -31,6 +42,15 @@ def hospital(rows_a_patient=1):
     return MemoryTable.of({name: np.repeat(values, rows_a_patient) for name, values in columns.items()})
 
 
+def free(asked, table):
+    """The subgroups with too few patients inside or outside, or with a column that the table lacks."""
+    sizes = {
+        name: truth(text, table, 0, table.rows).holds.sum() if "gone" not in text else 0
+        for name, text in asked.subgroups.items()
+    }
+    return frozenset(name for name, size in sizes.items() if not 22 <= size <= table.rows - 22)
+
+
 def answered(studies, table=None, ledger=None, analyst="ann"):
     """How many are answered before the first is held, if each costs the most that it can."""
     table, ledger = table or hospital(), ledger or Budget(Database(":memory:"))
@@ -38,9 +58,8 @@ def answered(studies, table=None, ledger=None, analyst="ann"):
         asked = replace(question(), **changes)
         if ledger.would_overspend(repr(asked), analyst, asked, table, Policy(), lambda: None):
             return count
-        ledger.charge(
-            repr(asked), analyst, asked, Protected(Message(), *[1 / asked.noise_factor] * 2), Policy()
-        )
+        sent = Protected(Message(), *[1 / asked.noise_factor] * 2, free_subgroups=free(asked, table))
+        ledger.charge(repr(asked), analyst, asked, sent, Policy())
     return len(studies)
 
 
@@ -50,6 +69,7 @@ def in_turn(*variants):
 
 FOR_ONE = {"outcome": "died AND n = 17"}
 COST = {"outcome": "cost", "outcome_type": "continuous"}
+TWO = {"a": "n < 300", "b": "n <= 300"}
 CAMPAIGNS = {
     "with and without": (in_turn({}, {"cohort": "n <> 17"}), 20),
     "a continuous outcome": (in_turn(COST, COST | {"cohort": "n <> 17"}), 20),
@@ -72,7 +92,36 @@ CAMPAIGNS = {
     "a covariate for one patient": (in_turn({"covariates": ("x",), "derived": {"x": "hiv * (n = 17)"}}), 33),
     "with more noise": (in_turn(FOR_ONE | {"noise": 4}), 16),
     "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 20),
-    "two subgroups": (in_turn({"subgroups": {"a": "n < 300", "b": "n <= 300"}}), 40),
+    "two subgroups": (in_turn({"subgroups": TWO}), 17),
+    "and empty ones": (in_turn({"subgroups": TWO | {str(k): f"n < -{k}" for k in range(18)}}), 17),
+    "and whole ones": (in_turn({"subgroups": TWO | {str(k): f"n >= -{k}" for k in range(18)}}), 17),
+    "ten copies of each": (in_turn({"subgroups": {f"{n}{k}": TWO[n] for n in TWO for k in range(10)}}), 17),
+    "padded in the other arm": (
+        in_turn(
+            {"treatment": "n < 600", "subgroups": {"a": "n < 300 OR n > 900", "b": "n <= 300 OR n > 700"}}
+        ),
+        17,
+    ),
+    "one subgroup at a time": (in_turn(*({"subgroups": {"a": text}} for text in TWO.values())), 17),
+    "a test that is never true": (in_turn({"outcome": "died = 7 OR (n = 17 AND died)"}), 4),
+    "and one within the range": (in_turn({"outcome": "died = 0.5 OR (n = 17 AND died)"}), 4),
+    "a test for a blank": (in_turn({"outcome": "died IS NULL OR (n = 17 AND died)"}), 4),
+    "tests that contradict": (in_turn({"outcome": "died AND (NOT died OR n = 17)"}), 4),
+    "a cohort that contradicts": (in_turn({"cohort": "NOT died OR n = 17"}), 8),
+    "a new threshold each time": (
+        [{"outcome": f"cost < -{k} OR (n = 17 AND cost > {1 + k / 1000})"} for k in range(30)],
+        4,
+    ),
+    "one patient reversed": (in_turn({}, {"outcome": "(died AND n <> 17) OR (NOT died AND n = 17)"}), 8),
+    "reversed by a formula": (in_turn({}, {"outcome": "ABS(died - (n = 17)) > 0"}), 8),
+    "a measure reversed": (
+        in_turn(COST, COST | {"outcome": "x", "derived": {"x": "cost * (1 - 2 * (n = 17))"}}),
+        8,
+    ),
+    "one patient's own threshold": (
+        in_turn({"outcome": "cost > 1"}, {"outcome": "(cost > 1 AND n <> 17) OR (cost > 2 AND n = 17)"}),
+        20,
+    ),
 }
 
 
@@ -103,6 +152,59 @@ def test_a_narrow_window_is_charged_whether_or_not_the_patient_is_in_it(window, 
 @pytest.mark.parametrize("cohort", ["age + cost >= 0", "cost / (age * age) < 100", "ABS(age - cost) < 500"])
 def test_a_formula_that_nobody_can_fail_is_never_held(cohort):
     assert answered(in_turn({"cohort": cohort})[:30]) == 30
+
+
+@pytest.mark.parametrize(
+    "study",
+    [
+        {"cohort": "age >= 18 AND hiv = 0", "covariates": ("age", "hiv")},
+        {"cohort": "age >= 65 OR hiv", "covariates": ("age", "hiv")},
+        {"outcome": "died = 7 OR fell"},
+        {"outcome": "(hiv AND cost > 1.2) OR (NOT hiv AND cost > 1.5)"},
+        {"outcome": "cost > 12 OR (fell AND cost > 3)"},
+        {"outcome": "20 * cost - age >= 0.3"},
+    ],
+    ids=repr,
+)
+def test_an_ordinary_condition_is_not_held_for_being_rare_or_uneven(study):
+    assert answered(in_turn(study)[:40]) == 40
+
+
+@pytest.mark.parametrize("padding", [None, "age < -{}", "age > -{}", "age > 90 + {}", "age >= 70 + 0 * {}"])
+def test_a_subgroup_is_charged_what_its_real_noise_lets_through(padding, tmp_path):
+    """One patient of a treated arm is all that tells the first two subgroups apart."""
+    sites = wards.wards(1500)
+    columns = sites["site_0"]
+    columns["n"] = np.arange(len(columns["age"]))
+    columns["treated"][600], table = 1, MemoryTable.of(columns)
+    subgroups = {"a": "n < 600", "b": "n <= 600"}
+    subgroups |= {f"p{k}": padding.format(20 + k) for k in range(8 if padding else 0)}
+    request = wards.run({"site_0": columns}, **wards.BINARY, subgroups=subgroups).request
+    exact = answers.answer(request, "site_0", table, Limits(), Workspace(tmp_path)).summary
+    sent, asked = protect(request, "site_0", exact, Limits()), ScoreRequest.read(request)
+    assert len(sent.free_subgroups) == (8 if padding and "0 *" not in padding else 0)
+    database = Database(":memory:")
+    Budget(database).charge("key", "ann", asked.question, sent, Policy())
+    entered = msgspec.json.decode(database.value("SELECT question FROM spending"), type=Question)
+    assert entered.subgroups.keys() == subgroups.keys() - sent.free_subgroups
+
+    headline, first = (
+        sent.summary.arrays["effects"][asked.effects.index(n)] for n in ("everyone", "subgroup 0")
+    )
+    shared = first[at.SHARED_NOISE] ** 2 / headline[at.SHARED_NOISE]
+    own = (first[at.NOISE_BY_ARM].sum() - shared) / headline[at.ONE_EVENT].sum()
+    charged = exposure("died", [(entered, 1.0)], table, 11, lambda: None)
+    assert 1 / (2 * own) <= charged <= 0.3 * 2 / len(entered.subgroups) + 0.03
+
+
+@pytest.mark.parametrize("padding", [4, 30])
+def test_constant_covariates_add_the_noise_that_they_are_credited_with(padding):
+    sites = wards.wards(600)
+    constants = {f"c{k}": "age * 0" for k in range(padding)}
+    study = wards.BINARY | {"covariates": ["diabetes", *constants], "derived": constants}
+    asked = ScoreRequest.read(wards.run(sites, **study).request)
+    _, length = term_units(asked.encoding)
+    assert (PLAIN.size + WEIGHTED.size) / length**2 <= columns_read(asked.question)["diabetes"] / 2
 
 
 def test_table_one_counts_against_each_covariate():

@@ -97,13 +97,25 @@ EFFECTS: Sequence[tuple[tuple[str, ...], Share, Relate]] = (
 """Each kind of effect, by how its names begin. One that is not listed here is never sent."""
 
 
+def free_subgroups(request: ScoreRequest, exact: Message) -> frozenset[str]:
+    """Those that are withheld, empty or the whole cohort. They get no noise, and no part of the share."""
+    own = _with_own_noise(dict(zip(request.effects, exact.arrays["effects"], strict=True)))
+    names = sorted(request.question.subgroups)
+    return frozenset(name for index, name in enumerate(names) if f"subgroup {index}" not in own)
+
+
+def _with_own_noise(sums: dict[str, Floats]) -> dict[str, Floats]:
+    """The effects that are released, except the headline, which is sent once whatever its names."""
+    same = ["everyone", f"curve {CURVE_POINTS - 1}"]
+    rows = sums["everyone"][at.ROWS]
+    same += [name for name, row in sums.items() if name.startswith("subgroup") and row[at.ROWS] == rows]
+    return {name: row for name, row in sums.items() if name not in same and row[at.ROWS]}
+
+
 def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales, limits: Limits) -> Floats:
     sums = dict(zip(request.effects, exact.arrays["effects"], strict=True))
     site = _headline(noise, sums["everyone"], scales)
-    rows = float(sums["everyone"][at.ROWS])
-    same = ["everyone", f"curve {CURVE_POINTS - 1}"]  # the headline under another name is sent once
-    same += [name for name, row in sums.items() if name.startswith("subgroup") and row[at.ROWS] == rows]
-    others = {name: row for name, row in sums.items() if name not in same and row[at.ROWS]}
+    rows, others = float(sums["everyone"][at.ROWS]), _with_own_noise(sums)
     sent = {"everyone": site.headline}
     portions = _portions(noise, others, rows, scales, limits)
     relations: dict[str, Relation] = {}
@@ -116,7 +128,7 @@ def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales,
         _other_squares(noise, site, others, relations, sent)
     if (off_support := bool(exact.arrays["barred"].any())) or request.question.proxies:
         _add_bias(noise, sums, sent, off_support=off_support)
-    sent |= {name: site.headline for name in same if name in sums and sums[name][at.ROWS]}
+    sent |= {name: site.headline for name, row in sums.items() if name not in others and row[at.ROWS]}
     return np.array([sent.get(name, np.zeros_like(site.headline)) for name in sums])
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from fedeffect.estimation.disclosure.effects import free_subgroups
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.estimation.disclosure.score import noisy_summary
@@ -21,6 +22,8 @@ class Protected:
     spent_on_outcome: float = 0.0
     """The part of it that tells of the patient's outcome."""
     is_dry_run: bool = False
+    free_subgroups: frozenset[str] = frozenset()
+    """Those on which nothing was spent, so that each of the others has more spent on it."""
 
 
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
@@ -32,10 +35,13 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
         noise = Noise(limits, site.encode(), (essence(request) or "").encode(), exact.encode())
         if header.dry_run:
             summary = noisy_dry_run(noise, exact, limits)
-            return Protected(summary, noise.spent, noise.spent_on_outcome, is_dry_run=True)
+            free = frozenset(header.question.subgroups)
+            return Protected(summary, noise.spent, noise.spent_on_outcome, True, free)
         return Protected(noisy_profile(noise, exact, limits), noise.spent)
     if step != "score":
         return Protected(exact)
     noise = Noise(limits, site.encode(), request.encode(), exact.encode())
-    summary = noisy_summary(noise, ScoreRequest.read(request), exact, limits)
-    return Protected(summary, noise.spent, noise.spent_on_outcome)
+    summary = noisy_summary(noise, asked := ScoreRequest.read(request), exact, limits)
+    return Protected(
+        summary, noise.spent, noise.spent_on_outcome, free_subgroups=free_subgroups(asked, exact)
+    )

@@ -11,11 +11,13 @@ from contextlib import contextmanager
 from functools import lru_cache
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
 from fedeffect.estimation.disclosure.protect import Protected
 from fedeffect.exact.message import canonical_json
-from fedeffect.site.access.exposure import columns_read, exposure
+from fedeffect.site.access.exposure import exposure
+from fedeffect.site.access.groups import columns_read
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question
@@ -53,7 +55,10 @@ class Budget:
         """`key` names the answer, so a repeat is free. Dry runs are quick to repeat, so all are entered."""
         cost = sent.spent if sent.is_dry_run else sent.spent_on_outcome
         if sent.is_dry_run or cost * question.noise_factor > _NEGLIGIBLE * policy.approval.budget:
-            row = key, analyst, time.time(), canonical_json(question).decode(), cost
+            kept = {
+                name: text for name, text in question.subgroups.items() if name not in sent.free_subgroups
+            }
+            row = key, analyst, time.time(), canonical_json(replace(question, subgroups=kept)).decode(), cost
             self._database.change("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", *row)
 
     def would_overspend(

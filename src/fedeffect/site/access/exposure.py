@@ -5,61 +5,44 @@ other patients' values, can do no better than regression on those sums. A patien
 z-score that this regression gives to a change in their value. It is large only if the groups can be added
 and subtracted to leave that patient nearly alone, often enough for the noise to average out.
 
+The first regression asks only who can move each sum at all. That misleads where a sum is uneven, as in
+`died = 7 OR (n = 17 AND died)`. So a second then puts real values of the column in each patient's place, and
+takes each as an unknown of its own, with its sign. The larger exposure counts.
+
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
 
-import threading
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator
-from functools import cache, partial
-from typing import Any, NamedTuple
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from functools import cache, lru_cache, partial
+from typing import Any
 
 import numpy as np
-from cachetools import LRUCache, cached
-from msgspec import UNSET
 from numpy.typing import NDArray
 
-from fedeffect.estimation.disclosure.counts import CRITERIA
-from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED
-from fedeffect.estimation.messages.cohort.criteria import criteria
 from fedeffect.estimation.site.cohort.selection import first_rows
-from fedeffect.site.access.influence import Influence
-from fedeffect.study.conditions import Condition, Not
-from fedeffect.study.derived import sources
-from fedeffect.study.formulas import ColumnReference, Formula, names
+from fedeffect.site.access.groups import Group, groups
+from fedeffect.site.access.influence import Influence, trial_tables
+from fedeffect.study.conditions import Mask
+from fedeffect.study.formulas import Formula
 from fedeffect.study.model import Question
-from fedeffect.study.roles import condition_of, formulas, measures
 from fedeffect.study.table import Table, spans
 
 _OTHERS_VARIANCE = 0.16
 """Of another patient's unknown value: that of an outcome which one patient in five has."""
-_SUBGROUP_SHARE = 0.25
-"""Of what a study spends, the most that one subgroup's sums carry. Several divide it among them."""
-_MEMBER_SHARE = 0.5
-"""The same for who is in a group, which moves its count, and its total only if the patient had the event."""
-_TABLE_SHARE = PLAIN.size + WEIGHTED.size
-"""Who is in an arm also moves all of Table 1."""
-_MOST_COVARIATE_SHARE, _COVARIATES_SHARE = 0.12, 0.7
-"""What Table 1 tells of one covariate, and of them all; see journal/table-one.md."""
-_SUBTRACTED_SHARE = 0.8
-"""A sum over a whole group tells only by subtraction, which the counts' noise and the refitted models blur
-further. It is the most that a reader was measured to get; see journal/privacy-budget.md."""
 _BLOCK_ROWS = 16_384
+_SLICE_PATIENTS = 2048  # with every tried value, about as much memory as a block with one
+_SLIGHT = 0.05
+"""A patient who makes up less than this of the sums' variance gets a bound that is at most 5% high."""
 
-
-class _Group(NamedTuple):
-    """The patients whose value in some column can move one sum."""
-
-    within: tuple[Condition, ...]  # all of them hold
-    reader: (
-        Condition | ColumnReference | None
-    )  # through which the column is read, or None if it is summed as it is
-    derived: tuple[tuple[str, Formula], ...]
+_Movements = Iterator[tuple[NDArray[Any], NDArray[Any] | None]]
+"""How far each patient is seen to move each sum, as (change of value, group, patient). Then, if there is
+only one change, how far they might, as (group, patient)."""
 
 
 def exposure(
     column: str,
-    studies: Iterable[tuple[Question, float]],
+    studies: Sequence[tuple[Question, float]],
     table: Table,
     min_cell: int,
     checkpoint: Callable[[], None],
@@ -69,112 +52,130 @@ def exposure(
 
     Columns that are summed over the same groups, as covariates are, share one result through `known`.
     """
-    spent: dict[_Group, float] = defaultdict(float)
-    for question, cost in studies:
-        for group, share in _groups(question).get(column, {}).items():
-            spent[group] += cost * share
-    key = frozenset(spent.items()), any(group.reader for group in spent) and column
-    known = {} if known is None else known
-    if key not in known:
-        known[key] = _largest(column, spent, table, min_cell, checkpoint)
-    return known[key]
+    block = lru_cache(1)(partial(_Block, table, column))
 
-
-def _largest(
-    column: str, spent: dict[_Group, float], table: Table, min_cell: int, checkpoint: Callable[[], None]
-) -> float:
-    def blocks() -> Iterator[Callable[[_Group], NDArray[Any]]]:
+    def blocks() -> Iterator[_Block]:
         for span in spans(table, _BLOCK_ROWS):
             checkpoint()
-            yield _members(table, column, *span)
+            yield block(*span)
 
+    def look(spent: dict[Group, float], read: Callable[[_Block, list[Group]], _Movements]) -> float:
+        if not (released := _released(spent, blocks(), min_cell)):
+            return 0.0
+        precisions = [spent[group] for group in released]
+        return _largest(precisions, lambda: (pair for each in blocks() for pair in read(each, released)))
+
+    spent, known = _spent(column, studies, by_value=False), {} if known is None else known
+    key = frozenset(spent.items()), any(group.reader for group in spent) and column
+    if key not in known:
+        known[key] = look(spent, _Block.by_any_change)
+    if not any(group.is_uneven(column) for group in spent):
+        return known[key]
+    return max(known[key], look(_spent(column, studies, by_value=True), _Block.by_value))
+
+
+def _spent(column: str, studies: Iterable[tuple[Question, float]], *, by_value: bool) -> dict[Group, float]:
+    spent: dict[Group, float] = defaultdict(float)
+    for question, cost in studies:
+        for group, share in groups(question, by_value).get(column, {}).items():
+            spent[group] += cost * share
+    return spent
+
+
+def _released(spent: dict[Group, float], blocks: Iterable["_Block"], min_cell: int) -> list[Group]:
     lacking = dict.fromkeys(spent, min_cell)
-    for members in blocks():
-        left = {g: n - int(members(g._replace(reader=None))[0].sum()) for g, n in lacking.items()}
+    for block in blocks:
+        left = {group: short - block.patients(group) for group, short in lacking.items()}
         if not (lacking := {group: short for group, short in left.items() if short > 0}):
             break
-    if not (released := [group for group in spent if group not in lacking]):
-        return 0.0
-    covariance = np.diag([1 / spent[group] for group in released])
-    for members in blocks():
-        inside = np.array([members(group)[0] for group in released], np.float32)
-        covariance += _OTHERS_VARIANCE * (inside @ inside.T).astype(np.float64)
-    whitener = np.linalg.inv(np.linalg.cholesky(covariance)).astype(np.float32)
-    largest = 0.0
-    for members in blocks():
-        moved = [members(group) for group in released]
-        seen = whitener @ np.array([inside for inside, _ in moved], np.float32)
-        # The covariance holds the patient's own variance too, which the Sherman-Morrison formula takes out.
-        own = np.einsum("gp,gp->p", seen, seen)
-        rest = np.maximum(1 - _OTHERS_VARIANCE * own, 1e-6)
-        unseen = np.flatnonzero(np.any([inside != perhaps for inside, perhaps in moved], axis=0))
-        most = whitener @ np.array([perhaps[unseen] for _, perhaps in moved], np.float32)
-        shared = _OTHERS_VARIANCE * np.square((most * seen[:, unseen]).sum(axis=0)) / rest[unseen]
-        largest = max(largest, (own / rest).max(), (np.square(most).sum(axis=0) + shared).max(initial=0))
+    return [group for group in spent if group not in lacking]
+
+
+def _largest(precisions: list[float], movements: Callable[[], _Movements]) -> float:
+    covariance = np.diag(1 / np.array(precisions))
+    for changes, _ in movements():
+        covariance += _OTHERS_VARIANCE * sum((each @ each.T).astype(np.float64) for each in changes)
+    whitener, largest = np.linalg.inv(np.linalg.cholesky(covariance)).astype(np.float32), 0.0
+    for changes, perhaps in movements():
+        seen = whitener @ changes
+        own = np.einsum("cgp,cgp->cp", seen, seen)
+        # The covariance holds the patient's own variance too, which the Woodbury identity takes out.
+        rest = np.maximum(1 - _OTHERS_VARIANCE * own.sum(axis=0), 1e-6)
+        is_slight = rest > 1 - _SLIGHT
+        sizes, axes = np.linalg.eigh(np.einsum("cgp,dgp->pcd", *[seen[..., ~is_slight]] * 2))
+        alone = np.einsum("pck,pk->pc", axes * axes, sizes / np.maximum(1 - _OTHERS_VARIANCE * sizes, 1e-6))
+        largest = max(largest, alone.max(initial=0), (own / rest * is_slight).max())
+        if perhaps is not None:
+            unseen = np.flatnonzero((changes[0] != perhaps).any(axis=0))
+            most = whitener @ perhaps[:, unseen]
+            shared = _OTHERS_VARIANCE * np.square((most * seen[0][:, unseen]).sum(axis=0)) / rest[unseen]
+            largest = max(largest, (np.square(most).sum(axis=0) + shared).max(initial=0))
     return float(largest)
 
 
-def columns_read(question: Question) -> dict[str, float]:
-    """Each with the most, of the study's cost, that it can add to a patient's exposure."""
-    return {column: min(sum(groups.values()), 1.0) for column, groups in _groups(question).items()}
+class _Block:
+    """How far the patients in a range of rows move each group's sum, where a usual patient moves it by 1."""
 
+    def __init__(self, table: Table, column: str, start: int, stop: int) -> None:
+        self._table, self._column, self._span = table, column, (start, stop)
+        self._firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
+        self._influence = cache(lambda derived: Influence(table, dict(derived), column, start, stop))
 
-@cached(LRUCache(256), key=repr, lock=threading.Lock())
-def _groups(question: Question) -> dict[str, dict[_Group, float]]:
-    """For each column, the groups that sum it, each with the share of the study's cost that it carries."""
-    derived = formulas(question)
-    parsed = partial(condition_of, question)
-    cohort = (parsed(question.cohort),) if question.cohort else ()
-    treated, subgroups = parsed(question.treatment), [*map(parsed, question.subgroups.values())]
-    arms = [((*cohort, arm), 1.0) for arm in (treated, Not(treated))]
-    each_subgroup = _SUBGROUP_SHARE * min(2 / max(len(subgroups), 1), 1.0)
-    cells = arms + [((*cohort, subgroup), each_subgroup) for subgroup in subgroups]
-    outcomes = [question.outcome] * (question.outcome_type != "continuous")
-    outcomes += [question.follow_up.competing] if question.follow_up and question.follow_up.competing else []
-    read: list[tuple[Condition | ColumnReference, tuple[Condition, ...], float]] = []
-    read += [(parsed(text), *cell) for text in outcomes for cell in cells]
-    read += [(ColumnReference(name), *cell) for _, name in measures(question) for cell in cells]
-    read += [(parsed(text), *arm) for text in question.negative_controls for arm in arms]
-    member, terms = (
-        _MEMBER_SHARE + _TABLE_SHARE * bool(question.covariates),
-        [*map(parsed, criteria(question))],
-    )
-    read += [(each, (), member) for each in cohort] + [(treated, cohort, member)]
-    read += [(term, tuple(terms[:at]), CRITERIA.size) for at, term in enumerate(terms)]
-    described = min(_MOST_COVARIATE_SHARE, _COVARIATES_SHARE / max(len(question.covariates), 1))
-    read += [(ColumnReference(name), within, described) for name in question.covariates for within, _ in arms]
-    # A derived covariate can be written for one patient, as a subgroup can.
-    marks: list[Condition | ColumnReference] = [
-        *subgroups,
-        *(ColumnReference(name) for name in question.described if name in derived),
-    ]
-    read += [(each, cohort, _MEMBER_SHARE * _SUBGROUP_SHARE) for each in marks]
-    groups: dict[str, dict[_Group, float]] = defaultdict(dict)
-    for reader, within, share in read:
-        columns = sources(names(reader), derived)
-        is_plain = len(columns) == 1 and derived.keys().isdisjoint(names(reader))
-        group = _Group(within, None if is_plain else reader, tuple(derived.items()))
-        # Cohorts that share their models leave no refitting to blur a subtraction.
-        share *= _SUBTRACTED_SHARE if is_plain and question.fit_cohort is UNSET else 1.0
-        for column in columns:
-            groups[column][group] = max(groups[column].get(group, 0.0), share)
-    return groups
+    def patients(self, group: Group) -> int:
+        rows = self._rows(group)
+        if group.subgroup:
+            rows = rows & self._influence(group.derived).holds(group.subgroup)
+        return int(np.count_nonzero(_by_patient(rows, self._firsts)))
 
+    def by_any_change(self, released: list[Group]) -> _Movements:
+        moved = np.empty((2, len(released), self._span[1] - self._span[0]), np.float32)
+        for at, group in enumerate(released):
+            rows, influence = self._rows(group), self._influence(group.derived)
+            moved[:, at] = influence.over(group.reader, rows) if group.reader else rows
+            if group.subgroup:
+                moved[:, at] *= _sides(influence.holds(group.subgroup))
+        inside, perhaps = _by_patient(moved, self._firsts)
+        yield inside[None], perhaps
 
-def _members(table: Table, column: str, start: int, stop: int) -> Callable[[_Group], NDArray[Any]]:
-    """For one block of rows, how far each patient can move a group's sum, from 0 to 1; see
-    `Influence.over`."""
-    firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
+    def by_value(self, released: list[Group]) -> _Movements:
+        """For each tried value but the first, what a patient adds with it beyond what they add with that."""
+        if self._column not in self._table.kinds:
+            return
+        written: list[Formula] = [
+            part for group in released for part in (*group.within, group.subgroup, group.reader) if part
+        ]
+        written += [formula for group in released for _, formula in group.derived]
+        trials = trial_tables(self._table, self._column, dict.fromkeys(written), *self._span)
+        tried = cache(lambda derived: self._influence(derived).trying(trials))
 
-    @cache
-    def influence(derived: tuple[tuple[str, Formula], ...]) -> Influence:
-        return Influence(table, dict(derived), column, start, stop)
+        for at in range(0, len(self._firsts) if len(trials) > 1 else 0, _SLICE_PATIENTS):
+            firsts, later = self._firsts[at : at + _SLICE_PATIENTS], self._firsts[at + _SLICE_PATIENTS :]
+            rows = slice(firsts[0], later[0] if len(later) else self._span[1] - self._span[0])
+            added = np.empty((len(trials), len(released), rows.stop - rows.start), np.float32)
+            for place, group in enumerate(released):
+                assert group.reader is not None
+                values = tried(group.derived)
+                added[:, place] = values(group.reader)[:, rows]
+                for condition in group.within:
+                    added[:, place] *= values(condition)[:, rows]
+                if group.subgroup:
+                    added[:, place] *= _sides(values(group.subgroup)[:, rows])
+            yield _by_patient(added[1:] - added[0], firsts - firsts[0]), None
 
-    def members(group: _Group) -> NDArray[Any]:
-        rows, block = np.ones(stop - start, bool), influence(group.derived)
+    def _rows(self, group: Group) -> Mask:
+        rows = np.ones(self._span[1] - self._span[0], bool)
         for condition in group.within:
-            rows = rows & block.holds(condition)
-        moved = block.over(group.reader, rows) if group.reader else np.array([rows, rows])
-        return moved if len(firsts) == len(rows) else np.maximum.reduceat(moved, firsts, axis=1)
+            rows &= self._influence(group.derived).holds(condition)
+        return rows
 
-    return members
+
+def _by_patient(moved: NDArray[Any], firsts: NDArray[np.intp]) -> NDArray[Any]:
+    """Each patient's row that moves the sum furthest."""
+    if len(firsts) == moved.shape[-1]:
+        return moved
+    high, low = (each.reduceat(moved, firsts, axis=-1) for each in (np.maximum, np.minimum))
+    return np.where(np.abs(high) >= np.abs(low), high, low)
+
+
+def _sides(inside: Mask) -> NDArray[np.int8]:
+    return 2 * inside.view(np.int8) - 1

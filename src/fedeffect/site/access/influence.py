@@ -5,6 +5,7 @@ finds too few rows if it reacts only to a narrow window. Interval arithmetic mis
 to find too many. So both are given: only the first may hide a patient, and the second may expose one.
 """
 
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache
 from typing import Any
@@ -47,6 +48,7 @@ class Influence:
         with suppress(ColumnMismatch):
             self._table = WithDerived(table, derived)
         self.holds = cache(lambda condition: self._holds(condition, self._table))
+        self._bounds, self._reach = cache(self._find_bounds), cache(self._find_reach)
 
     def over(self, reader: Condition | ColumnReference, rows: Mask) -> NDArray[Any]:
         """(2, rows): how far each is seen to move it and how far each might, as shares of the furthest."""
@@ -55,14 +57,37 @@ class Influence:
             return rows & perhaps & ~surely
         with suppress(ColumnMismatch):
             if reader.name in self._table.kinds:
-                values = np.array([table.read(reader.name, *self._span) for table in self._trials])
-                seen = np.nan_to_num(np.fmax.reduce(values) - np.fmin.reduce(values)) * rows
-                low, high = self._range(reader)
-                might = np.fmax(np.where(rows, high - low, 0), seen)
+                seen, might, blanked = (np.where(rows, each, 0) for each in self._reach(reader))
                 furthest = np.where(np.isinf(might), seen, might).max() or 1.0
-                blanks = np.isnan(values)
-                return np.clip([seen / furthest, might / furthest], rows & blanks.any(0) & ~blanks.all(0), 1)
+                return np.clip([seen / furthest, might / furthest], blanked, 1)
         return np.array([self._nobody] * 2)
+
+    def trying(self, trials: Sequence[Table]) -> Callable[[Condition | ColumnReference], NDArray[Any]]:
+        """Gives (trials, rows): where a condition holds, or how far a value is from the first trial's."""
+
+        @cache
+        def tables() -> list[Table]:
+            return [WithDerived(table, self._derived) for table in trials]
+
+        @cache
+        def tried(reader: Condition | ColumnReference) -> NDArray[Any]:
+            if isinstance(reader, Condition) and not self._reads(reader):
+                return np.broadcast_to(self.holds(reader), (len(trials), len(self._nobody)))
+            with suppress(ColumnMismatch):
+                if isinstance(reader, Condition):
+                    return np.array([self._holds(reader, table) for table in tables()])
+                if reader.name in self._table.kinds:
+                    return _departures([table.read(reader.name, *self._span) for table in tables()])
+            return np.array([self._nobody] * len(trials))
+
+        return tried
+
+    def _find_reach(self, reader: ColumnReference) -> tuple[NDArray[Any], NDArray[Any], Mask]:
+        """How far each row is seen to move it, how far it might, and whether it can make it blank."""
+        values = np.array([table.read(reader.name, *self._span) for table in self._trials])
+        seen, blanks = np.nan_to_num(np.fmax.reduce(values) - np.fmin.reduce(values)), np.isnan(values)
+        low, high = self._range(reader)
+        return seen, np.fmax(high - low, seen), blanks.any(0) & ~blanks.all(0)
 
     def _holds(self, condition: Condition, table: Table) -> Mask:
         if table.kinds.keys() >= set(condition.columns()):
@@ -70,7 +95,7 @@ class Influence:
                 return condition.evaluate(read_columns(table, condition.columns(), *self._span)).holds
         return self._nobody
 
-    def _bounds(self, condition: Condition) -> tuple[Mask, Mask]:
+    def _find_bounds(self, condition: Condition) -> tuple[Mask, Mask]:
         """Where the condition holds whatever the column's value, and where it may hold.
 
         Each is (2, rows): by the trials alone, and then with the ranges.
@@ -129,19 +154,33 @@ class Influence:
 
     @cached_property
     def _trials(self) -> list[Table]:
-        values = read_columns(self._own, [self._column], *self._span)[self._column]
-        keys = values.codes if isinstance(values, Labels) else np.asarray(values)
-        distinct = values[np.unique(keys, return_index=True)[1]]
-        filled = np.flatnonzero(~np.asarray(is_blank(distinct)))
-        chosen = filled[np.linspace(0, len(filled) - 1, _SPREAD).astype(int)].tolist() if len(filled) else [0]
-        for formula in self._derived.values():
-            for test in nodes(formula):
-                if isinstance(test, Test) and test.column == self._column:
-                    with suppress(ColumnMismatch):
-                        holds = test.evaluate({self._column: distinct}).holds
-                        chosen += [int(holds.argmax()), int(holds.argmin())]
-        if self._own.kinds[self._column] in TEMPORAL:
-            distinct = np.asarray(distinct)
-        tried = [distinct[at : at + 1] for at in dict.fromkeys(chosen)][:_MOST_TRIALS]
-        others = (_Everyone(self._own, self._column, value) for value in tried)
+        others = trial_tables(self._own, self._column, self._derived.values(), *self._span)
         return [self._table, *(WithDerived(table, self._derived) for table in others)]
+
+
+def _departures(tried: Sequence[Values]) -> NDArray[Any]:
+    """From the first, as shares of the furthest. A change of text, or to or from a blank, counts in full."""
+    if codes := [each.codes for each in tried if isinstance(each, Labels)]:
+        return np.array(codes) != codes[0]
+    values = np.array(tried)
+    apart, blanks = np.nan_to_num(values - values[0]), np.isnan(values)
+    return (apart / (np.abs(apart).max() or 1.0) + (blanks != blanks[0])).astype(np.float32)
+
+
+def trial_tables(
+    table: Table, column: str, formulas: Iterable[Formula], start: int, stop: int
+) -> list[Table]:
+    """One for each of some values that these rows hold: across their range, and on each side of each test."""
+    values = read_columns(table, [column], start, stop)[column]
+    keys = values.codes if isinstance(values, Labels) else np.asarray(values)
+    distinct = values[np.unique(keys, return_index=True)[1]]
+    filled = np.flatnonzero(~np.asarray(is_blank(distinct)))
+    chosen = filled[np.linspace(0, len(filled) - 1, _SPREAD).astype(int)].tolist() if len(filled) else [0]
+    for test in dict.fromkeys(node for formula in formulas for node in nodes(formula)):
+        if isinstance(test, Test) and test.column == column:
+            with suppress(ColumnMismatch):
+                holds = test.evaluate({column: distinct}).holds
+                chosen += [int(holds.argmax()), int(holds.argmin())]
+    if table.kinds[column] in TEMPORAL:
+        distinct = np.asarray(distinct)
+    return [_Everyone(table, column, distinct[at : at + 1]) for at in [*dict.fromkeys(chosen)][:_MOST_TRIALS]]

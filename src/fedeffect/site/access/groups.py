@@ -1,0 +1,123 @@
+"""The sums that a study gives of each column: over whom, and with what share of the study's cost."""
+
+import threading
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from functools import partial
+from typing import NamedTuple
+
+from cachetools import LRUCache, cached
+from msgspec import UNSET
+
+from fedeffect.estimation.disclosure.counts import CRITERIA, SUBGROUP_EVENTS
+from fedeffect.estimation.disclosure.effects import OTHER_SQUARES, SUBGROUPS
+from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED
+from fedeffect.estimation.messages.cohort.criteria import criteria
+from fedeffect.study.conditions import Condition, Not, conjuncts
+from fedeffect.study.derived import sources
+from fedeffect.study.formulas import ColumnReference, Formula, names
+from fedeffect.study.model import Question
+from fedeffect.study.roles import condition_of, formulas, measures
+
+_SUBGROUPS_SHARE = SUBGROUPS.size + SUBGROUP_EVENTS.size + OTHER_SQUARES.size
+"""Of what a study spends. The subgroups divide it equally."""
+_MEMBER_SHARE = 0.5
+"""For who is in a group, which moves its count, and its total only if the patient had the event."""
+_TABLE_SHARE = PLAIN.size + WEIGHTED.size
+"""Who is in an arm also moves all of Table 1."""
+_MOST_COVARIATE_SHARE, _COVARIATES_SHARE = 0.12, 0.7
+"""What Table 1 tells of one covariate, and of them all; see journal/table-one.md. Its noise grows with every
+covariate that the study declares, even a constant one."""
+_SUBTRACTED_SHARE = 0.8
+"""A sum over a whole group tells only by subtraction, which the counts' noise and the refitted models blur
+further. It is the most that a reader was measured to get; see journal/privacy-budget.md."""
+
+Reader = Condition | ColumnReference
+
+
+class Group(NamedTuple):
+    """The patients whose value in some column can move one sum."""
+
+    reader: Reader | None  # through which the column is read, or None if it is summed as it is
+    within: tuple[Condition, ...]  # all of them hold
+    subgroup: Condition | None = None  # its sum is those inside it less those outside, which the noise hides
+    derived: tuple[tuple[str, Formula], ...] = ()
+
+    def is_uneven(self, column: str) -> bool:
+        """Whether one change in the column might move two patients differently, or a second change move
+        other patients. Neither can happen if the column is read in one place only, with no arithmetic."""
+        derived, parts = dict(self.derived), [*self.within, *filter(None, [self.subgroup, self.reader])]
+        if column in sources((name for part in parts for name in names(part) if name in derived), derived):
+            return True
+        tests = [each for part in parts if isinstance(part, Condition) for each in conjuncts(part)]
+        return _places(tests, column, is_summed=not isinstance(self.reader, Condition)) > 1
+
+
+def _places(operands: list[Condition], column: str, is_summed: bool = False) -> int:
+    """In how many places an AND reads the column. Its operands that read nothing else count as one."""
+    mixed = [each for each in operands if column in each.columns() and len(each.columns()) > 1]
+    inside = ([each.operand] if isinstance(each, Not) else [*conjuncts(each)] for each in mixed)
+    alone = is_summed or any(each.columns() == (column,) for each in operands)
+    return alone + sum(_places(each, column) for each in inside)
+
+
+def columns_read(question: Question) -> dict[str, float]:
+    """Each with the most, of the study's cost, that it can add to a patient's exposure."""
+    return {column: min(sum(shares.values()), 1.0) for column, shares in groups(question, False).items()}
+
+
+@cached(LRUCache(256), key=lambda *arguments: repr(arguments), lock=threading.Lock())
+def groups(question: Question, by_value: bool) -> dict[str, dict[Group, float]]:
+    """For each column, the groups that sum it, each with its share of the study's cost.
+
+    Unless `by_value`, a reader of a single column counts as that column itself.
+    """
+    derived, found = formulas(question), defaultdict[str, dict[Group, float]](dict)
+    for part in _parts(question):
+        added: dict[tuple[str, Group], float] = defaultdict(float)
+        for (reader, within, subgroup, _), share in part.items():
+            assert reader is not None
+            columns = sources(names(reader), derived)
+            is_plain = len(columns) == 1 and derived.keys().isdisjoint(names(reader))
+            group = Group(
+                None if is_plain and not by_value else reader, within, subgroup, (*derived.items(),)
+            )
+            # Neither a study's own subgroups nor cohorts that share their models are blurred by refitting.
+            is_blurred = is_plain and subgroup is None and question.fit_cohort is UNSET
+            for column in columns:
+                added[column, group] += share * (_SUBTRACTED_SHARE if is_blurred else 1.0)
+        for (column, group), share in added.items():
+            found[column][group] = max(found[column].get(group, 0.0), share)
+    return found
+
+
+def _parts(question: Question) -> Iterator[dict[Group, float]]:
+    """The sums of one part have separate draws of noise, so their shares add up where they coincide."""
+    parsed = partial(condition_of, question)
+    cohort = (parsed(question.cohort),) if question.cohort else ()
+    treated, copies = parsed(question.treatment), Counter(map(parsed, question.subgroups.values()))
+    arms = [(*cohort, arm) for arm in (treated, Not(treated))]
+    subgroups = {each: _SUBGROUPS_SHARE * count / copies.total() for each, count in copies.items()}
+    events = [question.outcome] * (question.outcome_type != "continuous")
+    events += [question.follow_up.competing] if question.follow_up and question.follow_up.competing else []
+    outcomes: list[Reader] = [
+        *map(parsed, events),
+        *(ColumnReference(name) for _, name in measures(question)),
+    ]
+    for outcome in outcomes:
+        yield {Group(outcome, arm): 1.0 for arm in arms}
+        yield {Group(outcome, arm, each): share for arm in arms for each, share in subgroups.items()}
+    for text in question.negative_controls:
+        yield {Group(parsed(text), arm): 1.0 for arm in arms}
+    member = _MEMBER_SHARE + _TABLE_SHARE * bool(question.covariates)
+    yield {Group(each, ()): member for each in cohort}
+    yield {Group(treated, cohort): member}
+    terms = [*map(parsed, criteria(question))]
+    yield {Group(term, tuple(terms[:at])): CRITERIA.size for at, term in enumerate(terms)}
+    described = min(_MOST_COVARIATE_SHARE, _COVARIATES_SHARE / max(len(question.covariates), 1))
+    yield {Group(ColumnReference(name), arm): described for name in question.covariates for arm in arms}
+    # Changing sides moves a subgroup's sum twice as far as joining the cohort does.
+    yield {Group(each, cohort): 4 * _MEMBER_SHARE * share for each, share in subgroups.items()}
+    # A derived covariate can be written for one patient, as a subgroup can.
+    written = (ColumnReference(name) for name in question.described if name in (question.derived or {}))
+    yield {Group(each, cohort): _MEMBER_SHARE * _SUBGROUPS_SHARE for each in written}
