@@ -20,6 +20,7 @@ from benchmarks.accuracy.records import Peers, Product
 from benchmarks.accuracy.trial import WORLDS, Trial
 
 REAL_CASES = {"real": real.references, "ihdp": real.ihdp}
+DEFAULT_CASES = tuple(case for case in CASES if not case.startswith("unseen"))
 SINGLE_RUNS = [*REAL_CASES, "pooled"]
 KINDS: dict[str, Kind] = {"product": Product, "peers": Peers}
 _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
@@ -43,7 +44,7 @@ _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 @click.option("--side", type=click.Choice(list(KINDS)), help="Only run this side, and give no figures.")
 @click.option("--store", type=click.Path(path_type=Path), default=".accuracy_cache", help="Keeps each draw.")
 @click.option(
-    "--data", type=click.Path(path_type=Path), default="../shared/data", help="The public data sets."
+    "--data", type=click.Path(exists=True, file_okay=False, path_type=Path), help="The public data sets."
 )
 def main(
     cases: tuple[str, ...],
@@ -56,13 +57,13 @@ def main(
     shard: tuple[int, int] | None,
     side: str | None,
     store: Path,
-    data: Path,
+    data: Path | None,
 ) -> None:
     """Run the named cases, or all, and save STORE/figures.json and .md. Exits with 1 on a miss."""
     if shard and shard[0] >= shard[1]:
         raise click.BadParameter("I counts from 0, so it must be less than N.", param_hint="--shard")
-    if not data.is_dir() and REAL_CASES.keys() & cases:
-        raise click.BadParameter(f"{data} is not a folder.", param_hint="--data")
+    if data is None and REAL_CASES.keys() & cases:
+        raise click.UsageError("real and ihdp need --data, the folder of the public data sets.")
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
     records = Store(store)
     plan = [
@@ -75,7 +76,7 @@ def main(
                 for i in range(draws or check.draws)
             ],
         )
-        for case, check in _checks(cases or tuple(case for case in CASES if case != "unseen"), only, held_out)
+        for case, check in _checks(cases or DEFAULT_CASES, only, held_out)
     ]
     if not plan and not set(SINGLE_RUNS) & set(cases):
         raise click.UsageError("These cases have none of these worlds. Held-out worlds need --held-out.")
@@ -91,7 +92,7 @@ def main(
         return
     figures = [figure for entry in plan for figure in _figures(records, *entry)]
     for case, measure in REAL_CASES.items():
-        if case in cases or (not cases and not only and data.is_dir()):
+        if data and (case in cases or not (cases or only)):
             figures.extend(measure(data))
     if "pooled" in cases or not (cases or only):
         figures.extend(pooled.agreement())

@@ -15,6 +15,7 @@ AWKWARD = ("jagged", "heavy-tails", "poor-overlap", "missing", "varied", "family
 LATENT = ("latent", "latent-curved", "latent-curved-treatment", "latent-curved-outcome")
 
 HARSH_60M = ("meridian", *(f"{name}-60m" for name in HARSH if name != "bedside"))
+UNSEEN_60M = tuple(f"{name}-60m" for name in UNSEEN)
 
 
 @dataclass(frozen=True)
@@ -101,6 +102,13 @@ _AT_SCALE = (
     _NO_HARM,
 )
 _ONE_WORLD = (*_BESIDE_PEERS, _width("network", m.headline), _covers("network", m.headline, None))
+_WITHOUT_PEERS = (
+    _ERROR,
+    _width("network", m.headline),
+    _covers("network", m.headline, None),
+    _covers("subgroup", m.subgroups, None),
+    _covers("site effect", m.sites("effect"), None),
+)
 _FLAGGED = Measure("studies that flag anyone", m.anyone_flagged, at_most=0.05)
 
 CASES: dict[str, list[Check]] = {
@@ -115,6 +123,10 @@ CASES: dict[str, list[Check]] = {
             _width("network", m.headline, 1.2),
             draws=2,
         ),
+    ],
+    "large": [
+        *_each((*HARSH_60M, "mild-60m"), *_WITHOUT_PEERS, draws=5),
+        Check(HARSH_60M, _WITHOUT_PEERS, draws=5),
     ],
     "coverage": [
         *_each(("mild",), *_INTERVALS, *_profiles("mild"), *_widths(1.3)),
@@ -188,5 +200,9 @@ CASES: dict[str, list[Check]] = {
     "unseen": [
         *(Check((name,), (*_INTERVALS, *_profiles(name), *_widths(None))) for name in UNSEEN),
         Check(UNSEEN, _SHARPNESS),
+    ],
+    "unseen-large": [
+        *_each(UNSEEN_60M, *_WITHOUT_PEERS, draws=5),
+        Check(UNSEEN_60M, _WITHOUT_PEERS, draws=5),
     ],
 }

@@ -1,6 +1,6 @@
 """The differencing rules that lost, on the trial's seven studies in turn and on planted near-copies.
 
-PYTHONPATH=. python journal/paths/differencing_rules.py ../shared/data/ist/ist.csv.gz
+PYTHONPATH=. python journal/paths/differencing_rules.py DATA/ist/ist.csv.gz
 """
 
 import sys

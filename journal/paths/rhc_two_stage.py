@@ -1,6 +1,6 @@
 """How much of RHC's proximal -1.80 days is due to adjusting for the covariates linearly.
 
-python -m journal.paths.rhc_two_stage ../shared/data/rhc/rhc.csv.gz
+python -m journal.paths.rhc_two_stage DATA/rhc/rhc.csv.gz
 """
 
 import sys

@@ -79,6 +79,13 @@ def test_held_out_worlds_run_only_when_asked(tmp_path):
     assert "--held-out" in result.output
 
 
+def test_the_public_data_must_be_named(tmp_path):
+    for data in ([], ["--data", str(tmp_path / "absent")]):
+        result = CliRunner().invoke(main, ["real", *data, "--store", str(tmp_path)])
+        assert result.exit_code == 2
+        assert "--data" in result.output
+
+
 def test_tables_on_disk_give_the_same_record_as_in_memory(monkeypatch):
     small = trial.Trial("mild", 0.1, 0)
     in_memory = product.measure(small, map)
