@@ -130,7 +130,7 @@ def predict_shorts(
 
 
 def accumulate_codes(fmap: FeatureMap, codes: Shorts, residuals: Shorts) -> NDArray[np.int64]:
-    """`accumulate` of `features`, likewise."""
+    """`accumulate` of `features`. The kernels do it with no block in memory."""
     sums = np.zeros((len(residuals), len(fmap)), np.int64)
     if native.kernels:
         native.kernels.accumulate_codes(*kernel_arguments(fmap, codes), *native.dense(residuals), sums)
@@ -145,7 +145,7 @@ def _spans(codes: Shorts) -> Iterator[slice]:
 
 
 def kernel_arguments(fmap: FeatureMap, codes: Shorts) -> list[NDArray[Any]]:
-    """A range of rows is read where it lies."""
+    """The map's arrays and the codes. A range of rows is passed without a copy."""
     return [*vars(fmap).values(), codes if codes.strides[1] == 2 and codes.flags.aligned else codes.copy()]
 
 

@@ -1,4 +1,4 @@
-"""Broken lines, continued at both ends. (`np.interp` may fuse operations.)"""
+"""Piecewise linear functions, extended past both ends. `np.interp` may fuse operations, so is not used."""
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray

@@ -7,7 +7,7 @@ from fedeffect.exact import native
 from fedeffect.exact.maths import Floats, exp, expit, log
 
 _STEPS = 256  # to a logit
-_END = 16 * _STEPS
+_END = 16 * _STEPS  # beyond 16 logits the risk is within about 1e-7 of 0 or 1
 _LOGITS = np.arange(-_END, _END + 1) / _STEPS
 _RISK, _SOFT_PART = expit(_LOGITS), log(1 + exp(-np.abs(_LOGITS)))
 TABLE = np.column_stack([_RISK, _SOFT_PART])

@@ -18,6 +18,8 @@ Floats = NDArray[np.float64]
 
 Z_95 = 1.959963984540054
 _LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
+"""Ln 2 in two parts. The first ends in zero bits, so its product with an exponent is exact."""
+# Each series has enough terms for double precision over its reduced range.
 _EXP_SERIES = [1 / math.factorial(k) for k in range(14)]
 _ATANH_SERIES = [1 / (2 * k + 1) for k in range(12)]
 _SINE_SERIES = [(-1) ** k / math.factorial(2 * k + 1) for k in range(12)]
@@ -177,6 +179,6 @@ def bisect(rising: Callable[[Floats], Floats], low: ArrayLike, high: ArrayLike, 
 
 
 def coarse(values: ArrayLike, bits: int) -> Floats:
-    """To so many significant bits."""
+    """The values rounded to so many significant bits."""
     fraction, exponent = np.frexp(floats(values))
     return np.ldexp(np.rint(np.ldexp(fraction, bits)), exponent - bits)

@@ -20,7 +20,7 @@ ONE = float(1 << 26)
 """Each row's term is rounded to a whole multiple of 1 / ONE before it is summed."""
 
 CROSSED_LIMIT = 2047.0
-"""The kernels cross whole numbers up to this size. Their products add up without rounding."""
+"""The largest whole number that `Op.CROSS` takes. Such numbers' products add up without rounding."""
 
 WHOLE = 1.5 * 2**52
 """Adding it rounds a double to a whole number, which is then its lowest bits."""
@@ -46,7 +46,7 @@ class Op(IntEnum):
     POWER = 14  # 2^a, for a whole a within 1022 of zero
     EXPONENT = 15  # the whole part of log2 |a|, for a normal a
     LOOK_UP = 16  # tables[place + (a, rounded, modulo b)], for a constant b that is a power of two
-    RUN = 17  # where b is not 0, the sum of a since the row after it was last so; and otherwise 0
+    RUN = 17  # the total of a over a run of rows, at the row where b is not 0, which ends it; elsewhere 0
     SUM = 18  # adds a b to sum `place`
     SUM_WHOLE = 19  # likewise, but rounds b first; a is a whole number within the constant c of zero
     CROSS = 20  # a, rounded, is column `place` of the matrix whose Gram matrix is returned
@@ -84,7 +84,7 @@ class Program:
         return replace(self, steps=self.steps[needed])
 
     def run(self, numbers: Floats, shorts: NDArray[np.int16], octets: NDArray[np.uint8]) -> ProgramResults:
-        """The kernel gives up on a term of 2^25 or more, and NumPy then sums the block in larger integers."""
+        """Runs on a block. If a term reaches 2^25, the kernel gives up and NumPy sums in larger integers."""
         rows, (doubles, narrow, sums, crossed) = numbers.shape[1], self._counts
         kept = np.empty((doubles, rows)), np.empty((narrow, rows), np.int16)
         halves, gram = np.zeros((2, sums), np.int64), np.zeros((crossed, crossed), np.int64)

@@ -22,6 +22,8 @@ LOGISTIC_UNIT, PLAIN_UNIT = 32767.0, 1024.0
 """Residuals are summed in steps of one over these."""
 
 _WORST_ERROR, _WORST_LOSS = 30.0, 1e6
+"""Huber's threshold, so that a residual fits 16 bits (30 x 1024 < 2**15); and a cap on a row's loss, so that
+the sum fits 64."""
 
 
 class Pass(NamedTuple):
@@ -58,7 +60,7 @@ def one_pass(
     labels: Singles,
     known: Flags,
 ) -> Pass:
-    """The kernels make each feature once, and use it twice while it is in the cache."""
+    """Each model's loss and score, and each row's predictor. The kernels make each feature only once."""
     if native.kernels:
         found = Pass(
             np.zeros(len(units), np.int64), np.zeros(coefficients.shape, np.int64), np.empty(labels.shape)

@@ -1,4 +1,4 @@
-"""Choices made row by row, for which NumPy's general routines branch or widen every index."""
+"""Look-ups, packed bits and dictionary encoding, for which NumPy's general routines are slow."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -45,7 +45,7 @@ class _Graph:
         self.tables: dict[bytes, int] = {}
 
     def node(self, op: Op, *operands: Value, place: int = 0, is_truth: bool = False) -> _Node:
-        """What has been worked out once is not worked out again."""
+        """Equal operations share one node, so a common subexpression is computed once."""
         key = (op, place, *operands)
         if key not in self.nodes:
             self.nodes[key] = _Node(op, operands, place, self, is_truth)
@@ -57,7 +57,7 @@ def _is_truth(value: Value) -> bool:
 
 
 def _shared_flag(a: Value, b: Value) -> tuple[Value, Value, Value] | None:
-    """(f, x, y) if a is x f and b is y f. Then x y serves every such flag."""
+    """(f, x, y) if a is x f and b is y f, for a flag f. Then a b is (x y) f, and all flags share x y."""
     if not (isinstance(a, _Node) and isinstance(b, _Node) and a.op == b.op == Op.MULTIPLY):
         return None
     flag = a.operands[1]
@@ -65,7 +65,7 @@ def _shared_flag(a: Value, b: Value) -> tuple[Value, Value, Value] | None:
 
 
 def _apply(op: Op, *given: Any) -> Value:
-    """Leaves out what cannot change a finite value, such as a product with 1, or a flag's with itself."""
+    """The operation's node, with constants folded, and identities such as x 1 = x and f f = f applied."""
     operands = [each if type(each) is _Node else float(each) for each in given]
     nodes = [each for each in operands if type(each) is _Node]
     if not nodes:
@@ -139,6 +139,8 @@ def _each(function: Callable[..., Value], *arrays: Any) -> Any:
 
 
 class Traced(np.ndarray[Any, Any]):
+    """An array of graph nodes, on which NumPy's operations are recorded and not carried out."""
+
     def __array_ufunc__(
         self, ufunc: np.ufunc, method: str, *inputs: Any, out: Any = None, **others: Any
     ) -> Any:
@@ -347,7 +349,10 @@ def _summed(
 
 
 def _in_order(ends: Iterable[_Node]) -> Iterator[_Node]:
-    """What the ends need, each after its operands. An end comes as soon as it can, which frees registers."""
+    """The nodes that the outputs (`ends`) need, each after its operands.
+
+    An output comes as soon as it can, which frees registers.
+    """
     done: set[_Node] = set()
     waiting: dict[Value, list[_Node]] = {}
     for end in ends:

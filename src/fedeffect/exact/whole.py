@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from fedeffect.exact import native
 from fedeffect.exact.maths import Floats
 
-_STRETCH = 512
+_STRETCH = 512  # rows; journal/score-summary.md has the timings
 
 
 def multiply(left: Floats | NDArray[np.int16], right: Floats) -> Floats:

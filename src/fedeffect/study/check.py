@@ -64,7 +64,7 @@ def _derived_offers(question: Question, catalog: Catalog) -> Catalog:
 
 
 def check_at_site(question: Question, kinds: Mapping[str, Kind], blanks: Collection[str]) -> None:
-    """What only a site can tell. `blanks` is the text that it reads as a blank."""
+    """The checks that only a site can make. `blanks` is the text that it reads as a blank."""
     check_measures(question, kinds)
     for column, value in _sought(question):
         if value in blanks and column in kinds:
@@ -125,8 +125,8 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
     if test.operator not in ("=", "in") or not levels or not test.is_of_text:
         return
     # A value too rare to be named is still a fair member of a list, so there one known value is enough.
-    strangers = [str(constant) for constant in test.constants if constant not in levels]
-    if strangers and (complete or len(strangers) == len(test.constants)):
-        if strangers[0] in map(fold, USUAL_BLANKS):
-            raise StudyError(f"Column {test.column!r} never holds {strangers[0]!r}. {_READ_AS_BLANK}")
-        raise StudyError(unknown(f"{test.column!r} value", strangers[0], levels))
+    unknown_values = [str(constant) for constant in test.constants if constant not in levels]
+    if unknown_values and (complete or len(unknown_values) == len(test.constants)):
+        if unknown_values[0] in map(fold, USUAL_BLANKS):
+            raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")
+        raise StudyError(unknown(f"{test.column!r} value", unknown_values[0], levels))

@@ -17,7 +17,8 @@ from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, spelt
 from fedeffect.study.table import Kind, Labels, Listed, Table, Values, is_blank, read_columns, to_precision
 
-_TICKS = 86_400_000  # to a day. Differences of dates are rounded to these, so that whole days stay whole
+_TICKS = 86_400_000
+"""Milliseconds in a day. Differences of dates are rounded to these, so whole days stay whole."""
 _DECADES = np.array([float(f"1e{power}") for power in range(-15, 8)])
 _TO_SEVEN_DIGITS = np.array([*(float(10**power) for power in range(22, -1, -1)), 1.0])
 
@@ -44,7 +45,10 @@ _CHOOSING: dict[str, Callable[[Any, Any], Any]] = {
 
 
 class Typed(NamedTuple):
-    """The kind is `blank` where nothing but blanks can come of it."""
+    """A formula's kind, and a function from (table, start, stop) to its values.
+
+    The kind is `blank` if every value must be blank.
+    """
 
     kind: Kind
     values: Callable[[Table, int, int], Any]
@@ -161,12 +165,15 @@ _BLANK = Typed("blank", lambda *_: np.float64(np.nan))
 
 
 def _finite(values: Any) -> Floats:
-    """Division by zero and overflow give a blank. Processors differ in the NaN that they make."""
+    """Makes infinities blank, and every NaN the same one, since processors differ in the NaN they make."""
     return np.where(np.isfinite(values), values, np.nan)
 
 
 def _as_written(values: Any) -> Floats:
-    """A table holds 1.3 as 1.29999995. Taken so, a rise from 1.0 to 1.3 would fall short of 0.3."""
+    """Restores the decimal that a single-precision value was read from.
+
+    A table holds 1.3 as 1.29999995. Taken so, a rise from 1.0 to 1.3 would fall short of 0.3.
+    """
     if not (values != np.rint(values)).any():
         return values
     scale = _TO_SEVEN_DIGITS[np.searchsorted(_DECADES, np.abs(values), "right")]

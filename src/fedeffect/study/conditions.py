@@ -50,7 +50,7 @@ class Truth(NamedTuple):
 
 class Condition:
     def signed_tests(self, sign: bool = True) -> Iterator[tuple["Test", bool]]:
-        """Each test, and whether it counts for the condition, rather than against it."""
+        """Each test, and whether it is under an even number of NOTs."""
         raise NotImplementedError
 
     def tests(self) -> Iterator["Test"]:
@@ -111,7 +111,7 @@ class Test(Condition):
         return Truth(holds & known, known)
 
     def matches(self, code: str) -> bool:
-        """For `like`."""
+        """Whether a code matches this `like` test's pattern."""
         return fnmatch.fnmatchcase(code, str(self.constants[0]))
 
     def _resembles(self, values: Values) -> Mask:

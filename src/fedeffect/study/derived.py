@@ -9,10 +9,10 @@ from fedeffect.study.formulas import Computed, Formula, names, nodes
 from fedeffect.study.grammar import parse_formula
 from fedeffect.study.model import IDENTIFIER, StudyError
 
+# These limits are judgements: far above ordinary use, and low enough to bound a site's work for each row.
 MAX_DERIVED = 100
-MAX_STEPS = 2000
-"""In one column, with those that it reads written out. It bounds the work that a study can ask for a row."""
-MAX_CHAIN = 8
+MAX_STEPS = 2000  # in one column, with those that it reads written out
+MAX_CHAIN = 8  # derived columns, each of which reads the next
 
 Formulas = Mapping[str, Formula]
 """By the column's name. Each comes after those that it reads."""

@@ -60,7 +60,7 @@ def names(formula: Formula) -> list[str]:
 
 
 def spelt(formula: Formula) -> str:
-    """Text that no other formula has."""
+    """A canonical text for the formula, which no other formula has."""
     match formula:
         case ColumnReference(name):
             return name if _PLAIN_NAME.fullmatch(name) else _quoted(name, '"')

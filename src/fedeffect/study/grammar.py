@@ -14,6 +14,7 @@ from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 
+# These limits are judgements: far above ordinary use, and low enough to bound the work and the recursion.
 MAX_CONDITION_LENGTH = 20_000
 MAX_CONDITION_DEPTH = 32
 MAX_CONDITION_TESTS = 500

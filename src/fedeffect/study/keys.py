@@ -12,13 +12,13 @@ from numpy.typing import NDArray
 from fedeffect.exact.random import GOLDEN, Keys, hash64, mix
 from fedeffect.study.table import Labels, Values, fold
 
-_IN_CACHE = 1 << 15  # rows
+_IN_CACHE = 1 << 15  # rows at a time, so that the temporaries stay in cache
 _POWERS = 10 ** np.arange(17)
 _KEPT_BYTES = np.array([(1 << 8 * n) - 1 for n in range(9)], np.uint64)
 
 
 def identifier_hashes(cells: Any) -> Keys:
-    """`text_hashes` of whole numbers or strings. Numbers are spelt here, three times as fast as by Arrow."""
+    """`text_hashes` of whole numbers or strings. Numbers are made digits here, which is faster than Arrow."""
     numbers = cells.to_numpy() if pa.types.is_integer(cells.type) else np.zeros(0)
     if len(numbers) and numbers.min() >= 0 and int(numbers.max()) < 10**16:
         starts = range(0, len(numbers), _IN_CACHE)
@@ -28,6 +28,7 @@ def identifier_hashes(cells: Any) -> Keys:
 
 @functools.cache
 def _four_digits() -> Keys:
+    """The ASCII digits of each number under 10,000, packed in a word."""
     digits = np.arange(10_000)[:, None] // _POWERS[3::-1] % 10 + ord("0")
     return digits.astype(np.uint8).view("<u4").ravel().astype(np.uint64)
 
@@ -58,7 +59,7 @@ def _hashes(words: Sequence[Keys]) -> Keys:
 
 
 def text_hashes(texts: Any) -> Keys:
-    """One hash for each string of an Arrow array. Padding adds nothing, so other strings don't count."""
+    """A hash of each string of an Arrow array. Padding is skipped, so none depends on the others' lengths."""
     if len(texts) == 0:
         return np.zeros(0, np.uint64)
     width = 8 * (pc.max(pc.binary_length(texts)).as_py() // 8 + 1)

@@ -42,15 +42,18 @@ def check_fit_cohort(question: Question) -> None:
     own = _criteria(question)
     if not all(_follows(criterion, own) for criterion in _criteria(wider(question))):
         raise StudyError("`cohort` must have every criterion of `fit_cohort`, or a stricter one.")
-    if strangers := cutting_columns(question) - {*question.covariates}:
+    if unadjusted := cutting_columns(question) - {*question.covariates}:
         raise StudyError(
-            f"`cohort` narrows `fit_cohort` by {min(strangers)!r}, which is not a covariate, so the wider "
+            f"`cohort` narrows `fit_cohort` by {min(unadjusted)!r}, which is not a covariate, so the wider "
             "cohort's models would not hold for it."
         )
 
 
 def cutting_columns(question: Question) -> set[str]:
-    """Those by which the cohort is cut out of the wider one. A formula counts as the covariates it reads."""
+    """The columns by which the cohort is cut out of the wider one.
+
+    A derived column that is not a covariate counts as the columns that it reads.
+    """
     shared, derived = _criteria(wider(question)), formulas(question)
     read = (name for each in _criteria(question) if each not in shared for name in each.columns())
     return {found for name in read for found in _down_to(name, question.covariates, derived)}
@@ -69,7 +72,7 @@ def _criteria(question: Question) -> list[Condition]:
 
 
 def _follows(criterion: Condition, given: list[Condition]) -> bool:
-    """If it is one of them, or they hold its one column of numbers to a range within its own."""
+    """Whether `given` implies the criterion: it is among them, or they narrow its range of one number."""
     if criterion in given:
         return True
     column, *others = criterion.columns()

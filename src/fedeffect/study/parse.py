@@ -16,6 +16,7 @@ from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert, read_toml
 from fedeffect.study.table import fold
 
+# These limits are judgements: above ordinary use, and low enough to bound a site's work and a summary's size.
 MAX_COVARIATES = 2000
 MAX_MODIFIERS = 32
 MAX_SUBGROUPS = 32

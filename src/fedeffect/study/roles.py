@@ -29,7 +29,7 @@ Role = Literal[
 
 
 def formulas(question: Question) -> Formulas:
-    """Of its derived columns."""
+    """The formulas of its derived columns."""
     return gather(question.derived or {}, [condition for _, condition in _as_written(question)])
 
 
@@ -77,7 +77,7 @@ def named(question: Question) -> list[tuple[Role, str]]:
 
 
 def reads(question: Question) -> list[tuple[Role, str]]:
-    """Those pairs, and each column behind a derived one in that one's role."""
+    """The pairs of `named`, and each column behind a derived one, in that one's role."""
     if not (derived := formulas(question)):
         return named(question)
     found = ((role, name) for role, column in named(question) for name in behind(column, derived))
@@ -85,14 +85,14 @@ def reads(question: Question) -> list[tuple[Role, str]]:
 
 
 def uses(question: Question) -> list[tuple[Role, str]]:
-    """Those of them that are a table's own columns, which a site's policy must allow."""
+    """The pairs of `reads` whose columns are the table's own, which a site's policy must allow."""
     if not (derived := formulas(question)):
         return named(question)
     return [(role, column) for role, column in reads(question) if column not in derived]
 
 
 def without_unused(study: Q) -> Q:
-    """A derived column that only another variant reads must not change a digest."""
+    """Drops the derived columns that the study does not read, so that they cannot change its digest."""
     read = {column for _, column in reads(study)}
     return replace(
         study, derived={n: text for n, text in (study.derived or {}).items() if n in read} or UNSET

@@ -17,7 +17,7 @@ from fedeffect.study.strict import convert
 from fedeffect.study.table import fold
 
 MAIN = "main"
-MAX_MEMBERS = 100
+MAX_MEMBERS = 100  # a judgement, which bounds the work that one file can ask for
 SECTIONS = ("outcomes", "variants")
 
 Document = Mapping[str, Any]
@@ -25,7 +25,8 @@ Document = Mapping[str, Any]
 _OUTCOME_KEYS = ("outcome", "outcome_type", "follow_up", "derived", "negative_controls")
 _MERGED = ("follow_up", "coverage", "derived")
 _MOST_NAMED = 8
-_VARIANTS_A_NOISE = 10  # journal/series.md
+_VARIANTS_PER_NOISE = 10
+"""Each so many variants add 1 to `noise`; journal/series.md checks that they fit a budget."""
 
 
 class _Edits(Struct, frozen=True):
@@ -55,8 +56,10 @@ def is_series(document: Document) -> bool:
 def parse_series(document: Document) -> list[SeriesMember]:
     """The main study comes first. An error in any of them names that one."""
     base = {key: value for key, value in document.items() if key not in SECTIONS}
-    if strays := [key for key in base if key in _Edits.__struct_fields__]:
-        raise StudyError(f"Unknown key {strays[0]!r} at the top of the file. A variant is [variants.NAME].")
+    if misplaced := [key for key in base if key in _Edits.__struct_fields__]:
+        raise StudyError(
+            f"Unknown key {misplaced[0]!r} at the top of the file. A variant is [variants.NAME]."
+        )
     main = parse_study(base)
     outcomes = _section(document, "outcomes", _OUTCOME_KEYS)
     variants = _section(document, "variants", (*Study.__struct_fields__, *_Edits.__struct_fields__))
@@ -121,8 +124,8 @@ def _changed(base: Document, changes: Document) -> Document:
         parts = (text for text in (whole.cohort, edits.restrict) if text is not None)
         study["cohort"] = " AND ".join(map(_as_criterion, parts))
     dropped, known = set(map(fold, edits.drop_covariates)), set(map(fold, whole.covariates))
-    if strangers := dropped - known:
-        raise StudyError(unknown("covariate to drop", min(strangers), known))
+    if unknown_names := dropped - known:
+        raise StudyError(unknown("covariate to drop", min(unknown_names), known))
     study["covariates"] = [name for name in whole.covariates if fold(name) not in dropped]
     study["covariates"] += edits.add_covariates
     if "modifiers" not in changes:  # one that is no longer a covariate goes too
@@ -138,7 +141,7 @@ def _as_criterion(condition: str) -> str:
 
 
 def _measure(study: Study, parent: SeriesMember | None) -> str:
-    """A variant that only redefines its outcome's event stays on that outcome's plot."""
+    """The label of its forest plot. A variant that only redefines the event stays on its outcome's."""
     if study.outcome_type == "continuous":
         return f"Mean difference in {study.outcome}"
     is_alike = parent and parent.study.outcome_type != "continuous"
@@ -146,8 +149,8 @@ def _measure(study: Study, parent: SeriesMember | None) -> str:
 
 
 def _noise(variants: int) -> int | UnsetType:
-    """Enough that they fit a privacy budget, even if half of them differ from the rest by one patient."""
-    factor = min(1 + variants // _VARIANTS_A_NOISE, MAX_NOISE)
+    """The `noise` at which so many variants fit a privacy budget, even if they differ by one patient."""
+    factor = min(1 + variants // _VARIANTS_PER_NOISE, MAX_NOISE)
     return factor if factor > 1 else UNSET
 
 

@@ -33,7 +33,7 @@ def convert(document: object, model: type[T], error: type[Exception]) -> T:
 
 
 def read_settings(path: Path, model: type[T], error: type[Exception]) -> T:
-    """For a folder with several files, where an error must say which is wrong."""
+    """Reads and converts a file. Every error names it, since a folder may hold several."""
     document = read_toml(path, error)
     try:
         return convert(document, model, ValueError)

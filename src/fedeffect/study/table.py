@@ -14,7 +14,8 @@ from fedeffect.study.dates import TEMPORAL
 BLOCK_ROWS = 65_536
 
 Kind = Literal["number", "text", "blank", "date", "time"]
-"""Flags are numbers. All but text read as numbers: a column with no values at all, and those of `dates`."""
+"""Flags are numbers. Every kind but text is read as numbers: `blank` is a column with no values at all, and
+`dates` has the units of dates and times."""
 
 USUAL_BLANKS = ("", "NA", "N/A", "#N/A", "NaN", "NULL", ".")
 """The text that means a blank, unless a site lists its own."""
@@ -106,7 +107,7 @@ class Table(Protocol):
         """A short cut past `read` for a column that the table keeps as bits, and None for any other."""
 
     def listed(self, column: str) -> Listed | None:
-        """Likewise, for a column that it keeps as places."""
+        """A short cut for a column that the table keeps dictionary-encoded, and None for any other."""
 
 
 def spans(table: Table, block_rows: int = BLOCK_ROWS) -> Iterator[tuple[int, int]]:

@@ -1,4 +1,4 @@
-"""Noise on what a site's models say of leaving covariates out."""
+"""Noise on the ablations: what a site's models predict that leaving some covariates out would do."""
 
 import math
 
@@ -8,11 +8,16 @@ from fedeffect.estimation.disclosure.noise import Noise, Share
 from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.exact.maths import Floats, total
 
+# The shares of mu squared are judgements, and small because these figures only inform an allowance.
 SPREADS, BIASES = Share(0.005, reads_outcome=True), Share(0.005, reads_outcome=True)
 
 
 def ablations(noise: Noise, exact: Floats, site: Scales) -> Floats:
-    """A patient moves each spread as a regression's slope, and their product by that times the other one."""
+    """`exact` has a row for each set of covariates: the bias, and then two standard deviations.
+
+    A patient moves each deviation about as much as a regression's slope. The bias is at most their product,
+    so its sensitivity is each deviation's times the size of the other.
+    """
     weight, patients = float(total(site.weight)) / 2, float(total(site.patients))
     moves = np.sqrt([weight, float(total(site.influence)) / 2 / weight]) / patients
     spreads = noise.add(SPREADS, exact[:, 1:], moves * math.sqrt(2 * len(exact)), patients * moves * moves)

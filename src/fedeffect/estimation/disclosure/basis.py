@@ -1,8 +1,8 @@
 """Noise on the sums over the effect basis.
 
 The scores' covariance with the basis gets its noise in whitened coordinates, where a patient moves every
-direction alike. It is then sent as if it came from fewer patients, each direction by as much as the noise has
-cost it. So whatever reads the sums weighs them rightly, with no need to know of the noise.
+direction alike. Each direction is then shrunk as if it came from fewer patients, by as much as the noise adds
+to its variance. So code that reads the sums weighs them rightly without knowing of the noise.
 """
 
 import math
@@ -23,20 +23,23 @@ from fedeffect.exact.linalg import cholesky, diagonal, matmul, matvec, solve, so
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
+# Shares of mu squared: MIX is for the basis's means, and SHAPE for its moments weighted by the scores'
+# variance. The share of SCORES is from journal/noise.md. The other constants are judgements, between
+# precision and privacy.
 MIX, GRAM = Share(0.015), Share(0.03)
 SCORES, SHAPE = Share(0.1, reads_outcome=True), Share(0.01, reads_outcome=True)
 REGRESSIONS = Share(0.05, reads_outcome=True)
 
 _RIDGE = 0.05
-"""On the basis's covariance where it whitens, so that a patient whom some terms single out is hidden too."""
+"""Added to the basis's covariance before whitening, to hide a patient whom a few terms single out."""
 _DRAWS_FOR_SHAPE = 10  # for each column; with fewer, the scores' variance is taken to be the same for all
 
 Index = NDArray[np.intp]
 
 
 @dataclass(frozen=True)
-class _Spread:
-    """Of some columns over the patients: with noise, and exact."""
+class _Moments:
+    """The mean and covariance of some columns over the patients: with noise, and exact."""
 
     mean: Floats
     covariance: Floats
@@ -49,7 +52,7 @@ class _Spread:
 def basis(
     noise: Noise, request: ScoreRequest, exact: Message, scales: Scales, effects: Floats
 ) -> dict[str, Floats]:
-    """The summary's arrays for the basis. Levelled columns are constants, and get no noise."""
+    """The summary's arrays for the basis. A column that was replaced by a constant gets no noise."""
     arrays, rows = exact.arrays, scales.total
     released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=True))
     if not released["vectors"]:
@@ -58,7 +61,7 @@ def basis(
     first = request.effects.index("subgroup 0") if request.question.subgroups else 0
     subgroups = effects[first - 1 + free[free <= len(request.question.subgroups)]]
     moments = arrays["gram"] / arrays["gram"][0, 0]
-    spread = _spread(
+    spread = _noisy_moments(
         noise, (GRAM, MIX), moments, free, float(total(scales.patients)), subgroups[:, at.ROWS] / rows
     )
     mean = moments[0].copy()
@@ -73,10 +76,10 @@ def basis(
     return sent
 
 
-def _spread(
+def _noisy_moments(
     noise: Noise, shares: tuple[Share, Share], moments: Floats, free: Index, patients: float, flags: Floats
-) -> _Spread:
-    """`flags` are the leading columns' means, which have been sent already and set their variances too."""
+) -> _Moments:
+    """`flags` are the noisy means of the leading columns, the subgroups. They fix their variances too."""
     mean, count = moments[0, free], len(flags)
     covariance = moments[np.ix_(free, free)] - mean[:, None] * mean
     drawn = sketch(noise, shares[0], covariance, patients)
@@ -86,13 +89,16 @@ def _spread(
     root = cholesky(noisy + _RIDGE * np.eye(len(free))) if len(free) else noisy
     bound = math.sqrt(len(free) - count) / patients
     noisy_mean, _ = _whitened(noise, shares[1], root, mean, flags, bound, 0.0)
-    return _Spread(noisy_mean, noisy, root, drawn.draws, mean, covariance)
+    return _Moments(noisy_mean, noisy, root, drawn.draws, mean, covariance)
 
 
 def _whitened(
     noise: Noise, share: Share, root: Floats, values: Floats, leading: Floats, bound: float, sampling: float
 ) -> tuple[Floats, float]:
-    """The values with noise, and its variance in each whitened direction. The `leading` ones have theirs."""
+    """The values with noise added in whitened coordinates, and its variance in each of those.
+
+    The first values are replaced by `leading`, which have their noise already.
+    """
     if noise.is_off or len(leading) == len(values):
         return np.r_[leading, values[len(leading) :]], 0.0
     count = len(leading)
@@ -107,10 +113,11 @@ def _sums(
     exact: Message,
     scales: Scales,
     effects: tuple[Floats, Floats],
-    spread: _Spread,
+    spread: _Moments,
     mean: Floats,
     free: Index,
 ) -> dict[str, Floats]:
+    """The summary's `vectors`, `matrices` and `crossed`, shrunk in each direction to allow for the noise."""
     rows, (headline, subgroups), size = scales.total, effects, len(free)
     level = np.r_[headline[at.MEANS][1] - headline[at.MEANS][0], headline[at.BIAS] / rows]
     sampling = max(
@@ -118,22 +125,24 @@ def _sums(
     )
     variance = sampling + float(total(headline[at.NOISE_BY_ARM]))
     means = exact.arrays["vectors"] / exact.arrays["gram"][0, 0]
-    pulls = means[:, free] - means[:, :1] * spread.exact_mean
-    shape = _shape(noise, exact.arrays["variance"], spread, free, sampling / scales.influence.max())
-    fade, added = np.eye(size), np.zeros((size, size))
+    covariances = means[:, free] - means[:, :1] * spread.exact_mean
+    shape = _variance_shape(noise, exact.arrays["variance"], spread, free, sampling / scales.influence.max())
+    shrinkage, added = np.eye(size), np.zeros((size, size))
     if size and not noise.is_off:
-        pulls, added = _pulls(noise, pulls, spread, scales, headline, subgroups, level, sampling)
-        unsure = (sampling * spread.covariance + added) / variance
-        fade = solve(unsure + 1e-12 * np.eye(size), spread.covariance).T
-        pulls = matmul(pulls, fade.T)
-    faded = matmul(fade, spread.covariance) if size else fade
+        covariances, added = _score_covariances(
+            noise, covariances, spread, scales, headline, subgroups, level, sampling
+        )
+        noisy_covariance = (sampling * spread.covariance + added) / variance
+        shrinkage = solve(noisy_covariance + 1e-12 * np.eye(size), spread.covariance).T
+        covariances = matmul(covariances, shrinkage.T)
+    shrunk = matmul(shrinkage, spread.covariance) if size else shrinkage
     plain = _outer(mean, free, _bordered(1.0, spread.covariance))
     total_noise = sampling * shape + _bordered(variance - sampling, added)
-    through = _bordered(1.0, fade)
+    through = _bordered(1.0, shrinkage)
     vectors = level[:, None] * mean
-    vectors[:, free] += pulls
+    vectors[:, free] += covariances
     matrices = [
-        rows * _outer(mean, free, _bordered(1.0, faded)),
+        rows * _outer(mean, free, _bordered(1.0, shrunk)),
         _outer(mean, free, matmul(matmul(through, total_noise), through.T)),
     ]
     named = 1 + len(request.question.subgroups)
@@ -144,10 +153,10 @@ def _sums(
     }
 
 
-def _pulls(
+def _score_covariances(
     noise: Noise,
     exact: Floats,
-    spread: _Spread,
+    spread: _Moments,
     scales: Scales,
     headline: Floats,
     subgroups: Floats,
@@ -156,8 +165,9 @@ def _pulls(
 ) -> tuple[Floats, Floats]:
     """The basis's covariance with the score and with each bias term, and the covariance of the first's noise.
 
-    A subgroup's entry follows from its effect. The others are moved to agree with the noisy covariance
-    matrix, so that its noise changes how the patients are weighed, and not what they say.
+    A subgroup's entry follows from its noisy effect. The other entries are first adjusted so that the
+    regression's slopes stay the same under the noisy covariance matrix. That matrix's noise then changes only
+    the weights of the directions.
     """
     rows, count, size = scales.total, len(subgroups), len(spread.mean)
     portion, arms = subgroups[:, at.ROWS] / rows, subgroups[:, at.MEANS]
@@ -165,12 +175,12 @@ def _pulls(
     leading = own - level[:, None] * portion
     slopes = solve(spread.exact_covariance + _RIDGE * np.eye(size), exact.T)
     agreed = exact + matmul(spread.covariance - spread.exact_covariance, slopes).T
-    bound, pulls = math.sqrt((size - count) * scales.influence.max()) / rows, np.zeros_like(exact)
-    pulls[0], each = _whitened(
+    bound, covariances = math.sqrt((size - count) * scales.influence.max()) / rows, np.zeros_like(exact)
+    covariances[0], each = _whitened(
         noise, SCORES, spread.root, agreed[0], leading[0], bound, sampling / (rows * rows)
     )
     for term in np.flatnonzero(level[1:]) + 1:
-        pulls[term], _ = _whitened(
+        covariances[term], _ = _whitened(
             noise, BIAS, spread.root, agreed[term], leading[term], BIAS_REACH * bound, 0.0
         )
     whole = total(headline[at.NOISE_BY_ARM])
@@ -183,10 +193,10 @@ def _pulls(
         root = solve_lower(spread.root[:count, :count], np.diag(np.sqrt(np.maximum(departure, 0.0))))
         white[:count, :count] = matmul(root, root.T)
     added = matmul(matmul(spread.root, white), spread.root.T)
-    return pulls, added + sampling * size / spread.draws * spread.covariance
+    return covariances, added + sampling * size / spread.draws * spread.covariance
 
 
-def _shape(noise: Noise, exact: Floats, spread: _Spread, free: Index, events: float) -> Floats:
+def _variance_shape(noise: Noise, exact: Floats, spread: _Moments, free: Index, events: float) -> Floats:
     """The mean of z z' for z = (1, centred basis), with patients counted by their scores' variance."""
     size, even = len(free) + 1, _bordered(1.0, spread.covariance)
     events = min(events, SHAPE_ROWS)
@@ -200,9 +210,9 @@ def _shape(noise: Noise, exact: Floats, spread: _Spread, free: Index, events: fl
 
 
 def _regression(noise: Noise, exact: Floats, rows: float, free: Index) -> Floats:
-    """An arm's sum of z z', for z = (psi, Y)."""
+    """An arm's sum of z z' with noise, for z = (psi, Y): the basis and the outcome."""
     moments, free = exact / max(exact[0, 0], 1.0), np.r_[free, len(exact) - 1]
-    spread = _spread(noise, (REGRESSIONS, REGRESSIONS), moments, free, rows, np.zeros(0))
+    spread = _noisy_moments(noise, (REGRESSIONS, REGRESSIONS), moments, free, rows, np.zeros(0))
     mean = moments[0].copy()
     mean[free] = spread.mean
     return rows * _outer(mean, free, _bordered(1.0, spread.covariance))

@@ -12,22 +12,26 @@ from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 
+# Shares of mu squared. They are judgements, which leave a count out by 5 to 10 patients: journal/noise.md.
 EVENTS = Share(0.03, reads_outcome=True)
 CRITERIA = Share(0.02)
 """A patient is excluded by one criterion at most, so all of their counts share this."""
 SUBGROUP_EVENTS, SUBGROUP_ARMS = Share(0.02, reads_outcome=True), Share(0.01)
 TIME_AT_RISK, FURTHER_EVENTS = Share(0.01, reads_outcome=True), Share(0.01, reads_outcome=True)
 
-_SURE = 2.5  # standard deviations of noise that a count must exceed to be shown
+_LEAST_DEVIATIONS = 2.5
+"""Standard deviations of noise that a count must exceed to be shown; a judgement, between invented and hidden
+counts."""
 
 
 def sent(noise: Noise, share: Share, exact: ArrayLike, bound: float, limits: Limits) -> Floats:
+    """Counts with noise added, as `shown` rounds and suppresses them."""
     return shown(noise.add(share, exact, bound), exact, limits)
 
 
 def shown(noisy: Noisy, exact: ArrayLike, limits: Limits) -> Floats:
-    """A count that noise could have made is shown as none, and none stays none."""
-    least = np.maximum(_SURE * np.sqrt(noisy.variance), limits.min_cell)
+    """Rounded noisy counts. A true zero stays zero, and a count that noise could have made becomes zero."""
+    least = np.maximum(_LEAST_DEVIATIONS * np.sqrt(noisy.variance), limits.min_cell)
     return np.rint(noisy.values) * ((floats(exact) > 0) & (noisy.values >= least))
 
 
@@ -40,11 +44,12 @@ def excluded(noise: Noise, exact: Message, limits: Limits) -> dict[str, NDArray[
 
 
 def subgroup_tallies(
-    noise: Noise, exact: Message, site: Scales, events: Noisy | None, worth: float
+    noise: Noise, exact: Message, site: Scales, events: Noisy | None, n_events: float
 ) -> dict[str, Floats]:
-    """Each subgroup's events by arm, and its treated rows, as departures from half of the site's.
+    """Each subgroup's events by arm, and its treated rows, with noise.
 
-    A patient adds a half to each departure or takes a half from it, which is the least there is to hide.
+    The noise is added to their differences from half of the site's counts. A patient moves each difference by
+    a half, and would move the count itself by 1, so this halves the noise.
     """
     arrays, tallies = exact.arrays, np.zeros_like(exact.arrays["tallies"])
     held, variance = arrays["tallies"][:, 2] > 0, 0.0
@@ -52,17 +57,17 @@ def subgroup_tallies(
     tallies[held, 2] = noise.add(SUBGROUP_ARMS, inside[:, 2] - arrays["rows"][1] / 2, bound).values
     tallies[held, 2] += site.rows[1] / 2
     if events is not None and held.any():
-        departures = noise.add(SUBGROUP_EVENTS, inside[:, :2] - arrays["events"] / 2, bound, worth / 20)
+        departures = noise.add(SUBGROUP_EVENTS, inside[:, :2] - arrays["events"] / 2, bound, n_events / 20)
         tallies[held, :2] = departures.values + events.values / 2
         variance = float(departures.variance[0, 0] + events.variance[0] / 4)
     return {"tallies": np.rint(tallies), "tally_noise": np.array([variance])}
 
 
-def at_risk(noise: Noise, exact: Message, site: Scales, worth: float, limits: Limits) -> Floats:
-    """By arm: the time at risk, in follow-up periods; its noise's variance; and patients' further events."""
+def at_risk(noise: Noise, exact: Message, site: Scales, n_events: float, limits: Limits) -> Floats:
+    """By arm: the time at risk, in follow-up periods; its noise's variance; and events after a first one."""
     arrays, rows_a_patient = exact.arrays, site.total / float(total(site.patients))
     time = noise.add(
-        TIME_AT_RISK, arrays["time at risk"] / arrays["rows"] * site.rows, rows_a_patient, worth / 20
+        TIME_AT_RISK, arrays["time at risk"] / arrays["rows"] * site.rows, rows_a_patient, n_events / 20
     )
     further = sent(noise, FURTHER_EVENTS, arrays["event rows"] - arrays["events"], 1.0, limits)
     return np.array([time.values, time.variance, further])

@@ -1,4 +1,4 @@
-"""A summary that has not left its site, with the evidence that it is small enough to."""
+"""A summary that has not left its site, with the counts that show whether it may."""
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -11,7 +11,7 @@ from fedeffect.exact.message import Message
 
 @dataclass(frozen=True)
 class PartSize:
-    """The size of one vector or matrix in a summary, against the data behind it."""
+    """The entries in one vector or matrix of a summary, and the amount of data behind them."""
 
     name: str
     entries: int
@@ -31,4 +31,5 @@ class Draft:
 
 
 def fits(parts: Iterable[PartSize], limits: Limits) -> bool:
+    """Whether every part has the data behind each entry that the policy asks for."""
     return all(part.entries * limits.rows_per_entry <= part.behind for part in parts)

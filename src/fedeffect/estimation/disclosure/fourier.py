@@ -14,13 +14,18 @@ from fedeffect.estimation.messages.score.modifier_features import ModifierFeatur
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
+# Shares of mu squared, for the cells' counts, the features' sums, and their sums with the scores. They are
+# judgements.
 CELLS, MIX, SCORES = Share(0.005), Share(0.01), Share(0.05, reads_outcome=True)
 
 
 def fourier(
     noise: Noise, features: ModifierFeatures, exact: Message, scales: Scales, variance: float
 ) -> dict[str, Floats]:
-    """`variance` is that of the scores' total. A cosine's mean square is a half."""
+    """`variance` is that of the scores' total.
+
+    A sinusoid's mean square is a half, so a patient's features have a squared length of half their number.
+    """
     length, sums = math.sqrt(features.size / 2), exact.arrays["fourier"]
     rows_a_patient = scales.total / float(total(scales.patients))
     cells = noise.add(CELLS, exact.arrays["fourier_cells"], math.sqrt(len(features.axes)) * rows_a_patient)

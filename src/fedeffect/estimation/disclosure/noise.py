@@ -1,8 +1,9 @@
-"""Keyed Gaussian noise, and an account of what each release of it costs a patient.
+"""Keyed Gaussian noise, and an account of the privacy that each release costs a patient.
 
-A sum that one patient can move by `bound`, sent with noise of deviation bound / m, is m-Gaussian
-differentially private, and the squares of m add up over all that is sent. So each part of a summary gets a
-share of mu squared. The draws are a function of the key alone, with the same bits on every processor.
+A sum that one patient can move by `bound` (its sensitivity), sent with noise of deviation bound / m, is
+m-Gaussian differentially private (Dong, Roth and Su, 2022). The squares of m add up over all that is sent, so
+each part of a summary gets a share of mu squared. The draws are a function of the key alone, with the same
+bits on every processor.
 """
 
 import hashlib
@@ -17,10 +18,10 @@ from fedeffect.exact.maths import Floats, cos, exp, floats, log, total
 from fedeffect.exact.random import Shape
 
 SAMPLING_SHARE = 0.04
-"""Of a sum's sampling variance, added as further noise. It widens an interval by 2%, and makes a study of a
-large site cost its patients almost nothing. See journal/noise.md."""
+"""Every sum gets this share of its sampling variance as further noise. It widens an interval by 2%, and makes
+a study of a large site cost its patients almost nothing. See journal/noise.md."""
 
-_GRID_BITS = 6
+_GRID_BITS = 6  # results are rounded to between a 32nd and a 64th of the noise's deviation
 
 
 @dataclass(frozen=True)
@@ -37,14 +38,17 @@ class Noisy:
     variance: Floats
 
     def towards(self, prior: ArrayLike, doubt: ArrayLike) -> "Noisy":
-        """The best guess at a value that was thought to be within about `doubt` of `prior`."""
+        """The posterior mean and its noise's variance, under a normal prior with deviation `doubt`."""
         believed = np.maximum(np.square(floats(doubt)), 1e-300)
         trust = believed / (believed + self.variance)
         return Noisy(trust * self.values + (1 - trust) * floats(prior), trust * trust * self.variance)
 
 
 class Noise:
-    """A policy that allows sums over one patient has nothing to hide, and gets none."""
+    """One summary's draws, and the mu squared spent on them.
+
+    It is off under a policy that allows sums over one patient, or whose mu is infinite.
+    """
 
     def __init__(self, limits: Limits, *ingredients: bytes) -> None:
         """The ingredients must include the exact values, or two different sums could share one draw."""
@@ -54,7 +58,7 @@ class Noise:
         self._key = b"".join(hashlib.sha256(each).digest() for each in (limits.secret.encode(), *ingredients))
 
     def normal(self, shape: Shape) -> Floats:
-        """From SHAKE-256, so that a draw which someone can work out says nothing of the others."""
+        """Standard normal draws. They come from SHAKE-256, so knowing one reveals nothing of the others."""
         self._draws += 1
         count = shape if isinstance(shape, int) else math.prod(shape)
         stream = hashlib.shake_256(self._key + self._draws.to_bytes(8, "little")).digest(16 * count)
@@ -63,6 +67,7 @@ class Noise:
         return (np.sqrt(-2 * log(radius)) * cos(2 * math.pi * turn)).reshape(shape)
 
     def allowed(self, share: Share) -> float:
+        """The mu squared that a part may spend."""
         return math.inf if self.is_off else share.size * self._mu * self._mu
 
     def charge(self, share: Share, cost: float) -> None:
@@ -76,9 +81,10 @@ class Noise:
         )
 
     def add(self, share: Share, values: ArrayLike, bound: ArrayLike, sampling: ArrayLike = 0.0) -> Noisy:
-        """`bound` and `sampling`, the values' sampling variance, must come from what is already noisy.
+        """The values with noise. `bound` is their sensitivity, and `sampling` their sampling variance.
 
-        The results lie on a coarse grid, since the last bits of a float could show what was added.
+        Both must come from figures that have their noise already. The results lie on a coarse grid, since the
+        last bits of a float could show what was added.
         """
         exact = floats(values)
         variance = np.broadcast_to(self.variance(share, bound, sampling), exact.shape)
@@ -91,9 +97,10 @@ class Noise:
         return Noisy(np.rint((exact + deviation * self.normal(exact.shape)) / grid) * grid + 0.0, variance)
 
     def scale(self, share: Share, values: ArrayLike, bound: ArrayLike, least: float = 0.0) -> Floats:
-        """For positive values that one patient moves by a fraction `bound`, and that set others' noise.
+        """Multiplicative noise, for positive values that one patient moves by a fraction `bound`.
 
-        They err by a fraction of at least `least`, and at most a half, which may cost more than the share.
+        Its relative deviation is at least `least`. The part that hides a patient is capped at a half, since
+        these values set other figures' noise, so the cost may exceed the share.
         """
         if self.is_off:
             return floats(values)

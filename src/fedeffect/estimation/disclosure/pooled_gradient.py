@@ -14,9 +14,10 @@ from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats
 
 _SHARE = 0.5
-"""Of mu squared, for each model. See journal/shared-models-privacy.md."""
+"""Of mu squared, for each model. A judgement; journal/shared-models-privacy.md measures what it hides."""
 _MOST_CAUTION = 16.0
-"""So that one site cannot blank the models for all."""
+"""So that one site's tiny mu cannot drown the models in noise for all. It is a judgement, and means a mu
+of 1/4."""
 
 
 @dataclass(frozen=True)
@@ -29,15 +30,18 @@ class GradientNoise:
     dispersion: float
 
     def relative_variance(self, terms: int, weight: float) -> float:
-        """Over the gradient's sampling variance. `weight` is the curvature of the intercept.
+        """The noise's variance over the gradient's sampling variance. `weight` is the intercept's curvature.
 
-        In whitened terms a usual patient's features have squared length `terms`, and they are in all folds
-        but one. Thinning has added some variance already, which in a large network is all that is needed.
+        Once whitened, a usual patient's features have squared length `terms`, and the patient is in the fit
+        of every fold but one. Thinning has added some variance already, which in a large network is enough.
         """
         needed = min(self.caution, _MOST_CAUTION) * (self.folds - 1) * terms / _SHARE
         return max(needed / max(weight * self.dispersion, 1e-3) - (1 - IN_SUMS), 0.0)
 
     def draw(self, factor: Floats, relative_variance: float) -> Floats:
-        """(folds, terms), given the curvature's Cholesky factor. One draw for all folds would cancel."""
+        """(folds, terms), given the curvature's Cholesky factor.
+
+        Each fold has its own draw, since a shared one would cancel in the difference of two folds.
+        """
         normal = Noise(Limits(secret=self.key)).normal((self.folds, len(factor)))
         return matmul(normal, factor.T.copy()) * math.sqrt(relative_variance)

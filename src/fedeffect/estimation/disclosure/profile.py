@@ -1,4 +1,4 @@
-"""Noise on a Profile summary's counts of rows, which a dry run shows and which would undo a Score's noise."""
+"""Noise on a Profile summary's counts, since exact ones would undo the noise on a Score summary's."""
 
 import numpy as np
 
@@ -8,13 +8,14 @@ from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.message import Message
 
 _ROWS = Share(0.04)
-"""A patient is in one arm or is lost at one step, so all the counts share this. At mu = 1, five patients."""
+"""A patient is in one arm or is lost at one step, so all the counts share this. At mu = 1 the noise is five
+patients, as on a Score summary's rows."""
 
 DRY_RUN_COST = _ROWS.size + EVENTS.size + CRITERIA.size
 
 
 def noisy_profile(noise: Noise, exact: Message, limits: Limits) -> Message:
-    """A loss that noise could have made is shown as none, so that none and one look alike."""
+    """A count of lost rows that noise could have made is shown as zero, so that 0 and 1 look alike."""
     if noise.is_off:
         return exact
     lost = exact.arrays["attrition"]

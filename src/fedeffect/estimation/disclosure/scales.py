@@ -1,4 +1,4 @@
-"""The first figures to get noise, since they say how much every later one needs."""
+"""Noise on a site's counts and typical sizes. These come first, since they set every later figure's noise."""
 
 from dataclasses import dataclass
 
@@ -9,6 +9,7 @@ from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
+# The shares of mu squared are judgements, among those of journal/noise.md.
 ROWS, WEIGHTS, RESIDUALS = Share(0.04), Share(0.02), Share(0.015, reads_outcome=True)
 
 _LEAST_RESIDUAL = 1e-3  # of the outcome's variance, so that a constant outcome has some noise too
@@ -20,8 +21,8 @@ class Scales:
 
     rows: Floats
     patients: Floats
-    weight: Floats  # a patient's mean squared weight
-    heavy: Floats  # the same, with patients counted by their squared weights
+    weight: Floats  # the mean, over patients, of the squared weight
+    heavy: Floats  # the same, weighted by the squared weight: sum w^4 / sum w^2
     effective: Floats  # an arm's effective size, as a share of its rows
     riesz: float  # nu^2, the weights' second moment over both arms
     tilt: float  # the mean of (T - e)^2

@@ -28,6 +28,8 @@ from fedeffect.estimation.messages.score.bias_evidence import (
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 
+# The shares of mu squared, and the constants below, are judgements between precision and privacy.
+# journal/noise.md has the whole budget, and journal/small-studies.md what MISFIT's share costs in power.
 OFF_BASIS = Share(0.03, reads_outcome=True)
 EXPLAINED, FOLLOWED = Share(0.01, reads_outcome=True), Share(0.02, reads_outcome=True)
 LOST, SUPPORT, HISTOGRAM = Share(0.03), Share(0.02), Share(0.01)
@@ -35,10 +37,11 @@ BALANCE, PROXIES = Share(0.02), Share(0.01)
 MISFIT = Share(0.03, reads_outcome=True)
 
 VERDICTS = ("released", "levelled", "odd", "filled", "comparable")
-"""Arrays that hold no sum: what the rule of 11 withheld, and which columns are miscoded or mostly blank."""
+"""Arrays that hold no sum, and so get no noise: which parts the small-cell rule withheld, and which columns
+are miscoded or mostly blank."""
 
-_BIAS_REACH = 0.15  # of an event: how far one patient moves the signs of bias, each a product of small errors
-_LEAST_EVENTS = 30  # or their worth, to measure anything off the basis
+_BIAS_REACH = 0.15  # the estimated sensitivity of the evidence on bias, as a fraction of one event's
+_LEAST_EVENTS = 30  # effective events, with fewer of which the variation off the basis is not sent
 
 
 def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: Limits) -> Message:
@@ -47,11 +50,13 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["rows"], sent["effects"] = site.rows, effects(noise, request, exact, site, limits)
     sent |= basis(noise, request, exact, site, sent["effects"])
     headline = sent["effects"][0]
-    worth = max(float(total(headline[at.EXPECTED] / site.influence)), 1.0)  # in events
+    n_events = max(
+        float(total(headline[at.EXPECTED] / site.influence)), 1.0
+    )  # the variance, counted in events
 
     sent["count_noise"], events = np.zeros(2), None
     if request.question.outcome_type != "continuous":
-        events = noise.add(counts.EVENTS, arrays["events"], 1.0, worth / 20)
+        events = noise.add(counts.EVENTS, arrays["events"], 1.0, n_events / 20)
         sent["events"], sent["count_noise"][0] = np.rint(events.values), events.variance[0]
     sent["attrition"], sent["unknown"], sent["reached"] = _losses(noise, request, exact, site, limits)
     sent["histogram"] = np.minimum(
@@ -59,9 +64,9 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     )
     sent["support"] = _support(noise, exact, site, limits)
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
-    sent["explained"] = _explained(noise, arrays["explained"], site, worth)
-    sent["sensitivity"] = _sensitivity(site, headline, worth)
-    sent["bias"] = _signs_of_bias(noise, BiasEvidence(*arrays["bias"]), site, worth).clip(-1e6, 1e6)
+    sent["explained"] = _explained(noise, arrays["explained"], site, n_events)
+    sent["sensitivity"] = _sensitivity(site, headline, n_events)
+    sent["bias"] = _bias_evidence(noise, BiasEvidence(*arrays["bias"]), site, n_events).clip(-1e6, 1e6)
     groups = np.split(arrays["knockouts"], [len(request.gaps)])
     sent["knockouts"] = np.vstack([ablations(noise, group, site) for group in groups]).clip(-1e6, 1e6)
     if "proxies" in arrays:
@@ -69,10 +74,14 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     if "fourier" in arrays:
         sent |= fourier(noise, request.basis.fourier, exact, site, float(headline[at.SQUARES][2]))
     if "off_basis" in arrays:
-        sent["off_basis"] = _off_basis(noise, arrays["off_basis"], worth * min(LEADING_ROWS / site.total, 1))
-    sent |= counts.excluded(noise, exact, limits) | counts.subgroup_tallies(noise, exact, site, events, worth)
+        sent["off_basis"] = _off_basis(
+            noise, arrays["off_basis"], n_events * min(LEADING_ROWS / site.total, 1)
+        )
+    sent |= counts.excluded(noise, exact, limits) | counts.subgroup_tallies(
+        noise, exact, site, events, n_events
+    )
     if request.times:
-        sent["at_risk"] = counts.at_risk(noise, exact, site, worth, limits)
+        sent["at_risk"] = counts.at_risk(noise, exact, site, n_events, limits)
     withheld = np.array(at.parts(request))[arrays["released"] == 0]
     if "baseline" not in withheld:
         sent |= baseline(noise, request.encoding, exact, site, limits)
@@ -83,15 +92,15 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     return Message({}, summary)
 
 
-def _signs_of_bias(noise: Noise, signs: BiasEvidence, site: Scales, worth: float) -> Floats:
-    """A zero is a figure that the study's design leaves out."""
-    sizes, misfit = floats(signs[:SIZES]), np.zeros(2)
+def _bias_evidence(noise: Noise, evidence: BiasEvidence, site: Scales, n_events: float) -> Floats:
+    """A zero marks a figure that was not computed, and gets no noise."""
+    sizes, misfit = floats(evidence[:SIZES]), np.zeros(2)
     if sizes.any():
         reach = _BIAS_REACH * math.sqrt(site.influence.max()) / min(site.total, MOST_PROBE_ROWS)
         sizes = noise.add(BIAS, sizes, reach).values * (sizes != 0)
-    if signs.misfit:  # it is in standard errors, so one event, or one treatment, moves it by about this much
-        events = min(worth / site.total, site.tilt) * min(float(total(site.patients)), SAMPLE_ROWS)
-        noisy = noise.add(MISFIT, [signs.misfit], 1 / math.sqrt(max(events, 1.0)))
+    if evidence.misfit:  # in standard errors, so one event, or one treatment, moves it by about this much
+        events = min(n_events / site.total, site.tilt) * min(float(total(site.patients)), SAMPLE_ROWS)
+        noisy = noise.add(MISFIT, [evidence.misfit], 1 / math.sqrt(max(events, 1.0)))
         misfit = np.r_[noisy.values, noisy.variance]
     return np.r_[sizes, misfit]
 
@@ -99,7 +108,11 @@ def _signs_of_bias(noise: Noise, signs: BiasEvidence, site: Scales, worth: float
 def _losses(
     noise: Noise, request: ScoreRequest, exact: Message, site: Scales, limits: Limits
 ) -> tuple[Floats, Floats, Floats]:
-    """A patient is lost at one step at most. Who is followed to the horizon also tells who had no event."""
+    """Noisy counts of attrition, of unknown outcomes by arm, and of those followed to the horizon by arm.
+
+    A patient is lost at one step at most, so one share covers the first two. Being followed to the horizon
+    implies no event, so that count reads the outcome.
+    """
     arrays = exact.arrays
     noisy = noise.add(LOST, np.r_[arrays["lost"][:-1], arrays["unknown"]], 1.0)
     values, variance = (np.r_[each, total(each[-2:])] for each in (noisy.values, noisy.variance))
@@ -113,7 +126,7 @@ def _losses(
 
 
 def _support(noise: Noise, exact: Message, site: Scales, limits: Limits) -> Floats:
-    """Patients who lack an arm are found only in numbers, so their count is never shown as none."""
+    """The counts on overlap. Patients off support are found only in large groups, so never shown as zero."""
     groups, off_support = exact.arrays["groups"], exact.arrays["barred"]
     outside = np.r_[total(exact.arrays["rows"]) - groups[0], groups[1:], off_support]
     found = np.minimum(counts.sent(noise, SUPPORT, outside, math.sqrt(2), limits), site.total)
@@ -123,7 +136,10 @@ def _support(noise: Noise, exact: Message, site: Scales, limits: Limits) -> Floa
 
 
 def _balance(noise: Noise, exact: Floats, site: Scales) -> tuple[NDArray[np.int16], float]:
-    """A patient moves every difference by about one part in the arm's rows. NaN is a withheld term."""
+    """Standardised differences in thousandths, and their noise's variance. NaN marks a withheld term.
+
+    A patient moves every difference by about one part in the arm's rows.
+    """
     rows = site.rows * min(LEADING_ROWS / site.total, 1.0)
     bound = math.sqrt(exact.size / (rows[0] * rows[1]))
     noisy = noise.add(BALANCE, np.nan_to_num(exact), bound)
@@ -131,29 +147,29 @@ def _balance(noise: Noise, exact: Floats, site: Scales) -> tuple[NDArray[np.int1
     return shown.astype(np.int16), float(noise.variance(BALANCE, bound))
 
 
-def _explained(noise: Noise, exact: Floats, site: Scales, worth: float) -> Floats:
-    """Drawn towards nothing, so that the noise alone does not make a model look worse than a constant."""
-    noisy = noise.add(EXPLAINED, exact, 0.5 / np.array([2 * site.patients.min(), worth]), 1 / site.total)
+def _explained(noise: Noise, exact: Floats, site: Scales, n_events: float) -> Floats:
+    """The models' explained variance, shrunk towards 0 so that noise alone does not make it negative."""
+    noisy = noise.add(EXPLAINED, exact, 0.5 / np.array([2 * site.patients.min(), n_events]), 1 / site.total)
     best = noisy.towards(0.0, 0.03 + 1 / math.sqrt(site.total)).values
     return np.rint(THOUSAND * np.clip(best, -9.0, 1.0))
 
 
-def _sensitivity(site: Scales, headline: Floats, worth: float) -> Floats:
-    """sigma^2 and nu^2, and the variance of each. All follow from figures that have their noise."""
+def _sensitivity(site: Scales, headline: Floats, n_events: float) -> Floats:
+    """sigma^2 and nu^2 for the sensitivity analysis, and their variances, all from noisy figures."""
     unit = float(total(site.residual * site.rows)) / site.total if site.residual is not None else None
     sigma = total(headline[at.EXPECTED] / site.weight) / total(site.patients) if unit is None else unit
     unsteady = max(float(total(site.heavy / site.weight)) / 2 - 1, 0.0) / float(total(site.patients))
-    spread = float(total(site.kurtosis)) / 2 / (worth if unit is None else site.total)
+    spread = float(total(site.kurtosis)) / 2 / (n_events if unit is None else site.total)
     return np.array([sigma, site.riesz, sigma * sigma * spread, site.riesz * site.riesz * unsteady])
 
 
-def _off_basis(noise: Noise, exact: Floats, worth: float) -> Floats:
+def _off_basis(noise: Noise, exact: Floats, n_events: float) -> Floats:
     measured = exact[:, 1] > 0
     found = np.zeros_like(exact)
-    if measured.any() and (worth >= _LEAST_EVENTS or noise.is_off):
-        error = noise.scale(OFF_BASIS, exact[measured, 1], 2 / worth, least=0.02)
+    if measured.any() and (n_events >= _LEAST_EVENTS or noise.is_off):
+        error = noise.scale(OFF_BASIS, exact[measured, 1], 2 / n_events, least=0.02)
         missed = noise.add(
-            OFF_BASIS, exact[measured, 0], error * math.sqrt(2 * len(error) / worth), error * error
+            OFF_BASIS, exact[measured, 0], error * math.sqrt(2 * len(error) / n_events), error * error
         )
         found[measured] = np.column_stack([missed.values, np.sqrt(error * error + missed.variance)])
     return found

@@ -14,8 +14,9 @@ from fedeffect.estimation.disclosure.noise import SAMPLING_SHARE, Noise, Share
 from fedeffect.exact.linalg import cholesky, matmul
 from fedeffect.exact.maths import Floats
 
+# Both limits are judgements, between a usable matrix and the privacy that it costs.
 _LEAST_DRAWS, _DRAWS_PER_COLUMN = 20, 4  # with fewer, the matrix would be of no use
-_MARGIN = 6.0  # standard deviations by which the smallest eigenvalue is taken to stray
+_MARGIN = 6.0  # standard deviations by which the draws' smallest singular value may fall below its usual size
 
 
 @dataclass(frozen=True)
@@ -31,7 +32,7 @@ def draws(noise: Noise, share: Share, columns: int, patients: float) -> float:
 
 
 def sketch(noise: Noise, share: Share, covariance: Floats, patients: float) -> Sketch:
-    """By Bartlett's decomposition, whose cost does not grow with k. A tiny site exceeds the share."""
+    """Drawn by Bartlett's decomposition, whose cost does not grow with k. A tiny site exceeds the share."""
     size = len(covariance)
     if noise.is_off or not size:
         return Sketch(covariance, math.inf)

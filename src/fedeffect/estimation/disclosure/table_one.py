@@ -1,7 +1,10 @@
-"""Noise on a site's part of Table 1. journal/table-one.md gives the reasons for each constant.
+"""Noise on a site's part of Table 1.
 
-A patient is in every row of the table, so the noise hides all of a usual patient's values together.
-The weighted means take the plain ones' noise, and their own need only hide what the weights add.
+A patient is in every row of the table, so the noise hides all of a usual patient's values together. The
+weighted means take the plain ones' noise, and their own need only hide what the weights add.
+
+journal/table-one.md gives the reasons for the shares, the units and the floor on a count's error. The other
+two floors are judgements.
 """
 
 import math
@@ -20,12 +23,13 @@ from fedeffect.exact.message import Message
 PLAIN, WEIGHTED = Share(0.1), Share(0.04)
 
 _VALUE_UNIT, _SQUARE_UNIT = 2.0, 4.0
-"""A number's two terms count in these units. Its mean is then as exact as that of a flag that half have."""
+"""The units, in standard deviations, of a number's value and of its square. Its mean is then as precise as
+that of a flag that half of the patients have."""
 _EXTREME = 2.0
 """The furthest value in one column moves the sums at most this many times as far as a usual patient does."""
-_LEAST_COUNT_ERROR = 5 / 11  # of the smallest cell, whatever a policy's mu
+_LEAST_COUNT_ERROR = 5 / 11  # of the smallest cell, whatever a policy's mu: five patients by default
 _LEAST_SHARE_ERROR = 0.001  # too little to matter to a reader, and it makes a large site's table nearly free
-_LEAST_WEIGHT_SPREAD = 0.05
+_LEAST_WEIGHT_SPREAD = 0.05  # the weights' relative variance is taken to be at least this
 
 
 def baseline(

@@ -1,8 +1,8 @@
-"""What cannot carry noise is computed without a secret share of the patients, drawn afresh for each study.
+"""Subsampling, for figures that cannot carry noise: each study leaves out a secret share of the patients.
 
-That is the Fit rounds' sums, since noise at every small site would spoil the pooled fit, and all that is not
-a sum: quantiles, learned terms and a network's weights. Two studies then differ in many patients, and not
-only in the one at whom they are aimed. See journal/shared-models-privacy.md.
+Those figures are the Fit rounds' sums, since noise at every small site would spoil the pooled fit, and all
+that is not a sum: quantiles, learned terms and a neural network's weights. Two studies then differ in many
+patients, so their difference does not isolate one.
 """
 
 import numpy as np
@@ -13,7 +13,8 @@ from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.random import drawn_below, hash64
 
 IN_SUMS, IN_SHAPES = 0.8, 0.95
-"""The shares that are kept. A patient moves a quantile or a term far less than they move a sum."""
+"""The shares of patients kept for sums, and for all else, which a patient moves far less. They are judgements
+between precision and privacy, and journal/shared-models-privacy.md measures what they hide."""
 
 
 def is_kept(places: NDArray[np.intp], share: float, limits: Limits, study: object) -> NDArray[np.bool_]:

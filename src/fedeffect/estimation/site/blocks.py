@@ -13,6 +13,8 @@ Result = TypeVar("Result")
 Item = TypeVar("Item")
 Span = tuple[int, int]
 
+# Shorter blocks spend their time in Python, as journal/score-pass.md measures. The limit on values bounds
+# memory.
 BLOCK_ROWS = 32_768
 BLOCK_VALUES = 1 << 22
 
@@ -64,7 +66,7 @@ def _borrowed(threads: int, running: Collection[Future[Result]]) -> Iterator[Thr
 
 
 def each(work: Callable[[Item], Result], items: Sequence[Item], workspace: Workspace) -> Iterator[Result]:
-    """Likewise for any items, such as columns."""
+    """`each_block` for any items, such as columns."""
     return each_block(lambda at, _: work(items[at]), ((at, at) for at in range(len(items))), workspace)
 
 

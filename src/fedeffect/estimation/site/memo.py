@@ -12,7 +12,8 @@ from cachetools import LRUCache
 T = TypeVar("T")
 
 MOST_RESULTS = 128
-"""Those of the last few dozen studies. A site that is short of memory forgets them all."""
+"""Enough for the last few dozen studies; a judgement, between memory and repeated work. A site that is short
+of memory forgets them all."""
 
 
 class Memo:

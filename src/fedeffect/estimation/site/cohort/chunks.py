@@ -1,4 +1,4 @@
-"""An encoded cohort's chunks, by row range. The leading ones are read back, and the rest made when wanted.
+"""An encoded cohort's chunks, by row range. The first are read from disk, and the rest made on demand.
 
 Models read the leading rows in every round. Later rows are read once, so to store them would only add work.
 """
@@ -17,7 +17,7 @@ from fedeffect.exact.rows import unpack
 
 
 class Chunks:
-    """Holds only the latest few, and of a stored one only the fields that were asked for."""
+    """Caches the latest few chunks. Of a stored one, it reads only the fields that are asked for."""
 
     def __init__(self, stops: Sequence[int], stored: Spill, make: Callable[[int], Fields], held: int) -> None:
         """`stops` has the cohort row at which each chunk ends, and `make` gives a chunk by its number."""
@@ -44,6 +44,8 @@ class Chunks:
 
 
 class Piece:
+    """A range of one chunk's rows. `whole` gives a field for all of the chunk."""
+
     def __init__(self, field: Callable[[int], NDArray[Any]], start: int, stop: int) -> None:
         self.whole, self.start, self.stop = field, start, stop
 

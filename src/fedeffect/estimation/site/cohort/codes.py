@@ -16,15 +16,21 @@ from fedeffect.study.table import Places, Table, Values
 Coder = tuple[str, Callable[[Values], Codes]]
 """A column of the table, and what turns its values into codes."""
 
-_ROWS, _BYTES = 1 << 17, 1 << 23  # the most places that are held at once
+# The most rows, and bytes of dictionary indices, in one read. Judgements, between memory and calls.
+_ROWS, _BYTES = 1 << 17, 1 << 23
 
 
 def stretches_held(workspace: Workspace) -> int:
-    """One for each of a few threads, and one to spare, so that none drops what another is using."""
+    """Row ranges to cache: one for each of a few threads and a spare, so that none evicts another's."""
     return 1 + min(workspace.threads, 4)
 
 
 class CovariateCodes:
+    """A column with few distinct values has each encoded once, and then looked up by the row's index.
+
+    Any other column is encoded row by row.
+    """
+
     def __init__(self, coders: Sequence[Coder], table: Table, workspace: Workspace) -> None:
         self._coders, self._table = coders, table
         found = blocks.each(lambda coder: Distinct.of(coder[0], table), coders, workspace)
@@ -52,7 +58,10 @@ class CovariateCodes:
         self._held.cache_clear()
 
     def fill(self, out: Codes, at: int, targets: dict[int, int], rows: NDArray[np.int64]) -> None:
-        """For the table's `rows`, which rise. `targets` maps coders to rows of `out`, filled from `at` on."""
+        """Writes the codes of the table's `rows`, which must rise, into the columns of `out` from `at` on.
+
+        `targets` maps each coder that is wanted to its row of `out`.
+        """
         listed = tuple(coder for coder in targets if coder in self._places)
         plans = self._plans[list(listed)]
         plans[:, 4] = [targets[coder] * out.shape[1] + at for coder in listed]

@@ -51,8 +51,8 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-_FORMAT = 6
-_LEAST_RUNS = 8  # with fewer, one thread would often be left waiting for the other
+_FORMAT = 6  # part of the stored file's name; raise it when the file's contents change
+_LEAST_RUNS = 8  # a judgement: with fewer runs, one thread would often be left waiting for the other
 
 
 @dataclass(frozen=True)
@@ -77,6 +77,7 @@ class Block:
         return np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes
 
     def labelled(self, models: Sequence[Model]) -> ModelRows:
+        """The rows as the nuisance models read them, with a label for each of these models."""
         survival = any(model.name == "censored" for model in models)
         special = {
             "treatment": self.treated,
@@ -95,13 +96,18 @@ class Block:
 
 
 class _Note(msgspec.Struct, frozen=True):
+    """What is stored beside the chunks, so that a later round need not compute it again."""
+
     census: Census
     encoder: Encoder
     stops: list[int]  # of its chunks
 
 
 def _line(encoding: Encoding, index: int) -> Codes:
-    """A table from code to value, at half the usual gain so that a long tail fits. A blank gives 0."""
+    """A table from a number's code to its standardised value. A blank gives 0.
+
+    The values are at half of the usual scale, so that a long tail fits.
+    """
     column, line = encoding.columns[index], np.zeros(-2 * BLANK, np.int16)
     assert isinstance(column, Number)
     values = np.clip(np.rint(column.standard_values() * CODE_UNIT / 2), -CODE_LIMIT, CODE_LIMIT)
@@ -153,9 +159,9 @@ class EncodedCohort:
         return self.block(start, stop).labelled(self.models)
 
     def runs(self) -> list[list[blocks.Span]]:
-        """Blocks that never split a patient, in runs for one thread each.
+        """Blocks that never split a patient, grouped into runs for one thread each.
 
-        They are long, so that threads seldom wait for the GIL. A large cohort's runs end where its stored
+        The blocks are long, so that threads seldom wait for the GIL. A large cohort's runs end where its
         chunks do, so that no two threads read the same bytes.
         """
         length, stops, runs, start = 2 * blocks.block_rows(self._described), self._chunks.stops, [], 0
@@ -173,7 +179,7 @@ class EncodedCohort:
         return row
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
-        """With `only`, the codes of other covariates mean nothing, and there are no proxies."""
+        """With `only`, the other covariates' codes are left unset, and there are no proxies."""
         question, stop = self._question, min(stop, self.rows)
         crowded_places = range(self._described, len(self._is_flag))  # their rates say who is matched
         wanted = (

@@ -20,10 +20,11 @@ from fedeffect.study.roles import reads
 from fedeffect.study.table import Kind, Labels, Values, is_blank
 
 FEW = 1e-9
-"""Stands for the share filled, where the table has values of a column but the cohort too few to tell."""
+"""The share filled that is reported where a column has values in the table, but too few in the cohort."""
 
-_ODD_SHARE = 0.05
-_MOST_MERGED = 0.2
+# Both shares are judgements, between missing a miscoding and flagging a sound site.
+_ODD_SHARE = 0.05  # of patients, who may have levels that the network does not expect
+_MOST_MERGED = 0.2  # of patients, whose distinct levels may be merged for want of a name
 _NUMBERS_ELSEWHERE = (
     "numbers at other sites. Recode it here; or if they are codes, list it under `text` there"
 )
@@ -32,6 +33,8 @@ _UNSEEN = "no site that answered in time had any. Submit the study again"
 
 @dataclass(frozen=True)
 class Vetted:
+    """The faults that vetting found, with which the site can stay in the study."""
+
     miscoded: frozenset[str]
     """Covariates that the site can still adjust for, though it can form no subgroup on them."""
     unrecorded: frozenset[str]
@@ -40,9 +43,10 @@ class Vetted:
 
 @dataclass(frozen=True)
 class Encoder:
-    """A column in other units would land on a few end codes, and so could not be adjusted for.
+    """The network's encoding, with the adjustments that this site's columns need.
 
-    It is moved onto the network's scale by its own median and spread instead, and the site is flagged.
+    A column in other units would land on a few end codes, and so could not be adjusted for. It is moved onto
+    the network's scale by its own median and spread instead, and the site is flagged.
     """
 
     encoding: Encoding
@@ -82,7 +86,7 @@ class Encoder:
                 others = _NUMBERS_ELSEWHERE if column.typical else _UNSEEN
                 raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
             elif (column.continuous or not column.typical) and (
-                move := _move(column.typical, values, limits)
+                move := _rescaling(column.typical, values, limits)
             ):
                 moves[index] = move
                 strange |= column.typical is not None
@@ -111,7 +115,7 @@ class Encoder:
 
 
 def _is_filler(column: Number | Category, values: Values) -> bool:
-    """One value for everyone, in a measurement that varies at other sites. It stands for a blank."""
+    """Whether everyone has one value of a measurement that varies elsewhere. That value means a blank."""
     if (
         isinstance(column, Category)
         or isinstance(values, Labels)
@@ -127,7 +131,7 @@ def _filled(values: Values, kind: Kind, limits: Limits) -> float:
 
 
 def _check_named(column: Category, values: Values) -> None:
-    """Levels that the encoding does not name share one code, and so are not told apart."""
+    """Refuses a column with many patients in levels that the encoding does not name, which share a code."""
     unnamed = values[column.positions(values) == len(column.levels)]
     counts = np.unique(unnamed.codes if isinstance(unnamed, Labels) else unnamed, return_counts=True)[1]
     if counts.sum() - counts.max(initial=0) > max(_MOST_MERGED * len(values), 100):
@@ -137,15 +141,18 @@ def _check_named(column: Category, values: Values) -> None:
         )
 
 
-def _move(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
-    """Codes for unknown, such as 999 or a pile of zeros, must not pass for a wider scale."""
-    if not _move_of_all(typical, values, limits):
+def _rescaling(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
+    """The gain and shift that put a column on the network's scale, or None if it needs none.
+
+    Codes for unknown, such as 999 or a pile of zeros, are left out, or they would pass for a wider scale.
+    """
+    if not _rescaling_of_all(typical, values, limits):
         return None
     codes = [*codes_among(values), *[0.0] * has_pile_of_zeros(values)]
-    return _move_of_all(typical, values[~np.isin(values, codes)], limits)
+    return _rescaling_of_all(typical, values[~np.isin(values, codes)], limits)
 
 
-def _move_of_all(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
+def _rescaling_of_all(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
     ordered = in_order(values)
     if len(ordered) < 2 * limits.min_cell:
         return None

@@ -4,8 +4,8 @@ Each patient gets the share of treated patients among those at the site with the
 Given that share, which of them were treated is unrelated to anything that the level stands for. So one number
 removes the confounding by any count of levels, and no level's name leaves the site. This is Mundlak's device.
 
-A rare level may by chance hold one arm only. Its patients are *unmatched*. They are of no kind that an arm
-lacks, so they take the effect that the outcome model finds in the others, and do not count against overlap.
+A rare level may by chance hold one arm only. Its patients are *unmatched*. That is no positivity violation,
+so they take the effect that the outcome model finds in the others, and do not count against overlap.
 """
 
 import numpy as np
@@ -22,14 +22,17 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Table, Values, spans
 
-_BY_CHANCE = 8  # a level that should have had so many patients in an arm, and has none, is closed to it
-_MOST_UNMATCHED = 0.3  # beyond this share, too much would rest on the model, and they count against overlap
+# journal/coding.md compares the designs. These limits are judgements, and were not tuned.
+_BY_CHANCE = 8  # an empty arm is put down to chance in a level that expects fewer patients than this in it
+_MOST_UNMATCHED = 0.3  # beyond this share, too much would rest on the model, so they do count against overlap
 _MOST_ALONE = 0.25
-"""The share of patients who may have a level to themselves. They can be compared with nobody."""
+"""The share of patients who may have a level to themselves, and so nobody to be compared with."""
 _CODE_LOGITS = 1.5  # to a unit of code, so that codes reach a share of 1 in 400
 
 
 class LevelRates(Struct, frozen=True):
+    """One column's share treated in each level, as a code of its log odds."""
+
     column: str
     numbers: bytes  # the distinct values, at a site where every level is a number
     codes: bytes  # by level
@@ -65,7 +68,7 @@ class LevelRates(Struct, frozen=True):
 
 
 def matched(codes: Codes) -> Mask:
-    """From a row of codes for each crowded category. The two end codes are kept for the unmatched."""
+    """Which rows are matched in every such covariate. The two end codes mark the unmatched."""
     return np.all(np.abs(codes) < CODE_LIMIT, axis=0) if len(codes) else np.ones(codes.shape[1], bool)
 
 
@@ -76,7 +79,7 @@ def _distinct(table: Table, column: str) -> Floats:
 
 
 def _places(values: Values, numbers: Floats) -> NDArray[np.intp]:
-    """A blank is a level like any other."""
+    """Each value's index among the levels. A blank is a level like any other."""
     if isinstance(values, Labels):
         return values.codes.astype(np.intp) + 1
     return np.searchsorted(numbers, values)

@@ -18,7 +18,7 @@ _CENSUS_ROWS = 1 << 19
 
 
 class Members(NamedTuple):
-    """What `select` gives, for a range of rows. The last five mean nothing where a row is not kept."""
+    """What `select` gives for a range of rows, as packed bits. The last five mean nothing outside `kept`."""
 
     outside: Words  # of the cohort
     unassigned: Words
@@ -28,7 +28,7 @@ class Members(NamedTuple):
     recorded: Words  # the outcome is not missing
     event: Words  # of a binary outcome
     unknown: Words  # the outcome is missing, or censored before the horizon
-    reached: Words
+    reached: Words  # followed to the horizon
 
 
 class CohortMembership:
@@ -44,15 +44,15 @@ class CohortMembership:
             self._outcome = condition_masks(question.outcome, table)
 
     def read(self, start: int, stop: int) -> tuple[Members, Callable[[Callable[[Members], Words]], Words]]:
-        """The rows from a word's start on, and a function that marks each patient's first among some of them.
+        """The rows' membership, and a function that marks each patient's first row within a chosen mask.
 
-        Adding 1 at a patient's first row carries through the rows that are not among them, and so sets the
-        first that is. A patient's last row never carries, so that the next patient is not disturbed.
+        `start` must be a multiple of 64. The function takes the rows as one long integer. Adding 1 at a
+        patient's first row carries through the rows outside the mask, and so sets the first one inside it. A
+        patient's last row never carries, so the next patient is not disturbed.
         """
         begin = start
-        if start and not self._starts.read(start, start + 1)[0, 0] & np.uint64(
-            1
-        ):  # back to that patient's first row
+        # If `start` splits a patient, go back to the word with that patient's first row.
+        if start and not self._starts.read(start, start + 1)[0, 0] & np.uint64(1):
             begin -= 64
             while not self._starts.read(begin, begin + 64).any():
                 begin -= 64
@@ -103,7 +103,7 @@ _LOSSES: tuple[Callable[[Members], Words], ...] = (
     lambda rows: rows.ended,
     lambda rows: rows.kept & rows.unknown,
 )
-"""At each of STEPS."""
+"""The rows that are lost at each of the attrition's STEPS."""
 
 
 def _patient_starts(table: Table) -> Masks:

@@ -36,8 +36,10 @@ Looking a code up in the table's own files takes about as long as reading it bac
 sparse. So most chunks have no CODES. Their ROWS in the table are not stored, as they follow from SPAN, a
 range of the table, and its KEPT bits."""
 
+# Both are judgements. Chunks trade memory against calls, and stored codes trade disk against repeated
+# look-ups.
 _CHUNK_BYTES = 1 << 24
-_SPARSE = 3  # table rows to a cohort row
+_SPARSE = 3  # from so many table rows to a cohort row, the leading chunks' codes are stored
 
 
 def is_flag(column: object) -> bool:
@@ -45,7 +47,7 @@ def is_flag(column: object) -> bool:
 
 
 def coders(encoder: Encoder) -> list[Coder]:
-    """Each column that is not a flag, and then each crowded category's rates."""
+    """A coder for each column that is not a flag, and then one for each `LevelRates`."""
     described = encoder.encoding.described
     found: list[Coder] = [
         (column.name, partial(encoder.encode, index))
@@ -79,18 +81,21 @@ class Packer:
             else None
             for _, text in sorted(question.subgroups.items())
         ]
-        self._thinning = table.rows / rows
+        self._sparsity = table.rows / rows
         # Models read the leading rows many times over, and the rest are read once, to be scored.
-        is_cheap = self.columns.are_listed and self._thinning < _SPARSE
-        self._leading_rows = 1.02 * FIT_ROWS * self._thinning
+        is_cheap = self.columns.are_listed and self._sparsity < _SPARSE
+        self._leading_rows = 1.02 * FIT_ROWS * self._sparsity
         self._stored_rows = 0 if is_cheap else self._leading_rows
 
     @cached_property
     def spans(self) -> list[blocks.Span]:
-        """Whole words of bits. A sparse cohort's are longer, so that its blocks cross few of them."""
+        """Each chunk's range of table rows, in whole words of bits.
+
+        A sparse cohort's are longer, so that its blocks cross few of them.
+        """
         bits = 16 + len(self._flags) + len(self._subgroups) + 2 * len(self._controls)
-        row_bytes = bits / 8 + 2 * self._coders * bool(self._stored_rows) / self._thinning
-        rows = min(8 * blocks.BLOCK_ROWS * min(self._thinning, 2), _CHUNK_BYTES / row_bytes)
+        row_bytes = bits / 8 + 2 * self._coders * bool(self._stored_rows) / self._sparsity
+        rows = min(8 * blocks.BLOCK_ROWS * min(self._sparsity, 2), _CHUNK_BYTES / row_bytes)
         step = max(64, 1 << int(rows).bit_length() - 1)
         return [(start, min(start + step, self._table.rows)) for start in range(0, self._table.rows, step)]
 
@@ -140,6 +145,7 @@ class Packer:
 
 
 def _lots(seed: int, table: Table, start: int, stop: int) -> Bytes:
+    """Each row's lot, from which its fold follows. It is a hash of the patient and the study's seed."""
     hashes = mix(table.keys(start, stop), hash64(seed, "lots"))
     return ((hashes >> np.uint64(32)) * np.uint64(LOTS) >> np.uint64(32)).astype(np.uint8)
 

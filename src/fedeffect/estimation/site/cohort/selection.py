@@ -27,6 +27,8 @@ from fedeffect.study.table import Labels, Table, read_columns
 
 
 class Ending(IntEnum):
+    """How a patient's follow-up ended."""
+
     EVENT = 0
     COMPETING = 1
     CENSORED = 2
@@ -59,7 +61,11 @@ class Census(Struct, frozen=True):
     eligible_patients: int
 
     def attrition(self, limits: Limits) -> NDArray[np.int64]:
-        """The first step is rounded: with the table's exact size, other studies could unmask theirs."""
+        """The rows lost at each step, with small counts masked.
+
+        The first is rounded. Exact, it would give the table's size, from which another study's masked counts
+        could be worked out.
+        """
         lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
         return np.where(is_small(self.lost_patients, limits), MASKED, lost).astype(np.int64)
 
@@ -71,7 +77,11 @@ class Census(Struct, frozen=True):
         return {"arms": list(self.patients), "attrition": shown}
 
     def check(self, limits: Limits) -> None:
-        """Looks at whether outcomes were recorded, and never at what they were."""
+        """Raises NotEstimable if the cohort is too small, or its follow-up too short.
+
+        It reads whether outcomes were recorded, and never their values, so that sites are not selected by
+        outcome.
+        """
         few = f"fewer than {limits.min_cell}"
         if self.eligible_patients < limits.min_cell:
             raise NotEstimable(f"The site has no eligible patients, or {few}.", 0)
@@ -85,9 +95,10 @@ class Census(Struct, frozen=True):
 
 
 def condition_masks(text: str, table: Table) -> Masks:
-    """Where it holds, and where it is known. Studies repeat one another's conditions, so they are kept.
+    """Two masks: where the condition holds, and where it is known.
 
-    So are a condition's AND terms, which attrition counts by, and it is made from them.
+    Studies repeat one another's conditions, so a large table caches them. A conjunction is built from its
+    terms' masks, which the attrition needs anyway.
     """
     terms = and_terms(text) if TableCache.behind(table) else ()
     parts = cache(lambda: [condition_masks(term, table) for term in terms])

@@ -1,4 +1,4 @@
-"""Arrays with one column a row, kept in a file and read back a chunk's field at a time."""
+"""A file of chunks, each with several arrays (its fields), from which one field can be read by itself."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
@@ -11,10 +11,9 @@ from numpy.typing import NDArray
 
 from fedeffect import checked
 
-Fields = Sequence[NDArray[Any]]
-"""Each is (k, rows), or (k, words) if it holds packed bits."""
+Fields = Sequence[NDArray[Any]]  # each is (k, rows), or (k, words) if it holds packed bits
 
-_TRAILER = 8
+_TRAILER = 8  # bytes at the file's end, which give the length of the index before them
 
 
 class _Chunk(msgspec.Struct, frozen=True, array_like=True):

@@ -19,10 +19,12 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import formulas
 from fedeffect.study.table import spans
 
-_TAIL = 22  # patients whose values say how heavy the tail is
-_SURPRISE = 4.0
-"""A Pareto tail passes the fence at one site in e^4, and a log-normal one at fewer. See journal/noise.md."""
+# The constants are judgements, between hiding a patient and biasing a mean. journal/noise.md measures both.
+_TAIL = 22  # the largest values, from which the tail's index is estimated
+_SURPRISE = 4.0  # a Pareto tail passes the fence at one site in e^4, and a log-normal one at fewer
 _LEAST_GAP, _GAP_AMONG_FEW = 3.0, 11.0
+"""The ratio of the largest distance to the next that counts as extreme: at least, and where there are too few
+patients to estimate the tail."""
 
 
 @dataclass(frozen=True)
@@ -34,7 +36,10 @@ class Fence:
 
     @classmethod
     def of(cls, median: float, distances: Floats) -> "Fence":
-        """From each patient's distance. The tail's index is Hill's estimate, without the furthest patient."""
+        """From each patient's distance to the median.
+
+        The tail's index is Hill's estimate, without the furthest patient.
+        """
         if len(largest := _largest(distances)) < 2:
             return cls()
         gap = _GAP_AMONG_FEW
@@ -45,7 +50,7 @@ class Fence:
 
     @classmethod
     def of_a_formula(cls, median: float, distances: Floats, min_cell: int) -> "Fence":
-        """A formula can be made extreme for any few patients, so fewer than a cell count as one."""
+        """A formula can be made extreme for any chosen few, so any group smaller than a cell is top-coded."""
         if len(largest := _largest(distances, min_cell)) < min_cell:
             return cls(median, 0.0)
         fences = (cls.of(median, largest[others:]) for others in reversed(range(min_cell - 1)))

@@ -1,10 +1,13 @@
-"""Bending the ends of a logistic model towards what the site's rows show there.
+"""Recalibrates the tails of a logistic model on the site's rows.
 
-Real chances level off short of 0 and 1, where a linear predictor keeps going. The few rows that it
-overshoots hardly matter to the likelihood, but they get huge weights in the score, and both models overshoot
-together. So beyond a few knots, placed by how many events lie past them, the predictor's slope is refitted.
-It may only flatten, and with no evidence it flattens a little. At the very end, where the rows are too few
-to confirm a chance so small, it is level.
+Real chances level off short of 0 and 1, where a linear predictor keeps going. The few rows that it overshoots
+hardly matter to the likelihood, but they get huge weights in the score, and both models overshoot together.
+So beyond a few knots, placed by how many events lie past them, the predictor's slope is refitted. It may only
+flatten, and the prior flattens it a little. At the very end, where the rows are too few to confirm so small a
+chance, it is constant.
+
+journal/nuisance-fit.md measures the gain, and journal/no-overlap.md explains _EVENTS_AT_FLOOR and _MOST_LOSS.
+The other constants are judgements, between stable weights and fit in the tails.
 """
 
 from collections.abc import Sequence
@@ -19,14 +22,14 @@ from fedeffect.exact.layers import Singles
 from fedeffect.exact.maths import Floats, exp, expit, log, total
 from fedeffect.exact.rows import Shorts
 
-CHANCE_STEPS = 128
+CHANCE_STEPS = 128  # to a logit, in a table of chances
 
 _STEPS, _END = 32, 16  # bins to a logit, and logits either side
 _GRID = np.arange(-_END * _STEPS, _END * _STEPS + 1) / _STEPS
 _CHANCES = expit(_GRID)
-_EVENTS_BEYOND = (2000, 250, 30, 4)
+_EVENTS_BEYOND = (2000, 250, 30, 4)  # expected past each knot
 _LEAST_EVENTS = 700  # with fewer, a bend would be mostly its prior, and the score's cap on weights is tight
-_MOST_BEYOND = 0.25  # as a share of the rarer label
+_MOST_BEYOND = 0.25  # a knot is dropped if more than this share of the rarer label lies past it
 _PRIOR_MEAN, _PRIOR_VARIANCE = 0.2, 0.09  # of the loss of slope at each knot
 _EVENTS_AT_FLOOR = 2.0  # in a smooth tail, that is where about one event is expected further out
 _MOST_LOSS = 4.0  # of log likelihood, which the prior may cost; more means that the knots missed a cluster
@@ -35,6 +38,8 @@ _LABEL_UNIT = 2**16
 
 @dataclass(frozen=True)
 class Bend:
+    """A correction to a linear predictor, as a function of that predictor."""
+
     shift: Floats  # at each point of the grid
 
     def __call__(self, predictor: Floats) -> Floats:
@@ -73,7 +78,7 @@ def _bins(predictor: Floats | Singles) -> Shorts:
 
 
 def _lift(rows: Floats, events: Floats) -> Floats:
-    """How far to raise the lower end, from the rows and events in each bin. It costs little likelihood."""
+    """How far to raise the lower tail at each point of the grid, from the rows and events in each bin."""
     expected = np.add.accumulate(rows * _CHANCES)
     rarer = min(expected[-1], float(total(rows)) - expected[-1])
     if rarer < _LEAST_EVENTS:
@@ -85,6 +90,7 @@ def _lift(rows: Floats, events: Floats) -> Floats:
 
 
 def _flattening(rows: Floats, events: Floats, expected: Floats, rarer: float) -> Floats:
+    """Fits the loss of slope past each knot by Newton's method, and gives the shift that follows."""
     knots = _GRID[
         np.searchsorted(expected, [count for count in _EVENTS_BEYOND if count < _MOST_BEYOND * rarer])
     ]
@@ -102,7 +108,7 @@ def _flattening(rows: Floats, events: Floats, expected: Floats, rarer: float) ->
 
 
 def _floor(rows: Floats, predictor: Floats) -> float:
-    """The level at which the rows beneath it would expect a few events, which they cannot tell from none."""
+    """The predictor's floor: the level at which the rows beneath it would expect _EVENTS_AT_FLOOR events."""
     beneath = np.add.accumulate(rows) * expit(predictor)
     return float(predictor[max(int(np.count_nonzero(beneath <= _EVENTS_AT_FLOOR)) - 1, 0)])
 

@@ -1,13 +1,13 @@
-"""The bias that the fitted models leave in the doubly robust score, judged by the faint confounding found.
+"""Estimates the bias that the fitted models leave in the doubly robust score, from the weak terms found.
 
-That bias is the confounding in the terms that the search missed. Take the map's terms in order, each less
-its regression on those before it. If the two fitted predictors have coefficients a and b on such a term, of
-unit variance, then it removed a bias of a b. A strong term says nothing of others. A faint one is one of a
-crowd, most of which the search missed, so it counts several times over. So does one late in a long map, since
-it shows that more terms would still have helped.
+That bias is the confounding in the terms that the search missed. Take the map's terms in order, each less its
+regression on those before it. If the two fitted predictors have coefficients a and b on such a term, of unit
+variance, then it removed a bias of a b. A strong term says nothing of others. A faint one is taken as a
+sample of many like it, most of which the search missed, so it counts several times over. So does one late in
+a long map, since it shows that more terms would still have helped.
 
-A small study also tests its residuals for what it could not find. Behind a network, a large site measures
-part of the bias with a probe instead. None of these gives a bound.
+A small study also tests its residuals (`misfit`). Where a neural network was trained, a large site measures
+part of the bias directly (`probe`). None of these gives a bound.
 """
 
 import math
@@ -35,47 +35,54 @@ from fedeffect.estimation.site.nuisance.rows import Cohort, ModelRows
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, total
 
-# Fitted to simulated networks of 1,000 to 60M rows: journal/sharp-intervals.md and small-studies.md.
+# The constants down to _NOISE_PER_TERM were tuned on simulated networks of 1,000 to 60M rows.
+# journal/sharp-intervals.md and journal/small-studies.md give the method and the coverage.
 _FAINT = 36.0
 """A term counts half where the product of its chi-squares in the two models is this."""
 _CROWD = 5.0
 """How many times the faintest terms count."""
 _LATE, _LATE_FAINT, _LONG_MAP = 10.0, 100 * _FAINT, 30
-"""The same two, for a term that lies in the later half of the learned ones, and after so many."""
+"""Like _CROWD and _FAINT, for a term that is in the later half of the learned ones, and after the first
+_LONG_MAP of them."""
 _OFFSET_SHARE = 0.18
 """Of the faint terms' sizes, the share that a large search allows for even if their signs cancel."""
 _TESTED_REACH = 20_000
-"""A larger search has found what the test of the residuals could."""
+"""The residuals are tested if the search had fewer rows. A larger one finds what the test could."""
 _NOISE, _NOISE_PER_TERM = 300, 20
-"""What chance adds to the variance of the log odds of treatment, times the rows fitted."""
+"""What chance adds to the variance of the log odds of treatment, times the rows fitted: in all, and for each
+learned term."""
 _MOST_TERMS, _RIDGE, _LEAST_KNOWN = 1600, 0.01, 0.25
+"""Judgements: limits on the cost, on near collinearity, and on the enlargement for missing outcomes."""
 
 
 def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
     """In the outcome's standardised units. The sizes are zero if nothing predicts the treatment."""
     design, rows = predictor.design, cohort.read(0, SAMPLE_ROWS)
     means = predictor.predict(rows).means
-    index, reading = selection(means), linearise(predictor.models, means, rows)
+    index, linearised = selection(means), linearise(predictor.models, means, rows)
     confounded, is_tested = _confounded(design, index), design.reach < _TESTED_REACH
     if not confounded and not is_tested:
         return BiasEvidence()
     linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
     heads, measured = list[Term](), 0.0
     if isinstance(design.columns, DeepColumns):  # terms cannot tell how much of their crowd a network learned
-        measured = measured_bias(cohort, predictor, rows, reading)
+        measured = measured_bias(cohort, predictor, rows, linearised)
         heads = design.columns.terms if measured else []
     terms = [*linear, *design.ladders, *heads, *design.learned, *design.own][:_MOST_TERMS]
-    predictors = np.array([index, reading.prognosis])
-    coefficients = _decompose(design.columns.compile(terms), rows, predictors, reading.slope)
+    predictors = np.array([index, linearised.prognosis])
+    coefficients = _decompose(design.columns.compile(terms), rows, predictors, linearised.slope)
 
     spread, found = means["treatment"] * (1 - means["treatment"]), 0.0
     if is_tested:
-        residuals = np.array([reading.weight * spread, reading.residual])
+        residuals = np.array([linearised.weight * spread, linearised.residual])
         found = misfit(design, rows, residuals, importance_of(design.columns, terms, coefficients))
-    reach, known = max(design.reach, LEAST_REACH), max(_mean(reading.known.astype(np.float64)), _LEAST_KNOWN)
+    reach, known = (
+        max(design.reach, LEAST_REACH),
+        max(_mean(linearised.known.astype(np.float64)), _LEAST_KNOWN),
+    )
     removed = confounded * coefficients[0] * coefficients[1]
     products = reach * known * coefficients[0] * coefficients[1]
-    strengths = products * products * _mean(spread) / (reading.noise + 1e-12)  # of chi-squares, multiplied
+    strengths = products * products * _mean(spread) / (linearised.noise + 1e-12)  # of chi-squares, multiplied
     missed, late = (
         _CROWD * removed / (1 + strengths / _FAINT),
         _LATE * removed / (1 + strengths / _LATE_FAINT),
@@ -112,7 +119,7 @@ def _decompose(fmap: Map, rows: ModelRows, predictors: Floats, weight: Floats) -
 
 
 def _confounded(design: Design, index: Floats) -> float:
-    """0 if the weights vary no more than noise would make them, as in a trial; 1 from twice that."""
+    """A weight: 0 if the propensity varies no more than noise explains, as in a trial; 1 from twice that."""
     variance = _mean(np.square(index - total(index) / len(index)))
     excess = variance * design.plan.rows / (_NOISE + _NOISE_PER_TERM * len(design.learned)) - 1
     return min(max(excess, 0.0), 1.0)

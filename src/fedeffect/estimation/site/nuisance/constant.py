@@ -10,8 +10,10 @@ from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.likelihood import Likelihood
 from fedeffect.exact.maths import Floats, logit, total
 
-_ROWS = 8192
-_STANDARD_ERRORS = 3.0  # on few rows a sound model can lose by chance, and a constant adjusts for nothing
+_ROWS = 8192  # a judgement, between time and the power of the check
+_STANDARD_ERRORS = 3.0
+"""The margin, since on few rows a sound model can lose by chance, and a constant adjusts for nothing. See
+journal/no-overlap.md."""
 
 
 def or_constant(

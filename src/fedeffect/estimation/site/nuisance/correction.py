@@ -20,8 +20,10 @@ from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.search import local
 from fedeffect.exact.message import Message
 
-_CALIBRATION_ROWS = 16384
-# A small site cannot spare half its rows. Each of its folds lies within one of the network's two or five.
+_CALIBRATION_ROWS = 16384  # on which a start is chosen; a judgement, between time and noise
+# A small site cannot spare half its rows, so it takes ten folds, each within one of the network's two or
+# five. journal/nuisance-fit.md measures the gain. The limits on rows and terms are judgements, which bound
+# the cost.
 _MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
 
 

@@ -19,9 +19,10 @@ Result = TypeVar("Result")
 BLOCK_ROWS = 2048
 """So many rows' features fit the second-level cache."""
 
+# These limits are judgements, between memory and the time spent in Python or in reading rows again.
 _CHUNK_CODES, _CHUNK_BLOCKS = 1 << 22, 8
 _KEPT_BYTES = 48 << 20  # for each fold
-_MOST_THREADS = 4  # more would only queue for the interpreter
+_MOST_THREADS = 4  # more would only wait for the GIL
 
 
 @dataclass(frozen=True)
@@ -102,8 +103,8 @@ class FitSample:
     def shares(self) -> Floats:
         """For each model, what a row is worth as a share of an independent one: 1 over the design effect.
 
-        A patient's rows resemble one another. Counted in full, they would let a model learn each patient
-        by heart. It is judged on the first block, and is exactly 1 where nobody has two rows.
+        A patient's rows resemble one another. Counted in full, they would let a model overfit each patient.
+        The effect is estimated on the first block, and is exactly 1 where nobody has two rows.
         """
         block = next(iter(self), None)
         if block is None or block.first.all():
@@ -155,7 +156,7 @@ class FitSample:
         return chunk if stop == whole else _Chunk(chunk.rows.part(chunk.rows.number, 0, ends[-1]), ends)
 
     def _read(self, start: int, stop: int) -> _Chunk:
-        """Two folds are made from one reading, if they can be kept."""
+        """Reads a chunk. With two folds, both are made from one reading if there is room to keep them."""
         rows, models = self.cohort.read(start, stop), list(self.models)
         keeping = start // self._stride * BLOCK_ROWS * (2 * len(rows.codes) + 5 * len(models)) < _KEPT_BYTES
         labels, known, fold = (

@@ -1,4 +1,8 @@
-"""A site's gradient over the terms and the Fourier features, and then its curvature along a direction."""
+"""A site's sums for the pooled fit of the Fourier features, by conjugate gradients.
+
+The first turn sends the gradient over the terms and the features. Each later one sends the curvature times a
+direction.
+"""
 
 import numpy as np
 
@@ -18,8 +22,8 @@ from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
-_CALIBRATION_ROWS = 16_384
-_CURVATURE_ROWS = 200_000  # as good as 800,000; see journal/quick-planning.md
+_CALIBRATION_ROWS = 16_384  # for the intercepts; a judgement, between time and noise
+_CURVATURE_ROWS = 200_000  # nearly as good as 800,000, at half the cost: journal/quick-planning.md
 
 
 def answer(design: Design, fourier: FourierFeatures, cohort: Cohort, limits: Limits) -> Draft:
@@ -64,13 +68,16 @@ def answer(design: Design, fourier: FourierFeatures, cohort: Cohort, limits: Lim
 def _rows_for_curvature(
     cohort: Cohort, problem: NuisanceProblem, fourier: FourierFeatures, limits: Limits
 ) -> int:
-    """With a margin of twice the rows that the site's limit asks of one fold in two."""
+    """Enough that each of two folds has twice the rows with known labels that the release limits ask for."""
     known = FitSample(cohort, problem.guides, _CALIBRATION_ROWS).known.min() / _CALIBRATION_ROWS
     return int(max(_CURVATURE_ROWS, 4 * fourier.whole.shape[-1] * limits.rows_per_entry / max(known, 1e-3)))
 
 
 def _sums(likelihood: Likelihood, start: Floats, whole: Map, along: Floats | None) -> list[Floats]:
-    """Of each feature times the residual, or else times the weighted change; and of each times the weight."""
+    """Two sums for each feature: times the residual, and times the weight.
+
+    With `along`, the residual is replaced by the weight times the predictor's change in that direction.
+    """
     fitted, change = Linear(start), None if along is None else Linear(along)
 
     def work(chunk: FitBlock) -> Floats:

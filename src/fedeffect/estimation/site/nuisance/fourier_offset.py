@@ -1,5 +1,8 @@
-"""A site corrects the terms on what the shared Fourier features leave, or they would chase the same signal
-again."""
+"""Lets a site correct its terms with the shared Fourier features' part as an offset.
+
+Otherwise the terms would fit the same signal again. The kernels take no offset, so the labels are changed
+instead. See journal/fourier-models.md.
+"""
 
 from dataclasses import dataclass, replace
 
@@ -15,14 +18,14 @@ from fedeffect.estimation.site.nuisance.rows import Derived, ModelRows
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, expit, total
 
+# Both are judgements, between trusting the network and trusting a few of the site's rows.
 _CHECKED_ROWS = 16_384
-_TRUST = 8.0  # the curvature, in log likelihood, of the belief that the shared change suits a site
+_TRUST = 8.0  # the prior precision of the multiple of the shared change that suits a site, whose mean is 1
 
 
 @dataclass(frozen=True)
 class Offset(Derived):
-    """A cohort whose labels have, on average, the values that they would have without the Fourier features'
-    change."""
+    """A cohort whose labels have the means that they would have without the Fourier features' change."""
 
     design: Design
     whole: Map
@@ -31,7 +34,7 @@ class Offset(Derived):
 
     @classmethod
     def of(cls, design: Design, fourier: FourierFeatures, sample: FitSample, whole: Map) -> "Offset":
-        """The change is kept as far as the rows of this fold's sample bear it out."""
+        """The shared change is scaled by the multiple, from 0 to 1, that best fits this fold's rows."""
         fold, guides = sample.held_out % design.plan.folds, list(design.plan.problem.guides)
         start, change = np.zeros((2, len(design.models), len(whole)))
         start[:, : len(design.terms)] = design.spread(design.candidates[0, fold])

@@ -26,8 +26,10 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.regression import LOGISTIC_UNIT, LOSS_UNIT, PLAIN_UNIT
 
-_CLEARLY_BETTER = 4.0
+# These are judgements, and were not tuned.
+_CLEARLY_BETTER = 4.0  # the gain in log likelihood that is taken to be more than chance
 _HELD_BLOCKS, _SHARED_TERMS = 8, range(100, 1500)
+"""The blocks of features in memory at once, and the sizes of map for which matrices get two threads."""
 _DITHER = Stream("dither").integers(256, 2**13).astype(np.int16)
 
 
@@ -131,7 +133,7 @@ class Likelihood:
     def grams(
         self, coefficients: Floats, wanted: Sequence[tuple[Index | slice, Callable[[Floats], Floats]]]
     ) -> list["Gram"]:
-        """For each choice of features, and of a weight from the models' weights."""
+        """One for each of `wanted`: some features, and a function from the models' weights to a row's."""
         grams = [Gram(len(np.arange(len(self.fmap))[index])) for index, _ in wanted]
         stream = self.stream(coefficients)
         while held := list(islice(stream, _HELD_BLOCKS)):
@@ -182,7 +184,7 @@ class Likelihood:
 
 
 class Gram:
-    """The sum of weight x feature x feature, with the weights' roots folded into the eight-bit features."""
+    """The sum of weight x feature x feature. The 8-bit features are multiplied by the weights' roots."""
 
     def __init__(self, size: int) -> None:
         self._sums, self._top = [np.zeros((size, size), np.int64)], 0.0  # the sums of each thread

@@ -1,4 +1,4 @@
-"""The fitted models as the measures of bias see them, whatever learned them."""
+"""The fitted models to first order, from which the bias is estimated in the same way for any learner."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -16,7 +16,9 @@ from fedeffect.exact.maths import Floats, logit, total
 from fedeffect.exact.rows import Shorts
 
 _EDGE, _LEAST_CHANCE, _USUAL_SLOPE = 1e-6, 0.005, 0.1
-_UNIT, _LARGEST = 2048, 15.0  # of the values that are summed in 16 bits
+"""Judgements: floors on a chance, in log odds and in weights, and the p (1 - p) under which events count as
+rare."""
+_UNIT, _LARGEST = 2048, 15.0  # values are clipped, and summed in 16 bits: 15 x 2048 < 2**15
 
 
 @dataclass(frozen=True)

@@ -46,9 +46,10 @@ from fedeffect.exact.random import Stream
 
 Arrays = dict[str, NDArray[Any]]
 
-_LEAST_ROWS = 8
-_CALIBRATION_ROWS, _COUNTED_ROWS = 16384, 8192
-_WEIGHED_ROWS = 65536
+# These sizes are judgements, between time and noise.
+_LEAST_ROWS = 8  # behind any sum, however lax the policy
+_CALIBRATION_ROWS, _COUNTED_ROWS = 16384, 8192  # for the intercepts, and counted at a time
+_WEIGHED_ROWS = 65536  # for the weights' sums, by which an intercept is profiled out
 
 
 def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft:

@@ -1,12 +1,15 @@
 """Short versions of the models, for the rows of a large site that no fold was fitted on.
 
-Those rows need no cross-fitting, so they get the mean of the folds. That takes out the noise in which the
-folds differ. The faintest terms are then dropped, and the rest refitted to stand in for them, until as much
-error may have been put back.
+Those rows need no cross-fitting, so they get the mean of the folds, which averages out the noise in which the
+folds differ. The weakest terms are then dropped, and the rest refitted, until that has added about as much
+error as the averaging removed.
 
 Each dropped term may still confound a little, and all of them the same way. So a random eighth of the rows
 keep those terms in the outcome's model, enlarged to match. The score is linear in that model, so its mean is
-about as if every row had kept them. The constants, and the errors, are in journal/merged-models.md.
+about as if every row had kept them.
+
+journal/merged-models.md measures _ONE_IN, _GAIN and the limits on what is dropped. The other constants are
+judgements.
 """
 
 from dataclasses import replace
@@ -26,10 +29,12 @@ _ROWS = 8 * BLOCK_ROWS
 _MOST_TERMS = 1500  # more would need more rows, and take longer to factor than to predict
 
 _LEAST_ROWS = 1.4  # times those fitted. With fewer, merging takes longer than it saves
-_ONE_IN, _GAIN = 8, 12  # half as much again, since the penalties have shrunk faint terms
+_ONE_IN, _GAIN = 8, 12
+"""A gain of 8 restores the mean, and half as much again makes up for the penalties' shrinkage."""
 _MOST_LOGITS, _MOST_DEVIATIONS = 0.055, 0.015
 """The most that is dropped from a model, as a root mean square. Enlarged, it adds 0.4% to the variance."""
-_STRONG = 2  # times those. A larger coefficient stays, however rare its term: that may be someone's subgroup
+_STRONG = 2
+"""Times those limits. A larger coefficient stays, however rare its term, which may mark a subgroup."""
 _WEIGHING = ("treatment", "observed")  # the models whose inverse the score takes
 
 
@@ -60,7 +65,11 @@ def with_merged(predictor: Predictor, cohort: Cohort) -> Predictor:
 
 
 def for_rows(predictor: Predictor, rows: int) -> Predictor:
-    """For a cohort of so many rows within the one fitted, whose later rows are no earlier in that one."""
+    """A wider cohort's predictor, for a cohort of so many rows within it.
+
+    No row comes later in the narrower cohort than in the wider, so those past the fitted count were not
+    fitted.
+    """
     if len(predictor.merged) < 2:
         return predictor
     (first, long), (_, short) = predictor.merged

@@ -20,11 +20,12 @@ from fedeffect.estimation.site.nuisance.rows import ModelRows
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, exp, log, total
 
+# journal/small-studies.md compares values of _FEATURES, _SPEED and _FAVOUR. The others are judgements.
 _FEATURES, _MOST_INPUTS, _ROWS_PER_INPUT = 512, 48, 4
 _SPEED = 1.3  # the standard deviation, over patients, of a usual sinusoid's phase
 _FAVOUR, _EVEN = 0.8, 0.05  # the kernel's metric is this power of each column's importance, plus a little
-_FLAG_REACH = 3.0  # of a flag in the metric, over a number's, since its variance is at most a quarter
-_LARGEST = 5.0
+_FLAG_REACH = 3.0  # a flag's weight in the metric, over a number's, since its variance is at most a quarter
+_LARGEST = 5.0  # the limit on a residual
 
 
 def misfit(design: Design, rows: ModelRows, residuals: Floats, importance: Floats) -> float:
@@ -79,7 +80,10 @@ def importance_of(columns: DesignColumns, terms: Sequence[Term], coefficients: F
 def _fourier(
     columns: DesignColumns, inputs: list[int], importance: Floats, variances: Floats, seed: int
 ) -> list[Term]:
-    """Quickest along the covariates that the models already use, since those mostly interact too."""
+    """Random features, with the highest frequencies along the covariates that the models already use.
+
+    Those covariates are the likeliest to interact.
+    """
     metric = exp(_FAVOUR * log(importance + _EVEN * total(importance) / len(inputs) + 1e-12))
     metric *= np.where(np.array(inputs) < columns.numbers, 1.0, _FLAG_REACH)
     root = np.diag(_SPEED * np.sqrt(metric / (linalg.dot(metric, variances) + 1e-12)))

@@ -1,9 +1,9 @@
-"""Penalised regression at one site: safeguarded Newton steps, with penalties chosen by the evidence.
+"""Penalised regression at one site: safeguarded Newton steps, with penalties chosen by marginal likelihood.
 
-A model's coefficients are (1 + a) centre + d. The centre is what it borrows, and is zero if it borrows
-nothing. The slope a and each entry of d have independent normal priors, and the variance of d is one number
-for each group of features, chosen by MacKay's rule for the marginal likelihood. A site's own fit is the
-case a = -1, so a borrowed model is kept only as far as the site's rows favour it.
+A model's coefficients are (1 + a) centre + d. The centre is the shared model that it borrows, and is zero if
+it borrows nothing. The slope a and each entry of d have independent normal priors, and the variance of d is
+one number for each group of features, chosen by MacKay's rule. A site's own fit is the case a = -1, so a
+borrowed model is kept only as far as the site's rows favour it.
 """
 
 from collections.abc import Sequence
@@ -24,10 +24,14 @@ from fedeffect.exact.layers import Singles
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats
 
-_SLOPE_VARIANCE = 0.09
-_ROWS_PER_FEATURE = 12
-_ROWS_TO_SHARE = 8  # for each feature. With fewer, two folds' curvatures differ too much
-_MOST_RECORDED = 1500  # features. With more, only the last factor is kept, which serves only a near start
+# journal/nuisance-fit.md tests _ROWS_PER_FEATURE. The others are judgements, and journal/fast-fits.md checks
+# that the short cuts which they control hardly move an estimate.
+_SLOPE_VARIANCE = 0.09  # the prior variance of a
+_ROWS_PER_FEATURE = 12  # in the subsample for the curvature
+_ROWS_TO_SHARE = 8  # for each feature. With fewer, two folds' curvatures differ too much to share one
+_MOST_RECORDED = 1500
+"""Features. A wider fit keeps only its last factor for the next fold, to save memory, and that is of use only
+from a borrowed start."""
 _SURE = 0.15  # a step of this chi-square for each coefficient is too short to need checking
 _STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less than subsampling does
 
@@ -127,10 +131,10 @@ class Descent:
         self._joint, self._curved_at, self._factor = self.curvature, self._at, self.curvature
         self._posteriors: list[Posterior] = []
         self._given: list[Posterior] = []
-        self.sure = self._copying = self._borne_out = False
+        self.sure = self._copying = self._last_step_gained = False
 
     def follow(self, other: "Descent", rows_enough: bool) -> None:
-        """Take its penalties at each step, and with rows enough its curvature, if they start alike."""
+        """Reuses another fold's penalties if both start alike, and with `rows_enough` its curvature too."""
         apart, spread = self._centre - other._centre, other._variance[:-1] / other.dispersion
         alike = dot(apart, matvec(other.curvature, apart)) <= dot(other._centre, other._centre / spread) / 4
         if alike and (len(self._at) < _MOST_RECORDED or self._centre.any()):
@@ -139,7 +143,7 @@ class Descent:
 
     @property
     def wants_curvature(self) -> bool:
-        """That of least squares never changes, and a logistic model's only as its predictions move."""
+        """Whether the curvature is missing or stale. A logistic model's changes as its predictions move."""
         if not len(self.curvature) or self._rows is not None or self._copying:
             return not len(self.curvature)
         moved = self._at - self._curved_at
@@ -172,6 +176,7 @@ class Descent:
         )
 
     def propose(self) -> Floats:
+        """The next coefficients to try, by L-BFGS's two loops about the factored curvature."""
         penalty = self.dispersion / self._variance
         downhill = self._score - penalty * self._at
         pairs = [(step, np.asarray(change + penalty * step)) for step, change in self._history]
@@ -183,7 +188,7 @@ class Descent:
         direction = linalg.solve_factored(self._factor, direction)
         for step, change in pairs:
             direction = direction + (shares.pop() - dot(change, direction) / dot(step, change)) * step
-        most = 0.05 + (_SURE if self._borne_out else 0.01) * len(direction)
+        most = 0.05 + (_SURE if self._last_step_gained else 0.01) * len(direction)
         self.sure = bool(dot(direction, downhill) < self.dispersion * most)
         self._trial = self._at + self._stride * direction
         return self._origin + self._trial[:-1] + self._trial[-1] * self._centre
@@ -195,7 +200,7 @@ class Descent:
             self._history.append((self._trial - self._at, self._score - score))
         added = dot(penalty, self._trial * self._trial - self._at * self._at) / 2
         better = bool(loss + added <= self._loss)
-        self._borne_out = better and self._loss < np.inf
+        self._last_step_gained = better and self._loss < np.inf
         if better:
             self._at, self._loss, self._score = self._trial, loss, score
         self._stride = min(2 * self._stride, 1.0) if better else self._stride / 2

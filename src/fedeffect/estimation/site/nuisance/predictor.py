@@ -92,7 +92,11 @@ class Predictor:
         return Predictions(self.means(self._by_lot(rows.codes, rows.lots)))
 
     def packed(self, start: int, codes: Shorts, lots: NDArray[np.uint8]) -> Shorts:
-        """(outputs, rows), for the cohort's rows from `start`: a place in a table of chances, or steps."""
+        """The predictions in 16 bits, (outputs, rows), for the cohort's rows from `start` on.
+
+        Each is an index into a table of chances, or a value in units of 1 / _PLAIN_STEPS. `means` decodes
+        them.
+        """
         cuts = [*(min(max(first - start, 0), len(lots)) for first, _ in self.merged), len(lots)]
         parts = [self._by_lot(codes[:, : cuts[0]], lots[: cuts[0]])] if cuts[0] else []
         for (_, version), (low, high) in zip(self.merged, pairwise(cuts), strict=True):
@@ -121,7 +125,7 @@ class Predictor:
         return self._placed(steps, own.astype(np.int16))
 
     def means(self, packed: Shorts) -> dict[str, Floats]:
-        """It may be traced."""
+        """Decodes `packed` predictions, by model. It may be traced."""
         outputs = [
             row * (1 / _PLAIN_STEPS) if table is None else look_up(table, row)
             for row, table in zip(packed, self._tables, strict=True)
@@ -132,6 +136,7 @@ class Predictor:
         }
 
     def _placed(self, steps: Shorts, fold: Shorts | np.int16) -> Shorts:
+        """Turns each logistic output's steps, in place, into indices into its fold's table of chances."""
         for row, table in zip(steps, self.folds[0].chances, strict=True):
             if table is not None:
                 if max(-int(row.min(initial=0)), row.max(initial=0)) > (reach := len(table) // 2):  # seldom
@@ -141,7 +146,7 @@ class Predictor:
 
     @cached_property
     def _predicts_both(self) -> bool:
-        """Whether the extra products cost less than sorting the rows into folds would."""
+        """Whether predicting both folds for every row costs less than sorting the rows into folds."""
         outputs, covariates = len(self._tables), len(self.design.plan.problem.covariates)
         return len(self.folds) == 2 and outputs * len(self.fmap) < _PRODUCTS_PER_MOVE * (
             covariates + 4 * outputs
@@ -155,7 +160,7 @@ class Predictor:
         return [None if tables[0] is None else np.concatenate(tables) for tables in by_output]
 
     def guiding(self, rows: ModelRows) -> Floats:
-        """The guiding models' linear predictors, averaged over the arms."""
+        """The linear predictors of the models that guide the search, from their means over the arms."""
         means, found = self.predict(rows).means, []
         for model in self.models:
             if model.guides:
@@ -165,7 +170,7 @@ class Predictor:
 
 
 def as_treated(fmap: Map, codes: Shorts) -> Shorts:
-    """Some maps read the arm, or columns that are numbered after it."""
+    """The codes, with a row of ones for the arm if the map reads it or any column numbered after it."""
     if fmap.units is None and (fmap.outer.covariate < len(codes)).all():
         return codes
     return np.vstack([codes, np.ones(codes.shape[1], np.int16)])

@@ -42,7 +42,7 @@ class Cohort(Protocol):
 
 @dataclass(frozen=True)
 class Derived:
-    """A cohort with the same rows as another."""
+    """A base for a cohort that has the same rows as another, and changes what is read from them."""
 
     cohort: Cohort
 

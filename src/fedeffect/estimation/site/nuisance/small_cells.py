@@ -27,7 +27,7 @@ Counts = NDArray[np.int32]
 
 WITHHELD = -1
 
-_COUNTED_ROWS = 32768
+_COUNTED_ROWS = 32768  # a judgement: more would take longer, and let rarer terms be sent
 _WORDS = 64  # `pair_counts` is quickest on a multiple of so many
 _MOST_LEVELS = 256  # a level is stored in a byte
 
@@ -54,7 +54,10 @@ def _merged(levels: dict[int, Shorts], rows: ModelRows) -> Shorts:
 def without_rare_levels(
     samples: Sequence[FitSample], covariates: Sequence[Covariate], least: int
 ) -> list[FitSample]:
-    """A category's rare levels join its commonest. Merely withheld, they would be its remainder."""
+    """The samples, with each category's rare levels recoded as its commonest.
+
+    If they were only withheld, their sums would follow by subtraction from the other levels'.
+    """
     sizes = {j: covariate.levels for j, covariate in enumerate(covariates) if covariate.levels > 2}
     counts = {j: np.zeros((len(samples), size), np.int64) for j, size in sizes.items()}
     for at, sample in enumerate(samples):
@@ -118,7 +121,10 @@ def _merge(stand_in: Index, cells: Counts, group: Index, fewest: Counts, most: C
 
 
 def _comparable(terms: Sequence[Term]) -> list[Index]:
-    """Groups of terms that differ only in their steps and indicators, and in where their hinges start."""
+    """Groups of terms that could differ in only a few patients.
+
+    Those are terms that are the same but for their steps and indicators, and for where their hinges start.
+    """
     groups = defaultdict(list)
     for at, term in enumerate(terms):
         smooth = (a for a in term if a.shape != Shape.RAMP or abs(a.width) >= REACH)
@@ -154,7 +160,7 @@ def shared_bits(masks: Words) -> Counts:
 
 
 def _hide_remainders(stand_in: Index, columns: DesignColumns, terms: Sequence[Term], sizes: Counts) -> None:
-    """A category's other levels add up to reveal one that is withheld, so its next rarest goes too."""
+    """Where a category has a withheld level, withholds its next rarest too, to prevent subtraction."""
     groups = defaultdict(list)
     for at, term in enumerate(terms):
         atoms = [atom for atom in term if atom != columns.arm]

@@ -4,6 +4,8 @@ Entry (j, k) sums over those for whom both terms hold, and with the constant's r
 cells of their cross-table. With the arm's row, or a term times the arm, it also gives each arm's part. Each
 entry that would show a small cell is replaced by a function of larger sums. Curvature only weighs one site's
 fit against another's and scales a Newton step, so an error of a few patients' worth costs little.
+
+The constants are judgements. journal/one-patient.md checks that the replacements hardly change an estimate.
 """
 
 from collections.abc import Iterator, Sequence
@@ -24,8 +26,8 @@ from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import pack
 
 _JITTER = 1e-6
-_POOLED_PAIRS = 20
-_TURNED, _ITERATIONS = 16, 24
+_POOLED_PAIRS = 20  # the fewest pairs of flags from which `_affinity` takes a ratio
+_REFLECTED, _ITERATIONS = 16, 24  # the eigenvalues that `_reflection` finds, and its iterations
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class Crossing:
 
     @property
     def twin(self) -> NDArray[np.bool_]:
+        """Which terms are another term times the arm."""
         return self.base != np.arange(len(self.base))
 
     @property
@@ -79,19 +82,20 @@ def safe_factor(curvature: Floats, crossing: Crossing, least: int) -> Floats:
     """The Cholesky factor of the curvature without its small cells.
 
     Replacing entries can leave it indefinite. A ridge of a few patients' worth on the terms concerned mends
-    that. One that had to be large would damp every rare flag, so the few worst directions are turned first.
+    that. A large ridge would damp every rare flag, so if one is needed, the most negative eigenvalues are
+    first made positive.
     """
     matrix = curvature if least == 1 else without_small_cells(curvature, crossing, least)
     patient = linalg.diagonal(matrix) / np.maximum(np.diagonal(crossing.patients, 0, 1, 2).sum(axis=0), least)
     patient = (matrix != curvature).any(axis=1) * np.maximum(patient, _JITTER)
     factor, patients = _ridged(matrix, patient, 8)
     if patients > 8:
-        factor, _ = _ridged(matrix + _turning(factor, np.sqrt(patient), patients), patient, 2)
+        factor, _ = _ridged(matrix + _reflection(factor, np.sqrt(patient), patients), patient, 2)
     return factor
 
 
 def _ridged(matrix: Floats, patient: Floats, growth: int) -> tuple[Floats, int]:
-    """The factor with the least ridge that serves, and how many patients' worth that is."""
+    """The factor with the least ridge that makes it definite, and how many patients' worth that is."""
     patients = growth
     while True:
         try:
@@ -102,14 +106,14 @@ def _ridged(matrix: Floats, patient: Floats, growth: int) -> tuple[Floats, int]:
             patients *= growth if patients < 64 else 2
 
 
-def _turning(factor: Floats, scale: Floats, patients: int) -> Floats:
+def _reflection(factor: Floats, scale: Floats, patients: int) -> Floats:
     """What to add to a matrix M so that its most negative eigenvalues change sign.
 
     With S = diag(scale), `factor` is that of M + patients S^2. Subspace iteration finds the largest
     eigenvalues of S (M + patients S^2)^-1 S, each of which is 1 / (an eigenvalue of M + patients).
     """
     axes = (
-        Stream("turning").normal((len(scale), min(_TURNED, int(np.count_nonzero(scale)))))
+        Stream("turning").normal((len(scale), min(_REFLECTED, int(np.count_nonzero(scale)))))
         * (scale > 0)[:, None]
     )
     for _ in range(_ITERATIONS):
@@ -119,8 +123,8 @@ def _turning(factor: Floats, scale: Floats, patients: int) -> Floats:
     half = linalg.solve_lower(factor, scale[:, None] * axes)
     values, vectors = linalg.eigh(linalg.matmul(half.T, half))
     below = np.maximum(patients - 1 / np.maximum(values, 1 / patients), 0.0)
-    turned = scale[:, None] * linalg.matmul(axes, vectors) * np.sqrt(2 * below)
-    return linalg.matmul(turned, turned.T)
+    reflected = scale[:, None] * linalg.matmul(axes, vectors) * np.sqrt(2 * below)
+    return linalg.matmul(reflected, reflected.T)
 
 
 def without_small_cells(curvature: Floats, crossing: Crossing, least: int) -> Floats:
@@ -152,7 +156,10 @@ def without_small_cells(curvature: Floats, crossing: Crossing, least: int) -> Fl
 
 
 def _without_small_arms(curvature: Floats, crossing: Crossing, least: int) -> Floats:
-    """An entry with the arm in it once is treated less control. A small arm is counted with the other."""
+    """Hides small arms in entries with the arm in them once, which are treated less control.
+
+    A small arm's patients are counted as in the other arm. If both are small, they are split as usual.
+    """
     control, treated = crossing.patients >= least
     j, k = np.nonzero((crossing.twin != crossing.twin[:, None]) & ~(control & treated))
     usual, matrix = curvature[0, crossing.arm] / max(curvature[0, 0], _JITTER), curvature.copy()
@@ -162,11 +169,12 @@ def _without_small_arms(curvature: Floats, crossing: Crossing, least: int) -> Fl
 
 
 def _affinity(both: NDArray[np.int32], plain: NDArray[np.bool_], least: int, j: Index, k: Index) -> Floats:
-    """For those entries: patients over those expected by chance, pooled over small pairs that expect as many.
+    """For entries (j, k): the ratio of patients with both flags to those expected under independence.
 
-    Rare diagnoses go together, and leaving that out would make a Newton step overshoot. A pool of too few
-    pairs is taken as unrelated, or as exclusive if chance would have filled its cells. Only `plain` flags are
-    pooled, since the products of two flags with other atoms could fill a pool with the same few patients.
+    Rare diagnoses go together, and leaving that out would make a Newton step overshoot. The ratio is pooled
+    over small pairs with like expected counts. A pool of too few pairs is taken as independent, or as
+    exclusive if chance would have filled its cells. Only `plain` flags are pooled, since the products of two
+    flags with other atoms could fill a pool with the same few patients.
     """
     each = np.diagonal(both).astype(np.int64)
     plain = plain & (each >= least)

@@ -10,15 +10,17 @@ from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.nuisance.rows import Derived, ModelRows
 
 _LARGEST_LABEL = 6.0
-"""In standard deviations, so that no extreme cost draws the shared models towards its patient."""
+"""In standard deviations, so that one extreme cost cannot show in the shared models. It is a judgement, which
+journal/shared-models-privacy.md tests."""
 
 _DECOYS = 40
-"""Among so many, a lone event's traits are guessed in about 56%. See journal/shared-models-privacy.md."""
+"""Reversed labels at a site. A judgement, at which a lone event's traits were guessed in 53% of trials:
+journal/shared-models-privacy.md."""
 
 
 @dataclass(frozen=True)
 class Thinned(Derived):
-    """The patients left out have no known label. They are the same in every round with this seed."""
+    """Leaves patients out by marking their labels unknown: the same ones in every round with this seed."""
 
     share: float
     limits: Limits
@@ -36,7 +38,7 @@ class Thinned(Derived):
 def with_decoys(
     rows: ModelRows, start: int, cohort_rows: int, problem: NuisanceProblem, limits: Limits
 ) -> ModelRows:
-    """A few secret rows have their yes-or-no labels reversed, so that a network singles out no event."""
+    """Reverses the binary labels of a few secret rows, so that a neural network singles out no event."""
     places = np.arange(start, start + len(rows.first))
     decoys = np.flatnonzero(~is_kept(places, 1 - _DECOYS / cohort_rows, limits, ["decoy", problem.seed]))
     if not len(decoys):

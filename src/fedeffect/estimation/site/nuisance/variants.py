@@ -1,7 +1,8 @@
-"""Random near relatives of a map's terms. The models' errors lie mostly where their own terms are.
+"""The probe's features: random variants of the map's terms, near which the models' errors mostly lie.
 
-Cells of similar patients hold a twentieth of the bias that the models leave, given 50 covariates. These hold
-about half. Where a network was trained, its errors lie along its own units, so they are used as well.
+Among 50 covariates, cells of similar patients span about a twentieth of the bias that the models leave, and
+these features about half. A neural network's errors lie along its own units, so those are used as well.
+journal/bias-allowance.md compares the kinds of feature. The constants are judgements.
 """
 
 from collections.abc import Iterator
@@ -33,9 +34,9 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 
-_QUICK, _SLOW = 2.5, 1.25  # radians to a standard deviation
-_LONGEST = 6 * CODE_UNIT
-_LEAST_PARENTS = 16
+_QUICK, _SLOW = 2.5, 1.25  # typical frequencies, in radians to a standard deviation
+_LONGEST = 6 * CODE_UNIT  # wavelength
+_LEAST_PARENTS = 16  # with fewer learned terms to vary, the linear ones are varied too
 _UNIT_TURNS = 3  # variants of a network's units, for each variant of a term
 
 
@@ -50,12 +51,12 @@ class Variants:
 
     @classmethod
     def of(
-        cls, design: Design, size: int, stream: Stream, rows: ModelRows, reading: Linearisation
+        cls, design: Design, size: int, stream: Stream, rows: ModelRows, linearised: Linearisation
     ) -> "Variants":
         """The sample of rows sets the scales."""
         columns, deep = DesignColumns(design.plan.problem.covariates), design.deep
         network = (Reader.of(columns, deep.schedule.inputs), deep.network) if deep else None
-        values = np.vstack([reading.prognosis, *_unit_sums(network, rows)])
+        values = np.vstack([linearised.prognosis, *_unit_sums(network, rows)])
         centres = total(values)[:, None] / values.shape[1]
         spreads = np.maximum(np.sqrt(total(np.square(values - centres)) / values.shape[1]), 1e-6)
         places = len(rows.codes) + np.arange(len(values), dtype=np.int32)
@@ -64,15 +65,15 @@ class Variants:
         terms = list(dict.fromkeys(_terms(design, columns, size, stream, spreads[1:])))[:size]
         return cls(columns.compile(terms), network, centres, CODE_UNIT / spreads[:, None])
 
-    def codes(self, rows: ModelRows, reading: Linearisation) -> Shorts:
-        values = np.vstack([reading.prognosis, *_unit_sums(self.network, rows)], dtype=np.float32)
+    def codes(self, rows: ModelRows, linearised: Linearisation) -> Shorts:
+        values = np.vstack([linearised.prognosis, *_unit_sums(self.network, rows)], dtype=np.float32)
         values -= self.centres.astype(np.float32)
         values *= self.gains.astype(np.float32)
         return np.vstack([rows.codes, np.rint(values).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)])
 
 
 def _unit_sums(network: tuple[Reader, NeuralNetwork] | None, rows: ModelRows) -> list[Singles]:
-    """What each layer's units are given, before their curve."""
+    """Each hidden layer's pre-activations."""
     if network is None:
         return []
     reader, layers = network
@@ -123,8 +124,11 @@ def _unit_variants(
 
 
 def _variants(columns: DesignColumns, parents: list[Term], count: int, stream: Stream) -> Iterator[Term]:
-    """In turn: a term with one atom reshaped, twice; times another atom, or a sinusoid of its source; and an
-    atom times a sinusoid of the fitted outcome."""
+    """Each five variants are of these kinds, in turn.
+
+    Two are a term with one atom made a sinusoid. One is a term times another atom, and one a term times a
+    sinusoid of that atom's source. The last is an atom times a sinusoid of the fitted outcome.
+    """
     atoms = [atom for term in parents for atom in term]
     picks = stream.integers([len(parents), len(atoms), 6, 2], (count, 4)).tolist()
     draws = zip(picks, np.abs(stream.normal(count)).tolist(), strict=True)

@@ -23,7 +23,7 @@ from fedeffect.study.table import Labels, Values, is_blank
 
 
 def describe(values: Values, limits: Limits, most_levels: int = MOST_LEVELS) -> tuple[Description, list[int]]:
-    """Also the number of patients in each level or bin that the description gives."""
+    """The description, and the number of patients in each of its levels or bins, for the release gate."""
     blank = is_blank(values)
     patients, blanks = rounded([len(blank), int(np.count_nonzero(blank))], limits).tolist()
     filled, least = np.count_nonzero(~blank), max(limits.min_cell, math.ceil(limits.rows_per_entry))
@@ -58,9 +58,11 @@ def _few_values(ordered: Floats, least: int) -> list[tuple[str, int]]:
 
 
 def _quantiles(ordered: Floats, least: int) -> tuple[Floats, list[int]]:
-    """Cuts with at least `least` patients between them, and with straight lines drawn through the rest.
+    """Quantiles at PROBABILITIES, and the patients in each bin between the cuts on which they rest.
 
-    A cut is rounded to a fraction of the gap to its neighbours, unless that many patients share its value.
+    The cuts have at least `least` patients between them, and other quantiles are interpolated. So that no
+    patient's own value shows, a cut is rounded to a fraction of the gap to its neighbours, unless `least`
+    patients share it.
     """
     wanted = np.clip(np.rint(PROBABILITIES * len(ordered)), least, len(ordered) - least).astype(np.int64)
     ranks = [int(wanted[0])]

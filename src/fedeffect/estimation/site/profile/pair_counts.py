@@ -1,4 +1,9 @@
-"""Chooses a table's indicators and counts the rows in each two of them, for its standing profile."""
+"""Counts the rows in each pair of a table's indicators, for its standing profile.
+
+An indicator is a flag, a level or a tail of a number. With these counts a coordinator bounds the size of an
+absent site's cohort. The constants are judgements, between tight bounds and the profile's size, and
+journal/cohort-bounds.md measures both.
+"""
 
 import math
 import zlib
@@ -28,9 +33,9 @@ from fedeffect.exact.rows import Words, pack, pair_counts
 from fedeffect.study.table import Table
 
 _VALUES_PER_PAIR = 30  # ten times what a summary's matrix needs behind each entry
-_MOST_CUTS, _THINNEST_TAIL = 24, 0.01
+_MOST_CUTS, _THINNEST_TAIL = 24, 0.01  # for one number: its cuts, and the least share of rows in a tail
 _ROWS = 1 << 17
-_NO_COUNT = 255
+_NO_COUNT = 255  # marks two indicators of one column
 
 
 def count_pairs(table: Table, profile: StandingProfile, limits: Limits, workspace: Workspace) -> Pairs:
@@ -68,7 +73,10 @@ def count_pairs(table: Table, profile: StandingProfile, limits: Limits, workspac
 
 
 def _indicators(tallies: Mapping[str, Tally], room: int) -> list[Indicator]:
-    """Flags and levels come first, commonest first. Measurements share the rest, or at least a third."""
+    """At most `room` of them. Flags and levels come first, commonest first.
+
+    The tails of numbers share the remaining room, and can claim a third of it.
+    """
     levels, tails = [], {}
     for column, tally in tallies.items():
         levels += [Indicator(column, "=", level, steps) for level, steps in tally.levels.items()]
@@ -85,7 +93,7 @@ def _indicators(tallies: Mapping[str, Tally], room: int) -> list[Indicator]:
 
 
 def _tails(column: str, tally: Tally) -> Iterator[Indicator]:
-    """Their `steps` are only near, until they are counted with the pairs."""
+    """The rarer side of each of a tally's cuts. Its `steps` are approximate until the pairs are counted."""
     doubt = tally.noise // tally.step
     for cut, below in zip(tally.cuts, tally.running[::2], strict=True):
         above = tally.rows - tally.blank - below + doubt
@@ -107,7 +115,7 @@ def _thinned(tails: Sequence[Indicator], each_side: int, steps: int) -> Iterator
 
 
 def _digits(value: float) -> float:
-    """Significant ones. A last digit of 5 counts half."""
+    """Its significant digits, of which a last 5 counts half. The rounder a number, the fewer it has."""
     digits = f"{value:.5e}".partition("e")[0].replace(".", "").strip("-0")
     return len(digits) - digits.endswith("5") / 2
 

@@ -54,6 +54,7 @@ def answer(
 
 
 def _pack(levels: Levels, room: NDArray[np.uint8]) -> None:
+    """Writes as many of the commonest levels as fit into `room`, as JSON padded with spaces."""
     levels = sorted(levels, key=lambda entry: (-entry[2], entry[0], entry[1]))
     ends = np.cumsum([len(msgspec.json.encode(entry)) + 1 for entry in levels])
     text = msgspec.json.encode(levels[: np.count_nonzero(ends < len(room))])

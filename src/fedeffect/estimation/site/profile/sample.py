@@ -11,6 +11,7 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Table, Values, spans
 
+# Both sizes are judgements, between time and the precision of rare levels and tails.
 PATIENTS = 65_536
 CHECKED_PATIENTS = 16_384
 """Enough for a site to check its columns, though not to describe their tails."""
@@ -42,7 +43,7 @@ class PatientSample:
 
     @classmethod
     def of_table(cls, table: Table, wanted: int = PATIENTS) -> "PatientSample":
-        """Of all its patients, whatever the cohort. It has no outcome or arms."""
+        """A sample of all the table's patients, whatever the cohort. It has no outcome or arms."""
         picks = []
         for start, stop in spans(table, wanted):
             picks.append((start, stop, np.flatnonzero(first_rows(table.keys(start, stop)))[:wanted]))
@@ -68,12 +69,14 @@ def in_order(values: Floats) -> Floats:
     with np.errstate(over="ignore"):
         single = values.astype(np.float32)
     filled = len(values) - np.count_nonzero(np.isnan(single))
-    ordered = np.sort(single if np.count_nonzero(single == values) == filled else values)  # half the time
+    ordered = np.sort(
+        single if np.count_nonzero(single == values) == filled else values
+    )  # singles are faster
     return np.clip(ordered[:filled].astype(np.float64, copy=False), -1e100, 1e100) + 0.0
 
 
 def rough_spread(ordered: Floats) -> float:
-    """About the standard deviation. The outer 5% at each end, and so every extreme value, is pulled in."""
+    """A robust standard deviation: winsorised at 5% on each side, and scaled by 1.1 to suit a normal law."""
     outer = min(len(ordered) // 20 + 1, (len(ordered) - 1) // 2)
     inner = np.clip(ordered, ordered[outer], ordered[-1 - outer]) - ordered[len(ordered) // 2]
     deviations = inner - total(inner) / len(inner)

@@ -22,26 +22,30 @@ from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import count_bits
 from fedeffect.study.table import Labels, Table, Values, to_precision
 
-MOST_NAMED = 48
+# These are judgements: tight bounds against the profile's size, and quick studies against disk space.
+MOST_NAMED = 48  # levels of one text column
 
 _CUT_AT = np.union1d(PROBABILITIES[(PROBABILITIES < 0.05) | (PROBABILITIES > 0.95)], np.arange(2, 31) / 32)
 _BLOCK_ROWS = 1 << 17
-_MOST_KEPT = 128  # columns other than flags. Of a wider table, most would never be used
+_MOST_KEPT = 128  # a table with more columns than this, flags aside, is not cached in advance: most go unused
 
 
 def noise_room(limits: Limits) -> int:
-    """Six standard deviations of the noise, which is half of the smallest cell: journal/cohort-bounds.md."""
+    """The most that `raised` adds to a count: six standard deviations, each of half the smallest cell.
+
+    journal/cohort-bounds.md measures what that hides.
+    """
     return 0 if Noise(limits).is_off else 3 * limits.min_cell
 
 
 def raised(counts: NDArray[np.int64], limits: Limits, name: str) -> NDArray[np.int64]:
-    """With noise that is never negative, so that each is still an upper bound."""
+    """The counts with noise that is never negative, so that each is still an upper bound."""
     draws = Noise(limits, name.encode(), counts.tobytes()).normal(counts.shape)
     return counts + np.rint(noise_room(limits) * np.clip(0.5 + draws / 6, 0, 1)).astype(np.int64)
 
 
 def _sample(table: Table, limits: Limits) -> PatientSample:
-    """Without a secret share of the patients, so that two extracts' descriptions differ in many."""
+    """It leaves out a secret share of the patients, so that two extracts' descriptions differ in many."""
     picks = tuple(
         (start, stop, rows[is_kept(start + rows, IN_SHAPES, limits, "registration")])
         for start, stop, rows in PatientSample.of_table(table).picks
@@ -64,7 +68,7 @@ def _describe(values: Values, min_cell: int) -> Description:
 def standing_profile(
     table: Table, columns: Collection[str], limits: Limits, workspace: Workspace
 ) -> dict[str, ColumnProfile]:
-    """Counting a column also leaves its bits or places among the common files, where studies find them."""
+    """Each column's description and tally. Counting a column also fills the table's cache for studies."""
     sample = _sample(
         CachedTable(table, TableCache.of(table, workspace) if is_worth_keeping(table, columns) else None),
         limits,
@@ -92,7 +96,7 @@ def _column_profile(sample: PatientSample, column: str, limits: Limits) -> Colum
 
 
 def _round_cuts(ordered: Floats, least: int) -> set[float]:
-    """The roundest number in each stretch of the sample, since conditions are written with round numbers."""
+    """The roundest number between each two quantiles, since conditions are written with round numbers."""
     ranks = [least - 1]
     for rank in np.rint(_CUT_AT * len(ordered)).astype(int).tolist():
         if ranks[-1] + least <= rank <= len(ordered) - least:

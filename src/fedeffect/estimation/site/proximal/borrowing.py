@@ -1,4 +1,4 @@
-"""Mixes a site's own moments with as many rows' worth of the network's as it may borrow."""
+"""Shrinks a site's moments towards the network's, by as much as the sites are alike."""
 
 from dataclasses import dataclass
 
@@ -16,17 +16,19 @@ from fedeffect.estimation.messages.proximal.pooled_moments import (
 from fedeffect.exact.maths import Floats
 
 _LEAST_IN_THRESHOLDS = 3.0
+"""A typical site may borrow enough to reach so many times the least strength. It was set by hand, between
+refusing small sites and the bias of borrowing."""
 
 
 @dataclass(frozen=True)
 class Borrowed:
     moments: BridgeMoments
     rows: Floats  # all that bear on the site's bridges: its own, and those of sites like it
-    misfit: Floats  # the relative mean square by which borrowing moves a typical site's S from its true value
+    misfit: Floats  # the relative mean square error that borrowing adds to a typical site's cross-moments
 
 
 def borrow(own: BridgeMoments, network: PooledMoments | None, linear: Sides) -> Borrowed:
-    """However unlike the sites are, one that is typical borrows enough to invert its S."""
+    """However unlike the sites are, a typical one borrows enough to invert its proxies' cross-moments."""
     if network is None:
         return Borrowed(own, own.gram_rows, np.zeros_like(own.gram_rows))
     shared = network.moments

@@ -24,7 +24,7 @@ from fedeffect.exact.message import Message
 
 @dataclass(frozen=True)
 class _Leading:
-    """The models are corrected on fewer rows than for scoring, since these moments need less precision."""
+    """A cohort's first rows. These moments need less precise models than the scores do."""
 
     cohort: EncodedCohort
     rows: int

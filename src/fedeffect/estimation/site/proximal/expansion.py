@@ -17,9 +17,13 @@ from fedeffect.estimation.site.score.scores import (
 from fedeffect.exact import tracing
 from fedeffect.exact.maths import Floats, total
 
+# These are judgements. The floors and limits trade a little bias for stable moments.
 _SCALE_ROWS = 16_384
 _LEAST_SCALE, _LEAST_CHANCE = 0.03, 0.1
+"""Floors on a standard deviation, and on a value's chance of being recorded, as a share of the usual
+chance."""
 _LINEAR_REACH, _CURVED_REACH = 10.0, 3.5
+"""Standard deviations at which a residual is clipped: in a linear term, and in a polynomial."""
 
 
 @dataclass(frozen=True)
@@ -88,6 +92,11 @@ class TermExpansion:
         return np.where(known, np.vstack([block.outcome, proxies]) - fitted, 0.0), known
 
     def _indices(self, means: Means) -> Floats:
+        """The four functions of the covariates by which terms may be multiplied.
+
+        They are the arms' gap in the outcome proxies, the log odds of treatment, the prognosis, and the
+        outcome proxies' level.
+        """
         fitted = np.stack([means[measure.model] for measure in self.layout.measures], axis=1)
         control, treated = tracing.total((self._direction / self.scales[1:])[:, None] * fitted, 1)
         chance = np.clip(means["treatment"], 1e-6, 1 - 1e-6)
@@ -98,7 +107,7 @@ class TermExpansion:
 
 
 def _hermite(x: Floats, degree: int) -> Floats:
-    """Orthonormal under the normal law."""
+    """The Hermite polynomial of this degree, scaled to be orthonormal under the normal law."""
     before, value = np.ones(()), x
     for order in range(1, degree):
         before, value = value, (x * value - np.sqrt(order) * before) * (1 / np.sqrt(order + 1))

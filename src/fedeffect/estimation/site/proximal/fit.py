@@ -1,4 +1,7 @@
-"""A site fits both bridges, for each fold from the others and the network, or finds its proxies too weak."""
+"""Fits both bridge functions at a site, for each fold from the other folds and the network's moments.
+
+A site whose proxies are too weak refuses.
+"""
 
 from dataclasses import dataclass
 
@@ -22,9 +25,10 @@ from fedeffect.estimation.site.proximal.moment_sums import site_moments
 from fedeffect.exact.linalg import diagonal, dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, coarse, total
 
-_FIT_ROWS = 1 << 18
+_FIT_ROWS = 1 << 18  # a judgement, between time and the weakest proxies that can be used
 _STRENGTH_A_TERM = 80.0
-"""With less, the instruments would fit the noise in the outcome proxies."""
+"""The proxies' strength that each term needs, or the instruments would fit the noise in the outcome proxies.
+It was set by hand in the trials of journal/proximal-bridges.md."""
 
 _TOO_WEAK = (
     "The proxies are too weak: given the covariates, its treatment proxies say too little about its outcome "
@@ -38,10 +42,10 @@ class BridgeFit:
     sides: Sides
     outcome: Floats  # (folds, 2, regressors): beta
     treatment: Floats  # (folds, 2, instruments): gamma
-    faint: Floats  # (1 + measures,): the part of the weights that answers for the network's two-stage fit
+    faint: Floats  # (1 + measures,): the influence function of the two-stage fit in weak directions
     centres: Floats  # as in SiteMoments
     pairs: Floats
-    doubt: Floats  # by arm: an allowance for each patient of the other arm
+    doubt: Floats  # by arm: the allowance for bias, for each patient of the other arm
     noise: Floats  # by arm: the share of the outcome's residual variance still in Y - h, at most 1
     evidence: Floats  # the proxies' correlation here, their strength, and the imbalance left in them
 
@@ -85,19 +89,19 @@ def fit_bridges(
         faint,
         site.centres,
         site.pairs,
-        _doubt(overall, borrowed, sides, linear),
+        _bias_allowance(overall, borrowed, sides, linear),
         _noise(overall, site.whole, sides),
         coarse(np.array(evidence), 5),
     )
 
 
-def _doubt(bridges: Bridges, borrowed: Borrowed, sides: Sides, linear: Sides) -> Floats:
-    """Three things that no variance shows.
+def _bias_allowance(bridges: Bridges, borrowed: Borrowed, sides: Sides, linear: Sides) -> Floats:
+    """By arm, an allowance for three errors that no variance shows.
 
-    What the bridge adds to plain adjustment is a ratio, so Fieller's interval reaches further than Wald's.
-    (Its pole is moved up to just under the least strength, since one that barely passed was probably lucky.)
-    Both bridges err together where they are borrowed from sites with unlike proxies.
-    And where only plain adjustment may have mended an imbalance, it may have mended as little as half.
+    First, what the bridge adds to plain adjustment is a ratio, so Fieller's interval reaches further than
+    Wald's. Its pole is moved up to just under the least strength, since a site that barely passed was
+    probably lucky. Second, both bridges err together where they are borrowed from sites with unlike proxies.
+    Third, where only plain adjustment corrects an imbalance, it may correct as little as half.
     """
     gram, gap = borrowed.moments.gram, borrowed.moments.gap
     added = np.abs(dot(bridges.outcome - bridges.plain, gap[:, sides.regressors]))

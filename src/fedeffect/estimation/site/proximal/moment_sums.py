@@ -22,11 +22,12 @@ from fedeffect.exact.linalg import matmul, matvec, transpose
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.tracing import Outputs
 
-FOLDS = 12
+# The sizes and limits are judgements, but for the units, which keep the sums exact.
+FOLDS = 12  # it divides LOTS. Many folds cost little, since each one's moments are a subtraction
 _BLOCK_ROWS, _LEAST_ARM_ROWS = 8192, 8192
 _UNIT, _ONE = 1024, 2.0**20
 _LARGEST_FACTOR, _LARGEST_TERM = 1000.0, 1e6  # so that a block's sums stay under 2^53
-_WIDEST_GAP = 6.0
+_WIDEST_GAP = 6.0  # standard deviations
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,7 @@ class SiteMoments:
 
 
 def leading_blocks(cohort: EncodedCohort, rows: int) -> Iterator[Block]:
-    """So many rows, and more only while an arm is scarce among them."""
+    """The first `rows` rows, and more only while an arm is scarce among them."""
     wanted = np.minimum(cohort.census.rows, _LEAST_ARM_ROWS)
     for start in range(0, cohort.rows, _BLOCK_ROWS):
         if start >= rows and (wanted <= 0).all():
@@ -83,7 +84,11 @@ def _whole(values: Floats, unit: float, most: float) -> Floats:
 
 
 def _row_terms(expansion: TermExpansion, block: Block, means: Means) -> Outputs:
-    """Traced. The weights for blanks stand before the terms, which can then be centred later."""
+    """What each row adds to the moments. This code is traced.
+
+    The weights for blanks are stacked above the terms, so that the terms can be centred after they are
+    summed.
+    """
     rows, treated = expansion(block, means, expansion.layout.kinds), block.treated
     weighted = rows.terms * rows.weights[expansion.layout.owner]
     mine, theirs = (np.vstack([rows.weights, in_own_arm(weighted, arm)]) for arm in (treated, ~treated))

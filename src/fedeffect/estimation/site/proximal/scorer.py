@@ -73,7 +73,7 @@ class ProximalScorer:
         return parts * rows.weights
 
     def _product(self, tilts: Floats, errors: Floats, block: Block) -> Floats:
-        """Of the two sums, with less weight on a pair of values that tend to be blank together."""
+        """The sum of the tilts times the sum of the errors, corrected for values that are blank together."""
         if (self._expansion.recorded == 1).all():
             return total(tilts, 0) * total(errors, 0)
         owners = np.unique(self._layout.owner[self._fit.sides.instruments])

@@ -24,9 +24,11 @@ from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, accumulate, curvature
 from fedeffect.exact.maths import Floats, expit, total
 
-# Rows for each gap and for each single covariate: (least, most, in all). journal/lacking-columns.md
+# Rows for each gap (a set of covariates that some site lacks), and for each single covariate: the least, the
+# most, and the total over all of them. They are judgements, between time and noise.
+# journal/lacking-columns.md checks the results against the true bias.
 _GAP_ROWS, _SINGLE_ROWS = (1024, 4096, 32_768), (64, 512, 8192)
-_ROWS_PER_TERM = 8
+_ROWS_PER_TERM = 8  # with fewer, the regression on the other covariates is skipped
 _ROWS_AT_ONCE = 8192
 
 
@@ -81,8 +83,12 @@ def _outcome(means: Mapping[str, Floats]) -> Floats:
 def _adjusted(
     predictor: Predictor, rows: ModelRows, codes: list[int], changes: Floats, plain: float
 ) -> float:
-    """The patient's own values and the borrowed ones each put `plain` into the covariance of u and v. The
-    other covariates can predict only the first, so what is left of it is the residuals' less `plain`."""
+    """The bias, less the part that the other covariates would still remove.
+
+    The patient's own values and the swapped ones each add `plain` to the covariance of u and v. The other
+    covariates can predict only the first part. So the result is the covariance of the residuals, less
+    `plain`.
+    """
     columns, count = predictor.design.columns, len(rows.lots)
     terms = [(), *linear_terms(columns)]
     if _ROWS_PER_TERM * len(terms) > count:
@@ -92,7 +98,7 @@ def _adjusted(
     features = columns.compile(terms).features(with_arm(replace(rows, codes=others), np.arange(count), True))
     gram, unit = np.zeros((len(terms), len(terms)), np.int64), np.abs(changes).max(1) / 32767 + 1e-30
     curvature(features, features, gram)
-    pulls = accumulate(features, np.rint(changes / unit[:, None]).astype(np.int16)) * unit[:, None]
-    slopes = linalg.solve(gram + FULL_SCALE * np.eye(len(terms)), pulls[0][:, None])[:, 0]
-    left = (2 * count * plain - float(linalg.dot(slopes, pulls[1]))) / (count - len(terms))
+    sums = accumulate(features, np.rint(changes / unit[:, None]).astype(np.int16)) * unit[:, None]
+    slopes = linalg.solve(gram + FULL_SCALE * np.eye(len(terms)), sums[0][:, None])[:, 0]
+    left = (2 * count * plain - float(linalg.dot(slopes, sums[1]))) / (count - len(terms))
     return left - plain

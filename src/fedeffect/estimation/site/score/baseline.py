@@ -23,6 +23,7 @@ from fedeffect.exact.maths import Floats, floats, total
 
 _WEIGHT_UNIT = 256  # weights are whole multiples of one part in this, so that their sums are exact
 _LEAST_FILLED = 0.99
+"""The share filled that a column needs if its encoding has no code for a blank; a judgement."""
 
 
 def measure(encoding: Encoding, cohort: EncodedCohort, predictor: Predictor) -> Floats:
@@ -65,6 +66,7 @@ def comparable(encoding: Encoding, cohort: EncodedCohort) -> list[bool]:
 
 
 def _sample(cohort: EncodedCohort, length: int) -> Iterator[Block]:
+    """Blocks with each arm's leading rows, until each has as many as `sampled_rows` asks."""
     wanted = sampled_rows(floats(cohort.census.rows)).astype(int)
     start = 0
     while wanted.any():

@@ -20,14 +20,18 @@ from fedeffect.estimation.site.score.scores import Scores, in_own_arm, least_pro
 from fedeffect.exact.maths import Floats, total
 
 _UNLIKELY = 0.02
-"""An arm is all but closed to a patient whose chance of it is under this, or in proportion for a rare arm."""
+"""A chance of an arm under this counts against overlap. It is a judgement, and scaled down for a rare arm."""
 _FOURTH_SCALE = 1024.0  # so that the fourth power of a weight of 2,000 is still small enough for the kernel
 
 
 def support_terms(
     block: Block, scores: Scores, census: Census, by_patient: ByPatient, *, survival: bool
 ) -> dict[str, Floats]:
-    """Traced. The preference score is the propensity moved to where it would be if half were treated."""
+    """What each row adds to the checks on overlap and fit. This code is traced.
+
+    Equipoise is a preference score from 0.3 to 0.7 (Walker and others, 2013). That score is the propensity,
+    moved to where it would be if half were treated.
+    """
     e, treated, share = scores.propensity, block.treated, census.rows[1] / sum(census.rows)
     low, high = (p * share / (p * share + (1 - p) * (1 - share)) for p in (0.3, 0.7))
     least = least_propensities(census)
@@ -56,7 +60,7 @@ def support_terms(
 
 
 def residuals(sums: dict[str, Floats], census: Census) -> Floats:
-    """By arm: their mean square, and their kurtosis."""
+    """By arm: the outcome's mean squared residual, and the residuals' kurtosis."""
     squares, fourths = sums["arms"][:, [3, 6]].T / np.array(census.rows)
     return np.array([squares, fourths / np.maximum(squares * squares, 1e-12)])
 
@@ -84,8 +88,11 @@ def explained(sums: dict[str, Floats], census: Census) -> Floats:
 
 
 def balance_sums(block: Block, weight: Floats, encoding: Encoding, count: int) -> Integers:
-    """Over the first `count` rows, by arm: sums over patients, over rows, and over weighted rows, of 1 and
-    each term. Then the terms' squares."""
+    """The sums behind the balance table, over the first `count` rows.
+
+    They are of 1 and of each term, by arm: over patients, over rows, and over weighted rows. The last row has
+    the terms' squares.
+    """
     terms, treated = balance_terms(encoding), block.treated[:count]
     columns, levels = np.array([(term.column, term.code or 0) for term in terms], int).reshape(-1, 2).T
     numbers = np.array([term.code is None for term in terms], bool)

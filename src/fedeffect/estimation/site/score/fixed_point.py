@@ -24,8 +24,8 @@ def fixed(values: Floats) -> Floats:
 def product(left: Floats | NDArray[np.int16], right: Floats, largest_left: float = 1.0) -> Integers:
     """left @ right' for whole numbers, (k, rows) and (m, rows).
 
-    BLAS cannot round while every partial sum stays under 2^53. A row of `right` that is too large for
-    that, as one with a heavy-tailed outcome may be, is split into digits that are not.
+    BLAS cannot round while every partial sum stays under 2^53. A row of `right` that is too large for that,
+    as one with a heavy-tailed outcome may be, is split into smaller digits that are multiplied apart.
     """
     digit = 2.0 ** (52 - math.frexp(largest_left * left.shape[1])[1])
     sizes = np.maximum(right.max(1, initial=0.0), -right.min(1, initial=0.0))

@@ -1,4 +1,4 @@
-"""A site's sums over the Fourier features: of every row, and of every row's score.
+"""A site's sums of each Fourier feature, and of each feature times the score.
 
 No feature is evaluated for any row. Rows are added into a few grids of cells, and the features' tables are
 applied to the grids' margins at the end.
@@ -83,14 +83,14 @@ class FourierAccumulator:
         return np.asarray(known[axes].transpose(kept + summed).sum(tuple(range(len(kept), len(axes) + 1))))
 
     def _supports(self) -> list[Support]:
-        """Largest first."""
+        """The sets of modifiers on which features depend, those with most cells first."""
         return sorted((group.support for group in self._features.groups), key=self._size, reverse=True)
 
     def _size(self, axes: Support) -> int:
         return math.prod(self._features.axes[axis].size for axis in axes)
 
     def _cover(self) -> list[Support]:
-        """Few grids, such that each feature's modifiers are all in one."""
+        """A few grids, chosen greedily so that each feature's modifiers all lie in one of them."""
         grids: list[Support] = []
         for support in self._supports():
             joined = [tuple(sorted({*grid, *support})) for grid in grids]

@@ -16,12 +16,13 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.tracing import exp, log
 from fedeffect.study.conditions import Mask
 
+# The constants are judgements, and were not tuned. journal/censoring.md checks the estimates that they give.
 CELLS = 1000
 """Follow-up is cut into this many cells. Within one, events count as coming before censoring."""
 
-_PRIOR_PRECISION = 10.0
+_PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _NEWTON_STEPS = 4
-_REACH = 6.0
+_MOST_LOG_RATIO = 6.0  # the limit on a log hazard ratio
 
 Cells = NDArray[np.intp]
 
@@ -55,13 +56,14 @@ class Hazard:
 
 
 def _ratio(slopes: Floats, centred: Floats) -> Floats:
-    return exp(np.clip(tracing.total(slopes[:, None] * centred, 0), -_REACH, _REACH))
+    return exp(np.clip(tracing.total(slopes[:, None] * centred, 0), -_MOST_LOG_RATIO, _MOST_LOG_RATIO))
 
 
 def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int) -> Hazard:
-    """Breslow's partial likelihood, with a prior that the `own` index is already right.
+    """A Cox model by Breslow's partial likelihood, with a prior slope of 1 on the `own` index alone.
 
-    `last` is the last cell in which each patient is at risk, and where the cause `struck` if it did.
+    `last` is the last cell in which each patient is at risk, and `struck` marks those whose follow-up ended
+    there by this cause.
     """
     centre = total(indices) / max(len(last), 1)
     centred, prior = indices - centre[:, None], np.eye(len(indices))[own]

@@ -20,7 +20,8 @@ from fedeffect.exact.message import sha256
 from fedeffect.exact.rows import Shorts
 
 MOST_STUDIES = 16
-"""About 50 MB each at 8M rows. journal/site-scheduling.md has what they save, and what they cost."""
+"""A judgement, between disk space and repeated work. Each takes about 50 MB at 8M rows, and journal/site-
+scheduling.md has what it saves."""
 
 _PREFIX = "predictions-"
 
@@ -35,9 +36,9 @@ class KeptPredictions:
                 self._folder = _claim(cohort.workspace.table_cache / f"{_PREFIX}{sha256(key.encode())[:32]}")
 
     def blocks(self, run: Sequence[Span], needed: Sequence[int] | None) -> Iterator[tuple[Block, Shorts]]:
-        """Each with its packed predictions.
+        """Each block of the run, with its packed predictions.
 
-        Only the covariates `needed` are sure to be read. None is all of them, and the proxies.
+        Only the covariates `needed` are sure to be read. None means all of them, and the proxies.
         """
         (first, _), (_, last) = run[0], run[-1]
         path = self._folder / f"{self._folder.name}-{first}-{last}" if self._folder else None

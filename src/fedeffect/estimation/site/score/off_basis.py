@@ -23,8 +23,11 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.exact.whole import gram
 from fedeffect.study.conditions import Mask
 
+# The sizes are judgements, between noise and the detail that can be seen.
 LEAST_ROWS, ROWS_PER_TERM = 300, 8
-_FINE, _COARSE = 36, 12  # a number's cells, from -2.4 to 2.4 normal scores. One more holds the blanks
+_FINE, _COARSE = 36, 12
+"""A number's cells in a grid of one modifier, and of two. They span -2.4 to 2.4 normal scores, and one more
+holds the blanks."""
 
 
 def measure(
@@ -70,7 +73,7 @@ def _cells(grid: tuple[int, ...], codes: Mapping[int, Shorts], numbers: set[int]
 
 
 def _agreement(cells: NDArray[np.intp], half: Mask, residual: Floats) -> tuple[float, float]:
-    """Rows are added in their fixed order."""
+    """The halves' covariance over the cells, and its standard error. Rows are added in their fixed order."""
     place, places = 2 * cells + half, 2 * int(cells.max()) + 2
     rows, sums, squares = (
         np.bincount(place, values, places).reshape(-1, 2) for values in (None, residual, residual * residual)

@@ -5,7 +5,10 @@ but the interval allows for any value that the outcome can take, which is Manski
 whole cohort's effect, as a subgroup's holds the subgroup's. The overlap population gives them no weight.
 
 A site looks along every covariate, since a smooth model can miss a rule such as "never over 85", and along
-the fitted propensity, which finds combinations. The thresholds are from journal/no-overlap.md.
+the fitted propensity, which finds combinations. An arm is *closed* to the patients so found.
+
+journal/no-overlap.md gives the reasons for _CLIFF, _BESIDE and _CLIPPED_SHARE. The other thresholds are
+judgements, between missing a rule and widening a sound study's interval.
 """
 
 from dataclasses import dataclass, replace
@@ -26,12 +29,17 @@ Counts = NDArray[np.int64]
 
 SAMPLE_ROWS = 32768
 
-_BINS, _SHIFT = 256, 4  # of a number, which has one more for a blank
+_BINS, _SHIFT = 256, 4  # a number's 4,096 codes make 256 bins, and one more holds the blanks
 _EDGES = expit((np.arange(1, _BINS) - _BINS // 2) / 8)  # between the propensity's bins
-_CLIFF, _PER_EXCEPTION = 16, 10  # patients of the arm just past a closed end, and more for each within it
+_CLIFF, _PER_EXCEPTION = 16, 10
+"""A closed end needs so many of the arm's patients just past it, and so many more for each exception
+within it."""
 _BESIDE = 100  # "just past" takes in no more rows than would usually hold so many of the arm
 _CLIPPED_SHARE = 0.15
+"""Of patients, whose weights must be far past the cap for the model alone to close an end."""
 _COMMON_LEVEL, _SURELY_CLOSED = 0.02, 100
+"""A level with under this share of the rows needs so many expected patients, and not _CLIFF, for an empty arm
+to count as closed."""
 
 
 @dataclass(frozen=True)
@@ -88,7 +96,7 @@ class OffSupport:
 
 
 def bounded(scores: Scores, off_support: Mask, *, risk: bool) -> Scores:
-    """The scores, with an allowance for each unseen outcome, and no chance of an arm that is closed."""
+    """The scores, with a bound on each unseen outcome as bias, and a propensity of 0 for a closed arm."""
 
     def widened(response: Response) -> Response:
         means = response.means
@@ -133,7 +141,10 @@ def _counts(encoding: Encoding, codes: Codes, group: Mask) -> list[Counts]:
 
 
 def _closed_levels(counts: Counts, shares: Floats) -> Mask:
-    """Among many rare levels some lack an arm by chance, so a rare one needs more evidence."""
+    """(arm, level): whether the arm is empty there, though many patients were expected.
+
+    Among many rare levels some lack an arm by chance, so a rare one needs more evidence.
+    """
     rows = counts.sum(0)
     needed = np.where(rows >= _COMMON_LEVEL * rows.sum(), _CLIFF, _SURELY_CLOSED)
     closed: Mask = (counts == 0) & (shares[:, None] * rows >= needed)

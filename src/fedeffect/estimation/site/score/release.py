@@ -30,6 +30,7 @@ from fedeffect.study.grammar import parse_condition
 from fedeffect.study.roles import uses
 
 _AFTER_VECTORS = {"matrices", "regressions", "off_basis"}
+"""Parts that are of use only with the basis's vectors."""
 _AS_SUMMED = (
     "events",
     "vectors",
@@ -48,7 +49,7 @@ _AS_SUMMED = (
     "time at risk",
 )
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
-"""An effect is a vector of totals, and a matrix of their products and expected products."""
+"""The entries that an effect counts for under the release limits: in its totals, and in its products."""
 
 
 def _offers(
@@ -115,7 +116,10 @@ def _offers(
 def _choose(
     request: ScoreRequest, survey: Survey, census: Census, limits: Limits
 ) -> tuple[set[str], list[PartSize]]:
-    """The first group is always offered: if even that is too much for the policy, the gate declines."""
+    """The names of the parts to release, and their sizes.
+
+    The headline is always included. If even that is too much for the policy, the release gate declines.
+    """
     released: set[str] = set()
     declared: list[PartSize] = []
     for names, parts in _offers(request, survey, census, limits):
@@ -165,6 +169,7 @@ def draft(
 
 
 def _describe(effect: Floats, sums: Floats) -> None:
+    """Fills an effect's row of the summary from its sums."""
     moments = Moments(np.append(max(sums[TOTALS][0], 1e-9), sums[TOTALS][1:]), layout.square(sums[PRODUCTS]))
     (control, across), (_, treated) = moments.covariance * moments.weight * moments.weight
     effect[summary.ROWS], effect[summary.WEIGHT] = sums[ROWS], moments.weight

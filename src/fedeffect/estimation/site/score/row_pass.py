@@ -37,7 +37,7 @@ class RowPass:
     def leading_sums(
         self, run: Sequence[Span]
     ) -> tuple[list[dict[str, Integers]], list[tuple[Block, Scored]]]:
-        """For the blocks with the leading rows, which are also kept for `leading.measure`."""
+        """For the blocks with the leading rows, which are also kept for `sampled_figures.measure`."""
         found, kept = [], []
         for (block, packed), (start, _) in zip(self.predictions.blocks(run, None), run, strict=True):
             sums, scored = self.row_sums.with_rows(block, packed)

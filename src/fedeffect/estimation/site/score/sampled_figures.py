@@ -1,4 +1,4 @@
-"""Figures that need only a sample. They are taken on a site's leading rows, which are a random one."""
+"""Figures that need only a sample. They are taken on a site's leading rows, which are a random sample."""
 
 from collections.abc import Sequence
 from dataclasses import fields, replace
@@ -20,14 +20,14 @@ from fedeffect.exact.program import ONE
 from fedeffect.exact.whole import gram
 from fedeffect.study.conditions import Mask
 
-_LOUDEST = 64.0  # times the mean variance; a row beyond it counts as so much in that shape
-_GRAM_LIMIT = 2047
+_MOST_RELATIVE_VARIANCE = 64.0  # a cap in `_variance_shape`, so that no few rows dominate; a judgement
+_GRAM_LIMIT = 2047  # the largest value that `gram` takes
 
 Rowwise = TypeVar("Rowwise", Block, Scored)
 
 
 def kept(block: Block, scored: Scored, request: ScoreRequest) -> tuple[Block, Scored]:
-    """Of the covariates, only the basis's are held on to."""
+    """The block with only the basis's covariates, to save memory until `measure` runs."""
     return replace(block, codes=block.codes[request.basis.covariates], plain=block.plain[:0].copy()), scored
 
 
@@ -57,7 +57,9 @@ def measure(
 def _variance_shape(scored: Scored) -> Floats:
     """The sum of psi psi' v, up to a factor, for the variance v that the models expect of a row's score."""
     usual = float(total(scored.variance)) / len(scored.variance)
-    roots = np.sqrt(np.minimum(scored.variance / max(usual, 1e-300), _LOUDEST)).astype(np.float32)
+    roots = np.sqrt(np.minimum(scored.variance / max(usual, 1e-300), _MOST_RELATIVE_VARIANCE)).astype(
+        np.float32
+    )
     rooted = np.empty_like(scored.psi)
     for row, column in zip(rooted, scored.psi, strict=True):
         row[:] = np.rint(np.clip(column * (roots / 2), -_GRAM_LIMIT, _GRAM_LIMIT))

@@ -36,7 +36,7 @@ class Scores:
     inverse: Floats  # (2, n): 1 / e_a(x), capped
     outcome: Response
     others: dict[str, Response]  # by their names in `ScoreRequest.effects`
-    standing: Floats  # the outcome's weight over `inverse`: 0 if it was lost, and more to make up for that
+    standing: Floats  # the weight for missing or censored outcomes: 0 for those, and 1 or more for the rest
     regression: Response | None = None  # for the checks, where `outcome` is not the plain regression's
 
 
@@ -51,7 +51,11 @@ def in_own_arm(pair: Floats, treated: Mask) -> Floats:
 
 
 def least_chance(rows: int) -> float:
-    """5 / (sqrt(n) log n), at most 0.05: the cap on weights loosens fast enough that its bias vanishes."""
+    """The floor on a propensity: 5 / (sqrt(n) log n), from Gruber and others (2022), and at most 0.05.
+
+    It falls fast enough with n that the bias of capping the weights vanishes. journal/honest-intervals.md
+    compares it with fixed floors.
+    """
     return min(5 / (math.sqrt(rows) * float(log(max(rows, 2)))), 0.05)
 
 
@@ -72,7 +76,7 @@ def no_bias(rows: int) -> Floats:
 def observed_response(
     values: Floats, known: Mask, treated: Mask, means: Floats, chance: Floats, *, risk: bool
 ) -> Response:
-    """Those with an outcome stand for those without, by their `chance` of having one."""
+    """For an outcome that may be missing. A residual is weighted by 1 / its `chance` of being recorded."""
     error = (values - in_own_arm(means, treated)) * known
     residual = error / in_own_arm(chance, treated)
     variance = (means * (1 - means) if risk else np.ones_like(means)) / chance
@@ -80,7 +84,10 @@ def observed_response(
 
 
 def control_responses(block: Block, means: Means, survey: Survey) -> dict[str, Response]:
-    """One model serves both arms, as it should if the treatment cannot affect the control."""
+    """The negative controls' responses.
+
+    One model serves both arms, as it should if the treatment cannot affect the control.
+    """
     responses = {}
     for index in np.flatnonzero(survey.controls):
         name, rows = f"control {index}", len(block.treated)

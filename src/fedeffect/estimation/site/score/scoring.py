@@ -70,7 +70,7 @@ def answer(
         ),
         "baseline": lambda: recall("baseline", lambda: baseline.measure(request.encoding, cohort, predictor)),
     }
-    sums = _side_by_side(row_pass, cohort, survey, measures)
+    sums = _pass_and_measures(row_pass, cohort, survey, measures)
     sums["barred by"] = causes
     if proximal:
         sums["proxies"] = proximal.evidence
@@ -78,10 +78,13 @@ def answer(
     return fourier.added_to(draft) if fourier else draft
 
 
-def _side_by_side(
+def _pass_and_measures(
     row_pass: RowPass, cohort: EncodedCohort, survey: Survey, measures: dict[str, Callable[[], Floats]]
 ) -> dict[str, Floats]:
-    """The measures mostly hold the GIL and the pass mostly does not, so each goes beside one of its runs."""
+    """Runs the pass over all rows, and the further `measures`, on the site's threads.
+
+    The measures mostly hold the GIL and the pass mostly does not, so their jobs are interleaved.
+    """
     runs, measured = cohort.runs(), dict[str, Floats]()
 
     def sum_leading() -> list[dict[str, Integers]]:

@@ -19,7 +19,10 @@ from fedeffect.study.table import Table
 def site_models(
     request: Message, cohort: EncodedCohort, table: Table, limits: Limits, workspace: Workspace
 ) -> Predictor:
-    """A site that rescales a column does so by each cohort's own spread, so it cannot share its models."""
+    """The wider cohort's models if the study names one, and otherwise this cohort's own.
+
+    A site that rescales a column does so by each cohort's own spread, so it cannot share models between them.
+    """
     header = header_of(request)
     if header.fit_encoding is None or cohort.odd_columns:
         return _fitted(request, cohort, limits, workspace)

@@ -1,4 +1,4 @@
-"""Counts who is in each subgroup and flag, and applies the rule of 11 to them."""
+"""Counts who is in each subgroup, flag and negative control, and applies the small-cell rule to them."""
 
 from dataclasses import dataclass, replace
 
@@ -78,7 +78,7 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
 
 
 def _can_form(condition: str, cohort: EncodedCohort) -> bool:
-    """Without one of its columns a subgroup would seem empty or smaller, when its members are unknown."""
+    """Whether the site has every column of a subgroup, soundly coded. If not, its members are unknown."""
     columns = parse_condition(condition).columns()
     return all(cohort.filled[name] > FEW and name not in cohort.miscoded for name in columns)
 
@@ -90,6 +90,6 @@ def _sides(flags: list[Mask] | Mask, rows: Mask) -> list[tuple[int, int]]:
 
 
 def _rough_share(sides: Counts, limits: Limits) -> float:
-    """In whole multiples of the smallest cell, rounded so that a few patients are the same as none."""
+    """A flag's share, from counts in whole smallest cells, so that a few patients look like none."""
     inside, outside = (sides // limits.min_cell).tolist()
     return float(inside / max(inside + outside, 1))

@@ -35,7 +35,9 @@ from fedeffect.estimation.site.score.survey import Survey
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.tracing import look_up, total
 
-_FIT_ROWS, _FIT_BLOCK = 1 << 16, 8192  # the score is doubly robust, so the hazards' errors only multiply
+_FIT_ROWS, _FIT_BLOCK = 1 << 16, 8192
+"""The hazards need few rows, since the score is doubly robust and their errors enter only as a product. A
+judgement; journal/score-pass.md has the time that it saves."""
 _MODELS = {Ending.EVENT: "outcome", Ending.COMPETING: "competing", Ending.CENSORED: "censored"}
 _EDGES = np.arange(CURVE_POINTS + 1) * (CELLS // CURVE_POINTS)
 _TIME_LEFT = (1 - (np.arange(CURVE_POINTS) + 0.5) / CURVE_POINTS)[:, None]
@@ -55,13 +57,13 @@ def survival_scorer(cohort: EncodedCohort, fitted: list[Hazards], survey: Survey
 
 
 def _indices(means: Means) -> Floats:
-    """(causes, arms, rows)"""
+    """The log hazards that the models imply: (causes, arms, rows)."""
     chances = [means[name] for name in _MODELS.values() if name in means]
     return hazards.implied_log_hazards(np.stack(chances))
 
 
 def fit_hazards(predictor: Predictor, cohort: EncodedCohort) -> list[Hazards]:
-    """On the leading rows, and further only if an arm is scarce there."""
+    """Each arm's Cox models, fitted on the leading rows, and on more only if an arm is scarce there."""
     kept: list[list[Floats]] = [[], []]
     wanted = [min(rows, _FIT_ROWS // 2) for rows in cohort.census.rows]
     for start in range(0, cohort.rows, _FIT_BLOCK):
@@ -110,7 +112,7 @@ def _running(steps: Floats) -> Floats:
 
 @dataclass(frozen=True)
 class _Trajectory:
-    """What the hazards say of each patient, by the curve's intervals."""
+    """What the hazards say of each patient, by the curve's intervals. S is event-free survival."""
 
     events: Floats  # (arms, intervals, rows): the chance of the event in each interval
     exits: Floats  # likewise, of the event or the competing one

@@ -20,7 +20,7 @@ def terms(block: Block, by_patient: ByPatient, *, survival: bool) -> dict[str, F
     events = arms & (block.ending == Ending.EVENT if survival else block.outcome == 1)
 
     def patients(rows: NDArray[Any]) -> NDArray[Any]:
-        """Where no patient has two rows, there is nothing to work out."""
+        """Counts a patient once. Where no patient has two rows, the rows are returned as they are."""
         return rows if (each := by_patient(rows)) is rows else each > 0
 
     found = {"events": patients(events)}

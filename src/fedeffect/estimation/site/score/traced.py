@@ -32,7 +32,10 @@ def row_inputs(block: Block, means: Means) -> dict[str, NDArray[Any]]:
 
 
 class BlockFunction:
-    """Traced when it first meets a set of inputs: `row_inputs`, and any others, which it finds by name."""
+    """A function of a block, traced once for each set of input names and then run as a program.
+
+    The inputs are those of `row_inputs`, and any others, which the function reads from its third argument.
+    """
 
     def __init__(self, function: Callable[[Block, Means, Arrays], Outputs]) -> None:
         self._function, self._traced = function, dict[tuple[str, ...], Function]()

@@ -1,1 +1,1 @@
-"""How one site finds the terms that its own rows call for."""
+"""How one site selects terms for the nuisance models from its own rows. Start at `grow.grow`."""

@@ -20,9 +20,10 @@ _DITHER = Stream("dither").integers(256, 1 << 16).astype(np.int16)
 
 
 def _tables(heights: Sequence[int]) -> tuple[NDArray[np.uint8], NDArray[np.bool_]]:
-    """Each table's strides, (tables, steps), and in which cells of its table each step holds, (steps, CELLS).
+    """Each table's strides, (tables, steps), and the cells in which each step holds, (steps, CELLS).
 
-    A table takes as many ladders, in order, as its cells can tell apart.
+    A ladder of h steps has h + 1 states. A table takes as many ladders, in order, as its cells can tell
+    apart.
     """
     strides, holds = np.zeros((len(heights), sum(heights)), np.uint8), list[NDArray[np.bool_]]()
     table, size = 0, 1

@@ -1,7 +1,7 @@
 """Where the outcome or the treatment jumps, from residual sums at every code of a covariate or a direction.
 
-A profile is those sums for one source, times the rest of a term. They move a rule's cuts to the exact
-code, and find the jumps that smooth terms have been papering over.
+A profile is those sums for one source, times the rest of a term. They move a rule's cuts to the exact code,
+and find the jumps that smooth terms have partly absorbed.
 """
 
 import threading
@@ -22,11 +22,12 @@ from fedeffect.exact.maths import Floats, total
 
 Profile = tuple[Term, Source]
 
-_FURTHEST = 256  # codes, which is half a standard deviation
-_LEAST_GAIN = 2.5  # in log likelihood; noise alone offers about 1
-_WINDOWS = (16, 48, 144)
-_LEAST_STATISTIC = 14.0
-_MOST_PROFILES, _MOST_JUMPS = 120, 6
+# These are judgements. They trade the jumps that are found against time and false finds.
+_FURTHEST = 256  # codes that a cut may move, which is half a standard deviation
+_LEAST_GAIN = 2.5  # in log likelihood, for a cut to move; noise alone offers about 1
+_WINDOWS = (16, 48, 144)  # codes on each side of a jump, over which mean residuals are compared
+_LEAST_STATISTIC = 14.0  # a jump's chi-square
+_MOST_PROFILES, _MOST_JUMPS = 120, 6  # profiles at a stage, and jumps for each profile and window
 _UNIT = 1024
 _GRAIN = 16  # codes to a step of a direction's profile
 _EDGES = (32, 96)  # a direction is never exact, so its jumps are sigmoids, of these widths
@@ -90,7 +91,11 @@ def _running_sums(
 
 
 def _moved(term: Term, coefficients: Floats, profiles: dict[Profile, Floats]) -> Term:
-    """Switching a jump j on for some rows adds j R - j^2 W / 2 to the log likelihood."""
+    """The term with its best move of one cut, if any gains enough.
+
+    Switching a jump j on for rows with residual sum R and weight W adds j R - j^2 W / 2 to the log
+    likelihood.
+    """
     best, most = term, _LEAST_GAIN
     for at, atom in enumerate(term):
         rest, below = term[:at] + term[at + 1 :], min(atom.start, atom.start + atom.width) + BINS // 2

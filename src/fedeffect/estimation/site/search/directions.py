@@ -1,7 +1,7 @@
-"""Directions, such as a severity index, along which risk or treatment is curved.
+"""Directions: weighted sums of covariates, such as a severity index, in which risk or treatment is curved.
 
-Products of three atoms cannot follow a function of ten covariates' sum. A small network finds such
-directions roughly, and `refine` then aims them.
+Products of three atoms cannot follow a function of ten covariates' sum. A small neural network finds such
+directions roughly, and `refine` then fits their weights.
 """
 
 from collections.abc import Iterator, Sequence
@@ -22,10 +22,12 @@ from fedeffect.exact.linalg import dot, matmul
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
+# journal/nuisance-map.md compares numbers of units and of steps. The other constants were set by hand,
+# between time and the directions' accuracy.
 _UNITS, _BATCH_ROWS = 32, 29 * ROWS  # nine batches to a chunk
 _LEAST_STEPS, _ROWS_PER_STEP, _MOST_STEPS = 300, 512, 900
-_CREASE = np.array([0.5, 0], np.float32)
-_RATE, _DECAY = 0.035, 0.03
+_ABSOLUTE_VALUE = np.array([0.5, 0], np.float32)  # the mix for `layers` that makes the activation |z| / 2
+_RATE, _DECAY = 0.035, 0.03  # the learning rate, and the weight decay
 _ALIKE = 0.9  # the correlation beyond which two directions count as one
 FAINT = 0.02  # weights well under this are drawn to zero
 
@@ -69,7 +71,7 @@ class Space:
 
 
 def discover(state: State, space: Space, count: int, stream: Stream) -> list[Source]:
-    """The most useful of a network's hidden units, leaving out any that is like a known direction."""
+    """Up to `count` new directions, from a network's most useful hidden units."""
     weights, worth = _train(state, space, stream)
     known = space.weights(list(filter(space.holds, directions_of(state.learned))))
     kept = list(known / space.spread(known)[:, None])
@@ -87,7 +89,10 @@ def discover(state: State, space: Space, count: int, stream: Stream) -> list[Sou
 
 
 def summed(state: State, space: Space, first: int) -> Source:
-    """The part in the models of the columns from `first` on: a likely thing for a threshold to act on."""
+    """The models' linear predictors regressed on the space, with only the columns from `first` on kept.
+
+    A threshold is likely to act on such a sum.
+    """
     block = state.features([*space.terms, *state.terms], 16384)
     inputs, predictors = block[: len(space.terms)], Linear(state.coefficients)(block[len(space.terms) :])
     whole = np.rint(predictors * (32767 / (np.abs(predictors).max() + 1e-9))).astype(np.int16)
@@ -100,7 +105,7 @@ def summed(state: State, space: Space, first: int) -> Source:
 
 
 def _train(state: State, space: Space, stream: Stream) -> tuple[Floats, Floats]:
-    """Fit one layer of creases to the residuals. Gives each unit's weights and its share of the fit."""
+    """Fits one hidden layer to the residuals. Gives each unit's weights, and its share of the fit."""
     fmap, rows = state.columns.compile([*space.terms, ()]), min(state.sample.stop, state.sample.cohort.rows)
     network = _Network(space, len(state.models), min(-(-rows // ROWS) * ROWS, _BATCH_ROWS), stream)
     steps = min(_MOST_STEPS, _LEAST_STEPS + int(state.sample.known.max()) // _ROWS_PER_STEP)
@@ -121,10 +126,10 @@ def _batches(state: State, fmap: Map) -> Iterator[tuple[Features, Singles, Singl
 
 
 class _Network:
-    """Creases, which are hinges less half a line, and then a linear unit for each model.
+    """A hidden layer of |z| / 2, which is a ReLU less a line, beside a linear unit for each model.
 
-    The last inner weight is a unit's threshold. Steps are whitened by the columns' covariance, normalised for
-    each unit, and given momentum.
+    The last inner weight is a unit's bias. Steps are whitened by the columns' covariance, normalised for each
+    unit, and given momentum.
     """
 
     def __init__(self, space: Space, models: int, rows: int, stream: Stream) -> None:
@@ -132,11 +137,11 @@ class _Network:
         self._whiten = np.eye(size + 1)
         self._whiten[:size, :size] = linalg.inverse(space.covariance + 0.05 * np.eye(size))
         weights = matmul(stream.normal((_UNITS, size)), linalg.cholesky(self._whiten[:size, :size]).T)
-        creases = np.column_stack(
+        hidden_weights = np.column_stack(
             [0.3 * weights / space.spread(weights)[:, None], 0.15 * stream.normal(_UNITS)]
         )
         self.inner, self.outer = (
-            np.pad(creases, ((0, models), (0, 0))),
+            np.pad(hidden_weights, ((0, models), (0, 0))),
             0.02 * stream.normal((_UNITS, models)),
         )
         self._mean, self._unit = np.append(space.mean, 0.0), np.append(space.unit, 1 / FULL_SCALE)
@@ -155,28 +160,33 @@ class _Network:
         slopes[:, -1] -= linalg.matvec(self.inner, self._mean) / FULL_SCALE
         slopes32, outer = slopes.astype(np.float32), self.outer.astype(np.float32)
         inputs[:, :rows], fitted = block, self._fitted[:models]
-        layers.forward(slopes32[:_UNITS], inputs, _CREASE, self._sums, hidden)
+        layers.forward(slopes32[:_UNITS], inputs, _ABSOLUTE_VALUE, self._sums, hidden)
         heads = np.ascontiguousarray(np.concatenate([slopes32[_UNITS:], outer.T], axis=1))
-        layers.forward(heads, self._signals, _CREASE, fitted, self._fitted[models:])
+        layers.forward(heads, self._signals, _ABSOLUTE_VALUE, fitted, self._fitted[models:])
         error[:, :rows], error[:, rows:] = residual - weight * fitted[:, :rows], 0
-        layers.backward(outer, error, _CREASE, self._sums, self._unused)
-        pushes, pulls = layers.products(self._errors, inputs) * self._unit, layers.products(hidden, error)
-        pushes -= pushes[:, -1:] * self._mean
-        natural = matmul(pushes, self._whiten)
-        sizes = dot(natural, pushes)[:, None] / len(self._whiten)
+        layers.backward(outer, error, _ABSOLUTE_VALUE, self._sums, self._unused)
+        inner_gradient, outer_gradient = (
+            layers.products(self._errors, inputs) * self._unit,
+            layers.products(hidden, error),
+        )
+        inner_gradient -= inner_gradient[:, -1:] * self._mean
+        natural = matmul(inner_gradient, self._whiten)
+        sizes = dot(natural, inner_gradient)[:, None] / len(self._whiten)
         self.inner += rate * (self._inner_steps(natural, sizes) / 3 - _DECAY * self.inner)
-        self.outer += rate * (self._outer_steps(pulls, pulls * pulls) / 3 - _DECAY * self.outer)
+        self.outer += rate * (
+            self._outer_steps(outer_gradient, outer_gradient * outer_gradient) / 3 - _DECAY * self.outer
+        )
 
 
 class _Adam:
     """Momentum, divided by the root of the recent mean of `size`."""
 
     def __init__(self) -> None:
-        self._drift: Floats | float = 0.0
+        self._momentum: Floats | float = 0.0
         self._size: Floats | float = 0.0
         self._seen = 0.0
 
-    def __call__(self, push: Floats, size: Floats) -> Floats:
-        self._drift = 0.9 * self._drift + 0.1 * push
+    def __call__(self, gradient: Floats, size: Floats) -> Floats:
+        self._momentum = 0.9 * self._momentum + 0.1 * gradient
         self._size, self._seen = 0.97 * self._size + 0.03 * size, 0.97 * self._seen + 0.03
-        return self._drift / np.sqrt(self._size / self._seen + 1e-20)
+        return self._momentum / np.sqrt(self._size / self._seen + 1e-20)

@@ -1,8 +1,11 @@
-"""Growing a map in stages at one site: refine what there is, offer candidates, keep those that pay.
+"""Grows a map in stages at one site: refine the terms, offer candidates, and keep the significant ones.
 
-Strong terms show in few rows, so the search takes more rows only when its stages stop paying. It ends with
-guesses, too faint for this site to be sure of. The pooled fit has the rows to tell, and a wrong guess costs
-it only a little variance.
+Strong terms show in few rows, so the search takes more rows only when its stages stop gaining. It ends with
+guesses: terms too weak for this site to be sure of. The pooled fit has the rows to tell, and a wrong guess
+costs it only a little variance.
+
+journal/term-search.md and journal/quick-planning.md measure the levels, the guesses and _EARLY_PROGRESS. The
+other constants were set by hand in those trials, between time and bias.
 """
 
 from collections.abc import Sequence
@@ -31,10 +34,10 @@ from fedeffect.exact.random import Stream
 # how many the model must already have for that to be worth while.
 _LEVELS = ((0.1, 3, 6, 0), (0.33, 2, 4, 0), (1.0, 3, 3, 3))
 _LEAST_STAGE_ROWS = 49152
-_FIRST_MIXED_STAGE = 2  # until directions are well aimed, products with them would only patch their errors
-_MOST_SCREENED = 96
+_FIRST_MIXED_STAGE = 2  # until directions are well fitted, products with them would only patch their errors
+_MOST_SCREENED = 96  # columns
 _MOST_GUESSES, _ROWS_PER_GUESS = 40, 100
-# What a stage must gain for another to follow on the same rows; see journal/quick-planning.md.
+# The chi-square that a stage's best term must reach for another stage to follow on the same rows.
 _PROGRESS, _ROWS_PER_PROGRESS = 20.0, 6_500  # the more rows it reads, the more it must gain
 _EARLY_PROGRESS = 50.0  # on under half of the rows, since the next level finds whatever is fainter
 

@@ -34,12 +34,14 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 
-LEAST_ROWS = 20_000
+LEAST_ROWS = 20_000  # a judgement: a smaller site would find little, at the same cost
 
-_TRIAL_ROWS = 131_072
-_LEAST_SEEN = 8.5  # see journal/fast-fits.md: sites with terms to find showed over 10
-_LEAST_REMOVED = 70.0  # sites with nothing of their own seldom show 50
+_TRIAL_ROWS = 131_072  # 40,000 were too few to find a site's own rules: journal/term-search.md
+_LEAST_SEEN = 8.5  # in the screen; sites with terms to find showed over 10: journal/fast-fits.md
+_LEAST_REMOVED = 70.0
+"""Sites with terms of their own showed 141 or more, and others 55 at most: journal/term-search.md."""
 _RUNGS, _MOST_RUNGS = 3, 150
+"""Cosines for each number, and in all. These and _ROOM are judgements, which bound the time."""
 _ROOM = MapCapacity(200, 0, 0)
 _SCALE = 0.75 * CODE_UNIT  # codes to a unit of a predictor
 
@@ -51,7 +53,7 @@ def _extended(predictors: Callable[[ModelRows], Floats], centres: Floats, rows: 
 
 
 def own_terms(predictor: Predictor, cohort: Cohort) -> tuple[Term, ...]:
-    """None at a small site, nor at the only site, for which the map was made."""
+    """Empty at a small site, and at a network's only site, on whose rows the map was made."""
     design, predictors = predictor.design, predictor.guiding
     plan, problem = design.plan, design.plan.problem
     if cohort.rows < LEAST_ROWS or not plan.learned or plan.rows <= min(cohort.rows, fit_rows(problem)):

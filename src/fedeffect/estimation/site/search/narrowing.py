@@ -20,8 +20,9 @@ from fedeffect.exact.features import FULL_SCALE, NUMBER
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.rows import Shorts
 
-_LEAST_DROPPED = 100  # terms. Fewer would not repay the second reading
-_SPAN = 4.0  # logits either side of its mean, that the sum's line can follow
+# Both are judgements.
+_LEAST_DROPPED = 100  # terms. Fewer would not repay the time to read the rows again
+_SPAN = 4.0  # logits either side of its mean, at which a summed covariate's term levels off
 
 
 def narrowed(state: State, sample: FitSample, relevant: Sequence[int]) -> tuple[State, FitSample]:

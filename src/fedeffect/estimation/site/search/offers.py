@@ -9,8 +9,10 @@ from fedeffect.estimation.site.search.directions import Space
 from fedeffect.estimation.site.search.screen import candidates, functions_of, variants
 from fedeffect.estimation.site.search.state import State
 
-_LEAST_POOL, _MOST_POOL = 250, 350
-_LEADS = 60
+# These were set by hand, between time and fit. In journal/quick-planning.md, half the candidates lost
+# accuracy, and in journal/term-search.md twice as many gained none.
+_LEAST_POOL, _MOST_POOL = 250, 350  # products offered at a stage
+_LEADS = 60  # pairs offered at the last stage, which may grow into triples at this one
 _ALWAYS_CURVED = 8  # other numbers are offered every curve only where their residuals jump
 
 

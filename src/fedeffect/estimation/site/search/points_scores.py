@@ -2,7 +2,7 @@
 
 Each item of a score moves the models a little whatever the total is, so an additive model finds the items.
 Their sum is then a direction like any other. This comes before the search for products, which would
-paper over the thresholds with hundreds of faint pairs of items.
+approximate the thresholds with hundreds of faint pairs of items.
 """
 
 from collections.abc import Mapping, Sequence
@@ -28,14 +28,16 @@ from fedeffect.estimation.site.search.refine import refine
 from fedeffect.estimation.site.search.state import State
 from fedeffect.exact.features import Shape
 
+# These were set by hand in the trials of journal/term-search.md, which does not compare their values. They
+# trade scores found against time and false finds.
 _ITEM_STAGES, _SCORE_STAGES = 3, 5
-_LEAST_UNITS, _ITEM_WORTH = 4, 25.0
+_LEAST_UNITS, _ITEM_WORTH = 4, 25.0  # a score is sought only if so many steps have so large a chi-square
 _LEAST_GAIN = 60.0  # as a chi-square, for a stage to be followed by another
-_LEAST_SHARE = 0.15  # of the items' worth. Less is what any sum of rules shows
+_LEAST_SHARE = 0.15  # of the items' worth, that the score must gain. Any sum of rules would show less
 _NEAR = 3 * CODE_UNIT // 2  # the width of a bump that holds the totals within a point or so of a threshold
 _MOST_EDGES, _MOST_CURVES = 2, 8
 _REFINES = 2
-_TOLL = 20.0  # what the best of many idle products gains
+_GAIN_BY_CHANCE = 20.0  # the chi-square that the best of many null products gains
 
 
 def with_score(
@@ -56,7 +58,7 @@ def with_score(
         return items.state, {}
     # With a threshold between every two totals, a sum can mimic any few rules. So products must do worse.
     rival = renew(*scope.offers(items.state, [], mixed=False), room.terms // 2).state
-    if _gain(items.state, rival) - _TOLL * (len(rival.learned) - len(items.worth)) > gain:
+    if _gain(items.state, rival) - _GAIN_BY_CHANCE * (len(rival.learned) - len(items.worth)) > gain:
         return rival, {}
     state = found.state
     for _ in range(_SCORE_STAGES):

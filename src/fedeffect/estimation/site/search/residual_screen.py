@@ -2,6 +2,8 @@
 
 Any rule of a site's own leaves a pair of steps whose product predicts both models' residuals. All such pairs
 are summed in one product of matrices, which costs a tenth of a stage of the search.
+
+The constants are judgements. journal/fast-fits.md measures how well the screen tells sites apart.
 """
 
 import numpy as np
@@ -63,7 +65,7 @@ def _residuals(predictor: Predictor, rows: ModelRows) -> Floats:
 
 
 def _steps(predictor: Predictor, rows: ModelRows) -> list[Term]:
-    """In a wide study, those that go most with the fitted predictors."""
+    """Steps in each number, and each flag. A wide study keeps those most related to the fitted predictors."""
     columns = predictor.design.columns
     steps: list[Term] = [
         (Atom(column(index), Shape.RAMP, round(cut * CODE_UNIT), 1),)
@@ -76,6 +78,6 @@ def _steps(predictor: Predictor, rows: ModelRows) -> list[Term]:
     fitted = predictor.guiding(rows)
     fitted -= total(fitted)[:, None] / len(rows.lots)
     whole = np.rint(np.vstack([fitted.clip(-15, 15) * 2048, np.ones(len(rows.lots))])).astype(np.int16)
-    *pulls, counts = columns.compile(steps).accumulate(rows.codes, whole) / FULL_SCALE
-    worth = total(np.square(pulls), axis=0) / (counts * (len(rows.lots) - counts) + 1)
+    *covariances, counts = columns.compile(steps).accumulate(rows.codes, whole) / FULL_SCALE
+    worth = total(np.square(covariances), axis=0) / (counts * (len(rows.lots) - counts) + 1)
     return [steps[at] for at in np.argsort(-worth, kind="stable")[:_MOST_STEPS]]

@@ -1,4 +1,8 @@
-"""Candidate terms: every parent term times every simple atom, ranked by sums over small cross-tables."""
+"""Candidate terms: every parent term times every simple atom, ranked by sums over small cross-tables.
+
+The constants were set by hand in the trials of journal/term-search.md, between time and fit. In
+journal/quick-planning.md, half the parents and candidates lost accuracy.
+"""
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -25,7 +29,7 @@ from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, Shape
 from fedeffect.exact.maths import Floats, total
 
-# In standard deviations. Cuts and knots need only be near: later steps move them.
+# Each shape, its width, and its starts in standard deviations. They need only be near: later steps move them.
 _FAMILY = (
     (Shape.LINE, REACH, (0.0,)),
     (Shape.RAMP, 1, (0.0, -1.4, -0.7, 0.7, 1.4)),
@@ -36,13 +40,13 @@ _FAMILY = (
 )
 _STEPS, _TAILS = slice(1, 6), (-2.1, 2.1)  # a family's steps, and two more, nearly span the rest of it
 _PARENT_ATOMS = (0, 1, 6)  # the line, and the central step and hinge
-_NEAR = 175  # under half of the way to the next step of a family
+_NEAR = 175  # codes: under half of the way to the next step of a family
 _MOMENT_ROWS = 4096
 _MOST_PARENTS = 110
 
 
 def family(source: Source, centre: int) -> list[Atom]:
-    """The line first, then steps, hinges, sigmoids and Fourier features."""
+    """A source's simple atoms: the line first, then steps, hinges, sigmoids, sinusoids and bumps."""
     return [
         Atom(source, shape, centre + round(start * CODE_UNIT), width)
         for shape, width, starts in _FAMILY
@@ -146,7 +150,7 @@ def _reshaped(atom: Atom) -> list[Atom]:
 def _parents(
     learned: Sequence[Term], families: Sequence[Sequence[Atom]], leads: Sequence[Term], longest: int
 ) -> list[Term]:
-    """Only a rule may grow beyond three atoms."""
+    """The terms to be multiplied by a further atom. Only a product of cuts may grow beyond three atoms."""
     singles = [atoms[at] for atoms in families for at in _PARENT_ATOMS if at < len(atoms)]
     parts = [
         part for term in learned for part in (term, *(term[:at] + term[at + 1 :] for at in range(len(term))))
@@ -163,20 +167,20 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
     """(parents, atoms): rough score statistics, with only each family's best two left above zero.
 
     They are the best atom as it is, and the best once the source's line is allowed for, since the parent
-    times that line may be in the model already. Variances treat parent and atom as independent. Only the
-    probes are summed over the rows: an atom is judged by its regression on its family's probes.
+    times that line may be in the model already. Variances treat parent and atom as independent. Only
+    `_summed_steps` are summed over the rows, and any other atom is judged by its regression on those.
     """
-    probes = list(map(_probes, families))
-    sums, rows = residual_sums(state, parents, probes)
-    members = [[*own, *atoms] for own, atoms in zip(probes, families, strict=True)]
+    steps = list(map(_summed_steps, families))
+    sums, rows = residual_sums(state, parents, steps)
+    members = [[*own, *atoms] for own, atoms in zip(steps, families, strict=True)]
     values = state.features([(atom,) for atoms in members for atom in atoms], _MOMENT_ROWS)
     size = mean_squares(state.features(parents, _MOMENT_ROWS))
 
     def statistic(score: Floats, variance: Floats) -> Floats:
         return total(score * score, axis=0) / (rows * size[:, None] * variance + 5.0 * FULL_SCALE**4)
 
-    gains, at, probe = [], 0, 1
-    shapes = zip(map(len, probes), map(len, families), strict=True)
+    gains, at, first_step = [], 0, 1
+    shapes = zip(map(len, steps), map(len, families), strict=True)
     for (count, atoms), alike in groupby(shapes):  # the numbers' families together, and then the flags
         stack = len(list(alike))
         own = values[at : (at := at + stack * (count + atoms))].reshape(stack, count + atoms, -1)
@@ -187,7 +191,9 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
             total(fits * shared, axis=1)[:, None],
             total(fits * shared[..., :1], axis=1)[:, None],
         )
-        summed = sums[:, :, probe : (probe := probe + stack * count)].reshape(*sums.shape[:2], stack, count)
+        summed = sums[:, :, first_step : (first_step := first_step + stack * count)].reshape(
+            *sums.shape[:2], stack, count
+        )
         centred = (summed - sums[:, :, :1, None] * mean[:, :count] / FULL_SCALE).swapaxes(1, 2)
         score, slope = linalg.matmul(centred, fits), with_line / (with_line[:, :, :1] + 1)
         curved = statistic(score - score[..., :1] * slope, np.abs(variance - slope * with_line) + 1)
@@ -197,7 +203,7 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
     return np.hstack([np.zeros((len(parents), 0)), *gains])
 
 
-def _probes(atoms: Sequence[Atom]) -> list[Atom]:
+def _summed_steps(atoms: Sequence[Atom]) -> list[Atom]:
     """A flag itself, or a number's steps from the lowest up."""
     if len(atoms) == 1:
         return list(atoms)

@@ -11,13 +11,13 @@ from fedeffect.exact.maths import Floats, total
 
 
 def select(
-    curvature: Floats, score: Floats, penalty: Floats, given: int, count: int, toll: Floats
+    curvature: Floats, score: Floats, penalty: Floats, given: int, count: int, threshold: Floats
 ) -> dict[int, float]:
-    """Up to `count` features to add to the first `given`, best first, each with its gain less its toll.
+    """Forward selection of up to `count` features after the first `given`, with each one's excess gain.
 
     `score` is (models, features), taken where the other features' coefficients are zero and scaled to unit
-    dispersion. `curvature` is (features, features). A feature's gain is its score statistic allowing for
-    all that is already chosen, summed over the models, and must exceed its toll.
+    dispersion. `curvature` is (features, features). A feature's gain is its score statistic allowing for all
+    that is already chosen, summed over the models. Its excess over the threshold must be positive.
     """
     factor = factorise(curvature[:given, :given], penalty[:given])
     solved = linalg.solve_lower(factor, np.hstack([curvature[:given, given:], score[:, :given].T]))
@@ -25,28 +25,28 @@ def select(
     basis = np.vstack([solved[:, :size], np.zeros((min(count, size), size))])
     score = score[:, given:] - linalg.matmul(solved[:, size:].T, basis[:given])
     left = linalg.diagonal(curvature)[given:] - total(basis[:given] * basis[:given], axis=0)
-    price, chosen = toll.astype(np.float64), {}
+    required, chosen = threshold.astype(np.float64), {}
     for row in range(given, len(basis)):
         information = np.maximum(left, 0) + penalty[given:]
-        profit = total(score * score, axis=0) / information - price
-        best = int(profit.argmax())
-        if profit[best] <= 0:
+        excess = total(score * score, axis=0) / information - required
+        best = int(excess.argmax())
+        if excess[best] <= 0:
             break
         explained = linalg.matmul(basis[:row, best][None], basis[:row])[0]
         basis[row] = (curvature[given + best, given:] - explained) / np.sqrt(information[best])
         score = score - score[:, best, None] / np.sqrt(information[best]) * basis[row]
-        left, price[best] = left - basis[row] * basis[row], np.inf
-        chosen[given + best] = float(profit[best])
+        left, required[best] = left - basis[row] * basis[row], np.inf
+        chosen[given + best] = float(excess[best])
     return chosen
 
 
 def eliminate(
     curvatures: Sequence[Floats], coefficients: Sequence[Floats], optional: Sequence[NDArray[np.bool_]]
 ) -> tuple[list[int], Floats]:
-    """The optional features, which all models share, from the last dropped to the first, and their worth.
+    """Backward elimination: the optional features from the last dropped to the first, and their worth.
 
-    Each step drops the one with the least Wald statistic, summed over the models, and that is its worth.
-    The curvatures are at unit dispersion and include the penalty.
+    All models share them. Each step drops the one with the least Wald statistic, summed over the models, and
+    that is its worth. The curvatures are at unit dispersion and include the penalty.
     """
     inverses = []
     for curvature, mask in zip(curvatures, optional, strict=True):

@@ -19,6 +19,8 @@ _OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
 
 
 class WithBlanks(CachedTable):
+    """The table as a study reads it: with its derived columns, and blanks for optional columns it lacks."""
+
     def __init__(self, table: Table, question: Question, table_cache: TableCache | None = None) -> None:
         if derived := formulas(question):
             try:

@@ -18,7 +18,7 @@ from fedeffect.exact.random import Keys
 from fedeffect.study.table import Listed, Table, Values
 
 LEAST_ROWS = 50_000
-"""With fewer, opening a file takes about as long as the work that it saves."""
+"""A judgement: with fewer rows, opening a file takes about as long as the work that it saves."""
 
 _ROWS = 131_072  # at a time; a whole number of bytes of bits
 
@@ -32,6 +32,7 @@ class TableCache:
 
     @classmethod
     def of(cls, table: Table, workspace: Workspace) -> "TableCache | None":
+        """None if the site lends no folder, or the table is too small to gain from one."""
         if workspace.table_cache is None or table.rows < LEAST_ROWS:
             return None
         workspace.table_cache.mkdir(parents=True, exist_ok=True)
@@ -39,6 +40,7 @@ class TableCache:
 
     @classmethod
     def behind(cls, table: Table) -> "TableCache | None":
+        """The cache that a `CachedTable` carries, if it is one."""
         return table.table_cache if isinstance(table, CachedTable) else None
 
     def path(self, kind: str, key: object) -> Path:
@@ -48,7 +50,7 @@ class TableCache:
         return self.folder / f"{kind}-{sha256(named)[:32]}"
 
     def write(self, path: Path, piece: Callable[[int, int], NDArray[Any]]) -> None:
-        """The pieces for consecutive ranges of rows. Two studies may write at once, so it is named last."""
+        """Writes `piece(start, stop)` for all rows: atomically, as two studies may make the same file."""
         starts = range(0, self.rows, _ROWS)
         checked.write(path, (piece(start, min(start + _ROWS, self.rows)) for start in starts))
 

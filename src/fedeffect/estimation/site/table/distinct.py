@@ -1,4 +1,4 @@
-"""A column as its few distinct values, and each row's place among them, kept for every study of the table.
+"""Dictionary encoding: a column's distinct values and each row's place among them, kept for every study.
 
 Ages, scores and laboratory results are recorded to a fixed precision. So a study encodes a few hundred
 values, and looks up a byte or two for each row of its cohort. A snapshot stores most such columns so.
@@ -15,7 +15,7 @@ from fedeffect.estimation.site.table.cache import TableCache
 from fedeffect.exact.rows import Bytes, Numbering
 from fedeffect.study.table import Labels, Places, Table, Values
 
-MOST_VALUES = 1 << 15
+MOST_VALUES = 1 << 15  # so that a place fits a signed 16-bit integer
 
 
 @dataclass(frozen=True)

@@ -11,9 +11,8 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.table import Table
 
 _ROWS = 131_072  # at a time; a whole number of words
-_LEAST_KEPT_FLAG_ROWS = (
-    1_000_000  # with fewer, making a file takes longer than packing the flag several times
-)
+_LEAST_KEPT_FLAG_ROWS = 1_000_000
+"""With fewer, a file for each flag costs more than packing the flag afresh: journal/standing-encoding.md."""
 
 
 class Masks:

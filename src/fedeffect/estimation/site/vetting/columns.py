@@ -1,6 +1,9 @@
 """A site vets its columns before it answers, so that a miscoded one gives a refusal and not a wrong number.
 
 A refusal names the column, the cause and the remedy. It holds no value from the table.
+
+The thresholds written in the code are judgements, between missing a fault and refusing a sound site.
+journal/miscodings.md counts how often sound sites are refused.
 """
 
 from collections.abc import Sequence
@@ -27,8 +30,11 @@ from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Table, is_blank, read_columns
 
 _EXACT = Limits(min_cell=1, rows_per_entry=1.0)
-_SURELY_EXPECTED, _COMMON_EXCLUSION = 50, 0.05  # journal/miscodings.md
+_SURELY_EXPECTED, _COMMON_EXCLUSION = 50, 0.05
+"""To refuse a constant flag: the patients expected to have it, and for an exclusion, its least share
+elsewhere. See journal/miscodings.md."""
 _ADAPTABLE = {"covariate", "modifier", "subgroup"}
+"""A miscoded covariate with only these roles can still be adjusted for."""
 
 
 def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
@@ -68,7 +74,11 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
 
 
 def _is_unrecorded(recorded: Recorded, question: Question, table: Table, stop: int) -> bool:
-    """A site may truly have no such patients. So a refusal takes more evidence than a gap does."""
+    """Whether a flag that is the same for everyone here counts as lacking.
+
+    An outcome or a common exclusion raises NotEstimable instead. A site may truly have no such patients, so
+    that takes more evidence.
+    """
     roles = {role for role, column in uses(question) if column == recorded.column}
     is_event = not roles.isdisjoint(("outcome", "follow_up"))
     excludes = "cohort" in roles and recorded.least_share >= _COMMON_EXCLUSION
@@ -91,7 +101,7 @@ def _check_filled(table: Table, column: str) -> None:
 
 
 def _check_condition(role: Role, condition: Condition, table: Table, stop: int, limits: Limits) -> None:
-    """A left join leaves a flag blank where it should be 0. Its condition then has only one known answer."""
+    """Refuses a flag that is blank where it should be 0, as after a left join, and so never varies."""
     if role in ("subgroup", "follow_up"):  # for these, unknown is as good as false
         return
     columns = read_columns(table, condition.columns(), 0, stop)
@@ -121,6 +131,7 @@ def _check_condition(role: Role, condition: Condition, table: Table, stop: int, 
 
 
 def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int, limits: Limits) -> None:
+    """Refuses a time that is missing for those with no event, or an event flag that marks censoring."""
     time, (event, known) = numbers(table, plan.time, 0, stop), truth(question.outcome, table, 0, stop)
     eventless = known & ~event
     if plan.competing:

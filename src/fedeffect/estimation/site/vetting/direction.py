@@ -1,8 +1,9 @@
 """Finds a flag that is recorded the other way round, where its rate alone would not show it.
 
-The site's labels then run against the network's model: those whom it takes for the sickest seem to fare best,
-in both arms. The treatment's effect plays no part, so a hospital where it truly does harm passes. A model
-that may be mere noise judges nobody, since a sound site could run against it.
+The site's labels then correlate negatively with the pooled model: those whom it takes for the sickest seem to
+fare best, in both arms. The treatment's effect plays no part, so a hospital where it truly does harm passes.
+Only a model that is clearly more than noise is used (`Header.sure`), since a sound site could disagree with
+noise.
 """
 
 import numpy as np
@@ -25,13 +26,14 @@ from fedeffect.exact.message import Message
 from fedeffect.study.conditions import Mask
 from fedeffect.study.roles import uses
 
+# These are judgements, between missing a reversed flag and refusing a sound site.
 _ROWS = 8192
 _LEAST_Z = 3.5  # a label that nothing predicts then fails at 1 site in 4,000, and others far less often
 _LEAST_CORRELATION = 0.05
 
 
 def check_named(header: Header, site: str) -> None:
-    """Against what `opposition` found."""
+    """Refuses if the request names this site as one that `reversed_flags.opposed_sites` found."""
     if (model := header.opposed.get(site_mark(site))) is not None:
         raise _refusal(header, model)
 
@@ -65,7 +67,7 @@ def check(request: Message, cohort: Cohort) -> None:
 
 
 def _runs_against(expected: Floats, found: Floats, *groups: Mask) -> bool:
-    """Whether the two are surely and materially opposed within the groups."""
+    """Whether their correlation within the groups is negative, both significantly and by enough to matter."""
     parts = [np.array([expected[group], found[group]]) for group in groups]
     x, y = np.hstack([part - total(part)[:, None] / max(part.shape[1], 1) for part in parts])
     chance = _LEAST_Z * np.sqrt(total(x * y * x * y))

@@ -13,14 +13,17 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Values, is_blank
 
-_PURE = 0.99
+# All thresholds here are judgements, between missing a leak and refusing a strong predictor.
+_PURE = 0.99  # the share of a group that must be in the rarer class
 _LEAST_PATIENTS = 11
-_FEW_OTHERS = 1024
+_FEW_OTHERS = 1024  # patients of the commoner class, on whom a covariate is screened first
 _SURPRISE = 15
 """A group of n patients counts if chance would put at least this many of them in the other class."""
 
 
 class Leaks:
+    """Looks for a copy of a continuous outcome, or for values that pick out a binary one's rarer class."""
+
     def __init__(self, question: Question, sample: PatientSample) -> None:
         self._measured = question.outcome_type == "continuous"
         if self._measured:
@@ -51,7 +54,7 @@ class Leaks:
             return False
         x, y = (np.clip(each[both], -1e30, 1e30) for each in (values, self._outcome))
         x, y = x - total(x) / len(x), y - total(y) / len(y)
-        # By sizes, not squares, or one outlier in both columns would make them seem the same.
+        # By absolute errors, not squares, or one outlier in both columns would make them seem the same.
         size, slope = total(np.abs(y)), total(x * y) / (total(x * x) or 1.0)
         return bool(total(np.abs(y - slope * x)) < 0.005 * size and 2 * len(both) > min(len(values), 2048))
 
@@ -87,6 +90,7 @@ class Leaks:
         return self._telling(marked, patients, least_share)
 
     def _telling(self, marked: int, patients: int, least_share: float) -> bool:
+        """Whether a group with `marked` of its `patients` in the rarer class is too pure to be chance."""
         expected_others = patients * (1 - len(self._members) / len(self._marked))
         return (
             marked >= max(_PURE * patients, least_share * len(self._members)) and expected_others >= _SURPRISE

@@ -1,4 +1,8 @@
-"""Finds numbers such as 999 that stand for "unknown", where a study would take them for measurements."""
+"""Finds numbers such as 999 that stand for "unknown", where a study would take them for measurements.
+
+The thresholds are judgements, between missing a code and refusing a sound site. journal/miscodings.md counts
+how often sound sites are refused.
+"""
 
 from collections.abc import Collection, Sequence
 
@@ -23,8 +27,8 @@ _USUAL = [
 ]
 _CODES = to_precision(np.array([*_USUAL, *(-code for code in _USUAL), -9, -8, -7, -1])).astype(np.float64)
 
-_LEAST_VALUES = 20
-_MOST_UNANSWERED = 0.01
+_LEAST_VALUES = 20  # other values that are needed to judge a code against
+_MOST_UNANSWERED = 0.01  # the share of rows from which a third value in a flag counts as a code
 _MOST_MISREAD = 0.005  # of the rows for which a condition holds; fewer cannot move an estimate noticeably
 
 
@@ -51,7 +55,9 @@ def check(question: Question, table: Table, positive: Collection[str]) -> None:
 
 
 def codes_among(values: Floats) -> Floats:
-    """A usual code counts if it stands apart from the other values, or is far commoner than its neighbours.
+    """The values that seem to be codes for unknown.
+
+    A usual code counts if it stands apart from the other values, or is far commoner than its neighbours.
 
     Any other value counts only if several patients share it, and it lies very far out.
     """
@@ -75,7 +81,7 @@ def codes_among(values: Floats) -> Floats:
 
 
 def _third_answer(values: Floats, named: Sequence[Constant]) -> Floats:
-    """A 9 beside 0 and 1, which `died = 1` would count as a survivor."""
+    """Codes such as a 9 beside 0 and 1, which `died = 1` would count as a survivor."""
     distinct, counts = np.unique(in_order(values), return_counts=True)
     usual = (np.isin(distinct, _CODES) | (distinct == 9)) & ~np.isin(distinct, list(map(float, named)))
     is_flag = distinct[~usual].tolist() in ([0, 1], [1, 2])
@@ -91,7 +97,7 @@ def _in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
 def _check_operand(
     question: Question, role: Role, column: str, table: Table, stop: int, is_zeroed: bool
 ) -> None:
-    """After arithmetic, a code no longer looks like one."""
+    """Checks a column that a formula reads, since after arithmetic a code cannot be recognised."""
     values, inside = numbers(table, column, 0, stop), _in_cohort(question, table, 0, stop)
     is_summed = role == "outcome" and question.outcome_type == "continuous"
     allowed = 0 if is_summed else max(2, _MOST_MISREAD * np.count_nonzero(inside))

@@ -10,13 +10,14 @@ from fedeffect.estimation.messages.protocol import NotEstimable
 from fedeffect.estimation.site.profile.sample import PatientSample
 from fedeffect.exact.maths import Floats, floats, total
 
-_LEAST_VALUES, _LEAST_EACH = 30, 5
+# These are judgements, between missing a column of codes and refusing a measurement.
+_LEAST_VALUES, _LEAST_EACH = 30, 5  # a column is tested if it has so many values, each with so many patients
 _MOST_COUNTED = 9.0  # of any one value's squared departure, so that a few true steps do not add up
-_LEAST_EXCESS = 0.3
+_LEAST_EXCESS = 0.3  # by which the mean squared departure must exceed 1, however many values there are
 
 
 def check(column: str, values: Floats, sample: PatientSample) -> None:
-    """It must confound: both the treatment and the outcome jump from each value to the next."""
+    """Refuses whole numbers if both the treatment and the outcome jump about from each value to the next."""
     if not (np.isnan(few := values[:64]) | (few == np.rint(few))).all():
         return
     rows = np.flatnonzero(~np.isnan(values + sample.outcome))

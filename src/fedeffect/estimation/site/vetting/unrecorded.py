@@ -1,6 +1,6 @@
 """Finds what an extract writes in place of a value: one answer for everyone, or a pile of zeros.
 
-The limits come from journal/miscodings.md.
+The limits are judgements. journal/miscodings.md gives their reasons, and tests them on sound sites.
 """
 
 import numpy as np
@@ -18,7 +18,10 @@ _LEAST_ZEROS, _LEAST_SHARE_OF_ZEROS = 5, 0.001
 
 
 def is_unrecorded(recorded: Recorded, table: Table, least_expected: float, any_word: bool) -> bool:
-    """With `any_word`, any one word for everyone counts, and not only those that say no."""
+    """Whether a flag says no for everyone, where at least `least_expected` patients should have it.
+
+    With `any_word`, any one word for everyone counts, and not only those that mean no.
+    """
     filled = 0
     for span in spans(table):
         values = table.read(recorded.column, *span)
