@@ -32,9 +32,10 @@ Named: TypeAlias = str | Result | api.Status
 """A study's id, or anything that carries it."""
 Watcher: TypeAlias = Callable[[api.Status], None]
 
-WATCH_EVERY_S = 0.25
+WATCH_EVERY_S = 0.25  # between updates of progress, by judgement: smooth enough, for few calls
 OUTAGE_S = 60.0
-"""A wait that has seen its study rides out a loss of the majority for this long."""
+"""Once a wait has had an answer, it keeps trying for this long while no majority answers. It is a judgement:
+long enough for coordinators to restart, and short enough that a real outage is reported."""
 
 
 class StudyFailed(Exception):
@@ -215,7 +216,10 @@ def _id(study: Named) -> str:
 
 
 def _version(study: Named, version: int | None) -> int | None:
-    """A result in hand stands for its own version, though a late site may have added another since."""
+    """The version to fetch.
+
+    A `Result` stands for its own, though a late site may have added another since.
+    """
     if version is None and isinstance(study, Result) and study.has_estimate:
         return study.publication.version
     return version

@@ -109,7 +109,7 @@ class Frames:
         return _frame(self._result.estimate.balance, Balance.__struct_fields__).set_index("covariate")
 
     def attrition(self) -> pd.DataFrame:
-        """Of a study or a dry run."""
+        """The rows lost at each step, in a study or a dry run."""
         return _frame(self._counted().attrition, Attrition.__struct_fields__).set_index("step")
 
     def criteria(self) -> pd.DataFrame:

@@ -16,7 +16,7 @@ from fedeffect.identity.home import Home
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
 
-PATIENCE_S = 4.0
+PATIENCE_S = 4.0  # by judgement, as long as a reader should wait for a page before seeing an error
 
 
 @asynccontextmanager

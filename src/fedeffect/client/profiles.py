@@ -22,7 +22,7 @@ _POSITION = "\0position"
 
 
 def read_profiles(path: Path) -> pa.Table:
-    """Read as a hospital's table is, so that the same text gives the same values."""
+    """Reads a file of profiles as a hospital's table is read, so that the same text gives the same values."""
     source = MappedSource(Source(path=str(path)))
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column, problem in source.problems.items():
@@ -61,7 +61,7 @@ def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interv
 
 
 def _completed(bundle: Bundle, profiles: Table) -> Table:
-    """With the study's derived columns that they do not give themselves."""
+    """The profiles, with any of the study's derived columns that they do not give themselves."""
     derived = formulas(question_of(bundle.request))
     return WithDerived(profiles, {name: each for name, each in derived.items() if name not in profiles.kinds})
 

@@ -13,7 +13,7 @@ from fedeffect.wire.api import Series, Status
 
 
 class Steps:
-    """One bar for each step so far. It draws only when told to, so it starts no thread before a fork."""
+    """One bar for each step so far. It redraws only when called, since a thread would make a fork unsafe."""
 
     def __init__(self) -> None:
         self._console = Console(stderr=True, markup=False, highlight=False, emoji=False)
@@ -54,7 +54,7 @@ class Steps:
             self._name, self._bar = name, self._bars.add_task(name, total=None, note="")
             if not self._draws:
                 self._console.print(f"{name}...")
-        # A bar that has once been full stays finished, and one step may take several rounds.
+        # Stop short of full: Rich never reopens a finished bar, and one step may take several rounds.
         completed = min(done, total - 1e-6) if total else 0
         self._bars.update(self._bar, completed=completed, total=total or None, note=plain(note))
         if self._draws:

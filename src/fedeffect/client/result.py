@@ -46,7 +46,7 @@ class Result(Shown):
 
 
 def framed(page: str, height: int) -> str:
-    """In a frame, so that the page's style and the notebook's stay apart."""
+    """The page in an iframe, so that its style and the notebook's stay apart."""
     style = f"width:100%;height:{height}px;border:0"
     return f'<div><iframe sandbox srcdoc="{html.escape(page)}" style="{style}"></iframe></div>'
 

@@ -94,7 +94,7 @@ class SeriesCalls:
         return self.wait(self.submit(series, dry_run=True), progress=progress)
 
     def submit(self, series: SeriesLike, *, key: str | None = None, dry_run: bool = False) -> SeriesResult:
-        """Queue every study. With the same `key`, only those that an earlier call did not get to."""
+        """Queue every study. Repeating a `key` queues only the studies that the earlier call did not."""
         from fedeffect.study.series import parse_series
 
         is_file = isinstance(series, str | PathLike)
@@ -114,7 +114,7 @@ class SeriesCalls:
         timeout_s: float = math.inf,
         progress: bool | Callable[[api.Series], None] = True,
     ) -> SeriesResult:
-        """Until none of its studies is pending. A `TimeoutError` leaves them running."""
+        """Wait until none of its studies is pending. A `TimeoutError` leaves them running."""
         if progress is True:
             from fedeffect.client.progress import Steps
 
@@ -128,7 +128,7 @@ class SeriesCalls:
         return self._with_results(status)
 
     def cancel(self, series: str | SeriesResult) -> SeriesResult:
-        """Stop its pending studies. Those that have published stand."""
+        """Stop its pending studies. Those that have published are kept."""
         return self._each(series, "pending", self._client.cancel)
 
     def close(self, series: str | SeriesResult) -> SeriesResult:
@@ -159,7 +159,7 @@ class SeriesCalls:
         return self._client.call(api.SHOW_SERIES, series=series if isinstance(series, str) else series.id)
 
     def _with_results(self, status: api.Series) -> SeriesResult:
-        """Each at the version that the table shows."""
+        """The series with each study's result, fetched at the version that the table shows."""
         queued = (member for member in status.members if member.state != "unsubmitted")
         results = {each.name: self._client.show(each.study, version=each.version or None) for each in queued}
         return SeriesResult(status, results)

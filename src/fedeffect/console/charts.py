@@ -11,8 +11,8 @@ import numpy as np
 from fedeffect.console.wording import Bounded, number
 from fedeffect.estimation.combining.estimate.types import Balance, Estimate, Interval, ModifierPoint, Site
 
-MOST_BANDS = 40
-BALANCE_LIMIT = 0.1
+MOST_BANDS = 40  # about the most rows and columns in a heat map, by judgement, for legibility
+BALANCE_LIMIT = 0.1  # the limit of the balance check
 LEAST_WEIGHT = 0.0005  # anything less would read as 0.0%
 
 
@@ -47,12 +47,12 @@ class Axis:
 
 
 def effect_axis(spans: Iterable[Bounded | None]) -> Axis:
-    """Holds every interval, and zero."""
+    """An axis that holds every interval, and zero."""
     return Axis.over([0.0, *(end for span in spans if span for end in (span.low, span.high))])
 
 
 def site_axis(estimate: Estimate) -> Axis:
-    """Holds every borrowed estimate and most intervals. One tiny site must not squash all the others."""
+    """An axis for every borrowed estimate and most intervals, so that no tiny site squashes the rest."""
     values = [0.0, *(site.effect.estimate for site in estimate.sites if site.effect)]
     if estimate.effect:
         values += [estimate.effect.low, estimate.effect.high]
@@ -71,7 +71,7 @@ def by_urgency(sites: Iterable[Site]) -> list[Site]:
 
 
 def worst_balance(balance: Iterable[Balance], most: int) -> list[Balance]:
-    """Those over the limit after weighting come first, then those that began furthest apart."""
+    """The covariates to plot: those over the limit after weighting, then those furthest apart before it."""
     known = (each for each in balance if each.before is not None or each.after is not None)
     return sorted(known, key=lambda b: (-max(abs(b.after or 0), BALANCE_LIMIT), -abs(b.before or 0)))[:most]
 
@@ -82,7 +82,7 @@ def line(xs: Iterable[float], ys: Iterable[float], across: Axis, up: Axis) -> st
 
 
 def band(xs: Sequence[float], intervals: Sequence[Interval], across: Axis, up: Axis) -> str:
-    """Out along the intervals' low ends, and back along their high ends."""
+    """An interval band's outline: out along the low ends, and back along the high ends."""
     ys = [*(each.low for each in intervals), *(each.high for each in reversed(intervals))]
     return line([*xs, *reversed(xs)], ys, across, up)
 
@@ -97,7 +97,10 @@ class HeatMap(NamedTuple):
 
 
 def heat_map(estimate: Estimate) -> HeatMap:
-    """Sites by family and then by size. A large network's are merged into bands, none across two families."""
+    """The transfer matrix, with sites ordered by family and then by size.
+
+    In a large network, neighbouring sites are merged into bands, none of which crosses two families.
+    """
     names, sites = estimate.transfer.sites, {site.site: site for site in estimate.sites}
     family = [sites[name].family or 0 for name in names]
     order = sorted(range(len(names)), key=lambda i: (family[i], -(sites[names[i]].rows or 0)))
@@ -135,7 +138,7 @@ def borrowings(estimate: Estimate) -> list[BorrowingChart]:
 
 
 def shade(weight: float) -> float:
-    """An opacity. The square root keeps small loans visible beside a site's own large share."""
+    """A weight's opacity. The square root keeps small weights visible beside a site's own large one."""
     return round(math.sqrt(min(1.0, abs(weight))), 2)
 
 

@@ -1,4 +1,4 @@
-"""A paragraph for a paper's methods section, with this study's own particulars."""
+"""A paragraph for a paper's methods section, filled in from one study."""
 
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING

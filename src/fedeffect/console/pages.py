@@ -71,7 +71,7 @@ def columns_page(declarations: Declarations) -> str:
 
 
 def version_page(status: api.Status, version: int) -> str:
-    """Whether there is a newer version than the one that a reader has open."""
+    """A page that says whether there is a newer version than the one that a reader has open."""
     return _render("version", status=status, version=version)
 
 
@@ -95,7 +95,7 @@ def series_page(series: api.Series, *, live: bool = True) -> str:
 def series_report(
     series: api.Series, studies: Mapping[str, tuple[Shown, Study]], hidden: Sequence[str] | None
 ) -> str:
-    """With each estimate's methods. `hidden` is every site of the network, if names are to be hidden."""
+    """A series' report, with each estimate's methods. To hide names, give every site's as `hidden`."""
     parts = [
         (name, shown.status, study, shown.estimate, shown.publication)
         for name, (shown, study) in studies.items()

@@ -21,7 +21,7 @@ _QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
 
 
 class Pseudonyms:
-    """The largest site is "Site 1". Alphabetical numbers would give the names away.
+    """Numbers sites by size, from "Site 1", since numbering them alphabetically would hint at their names.
 
     Every text is searched unless its field is known to hold a code, so a new field is hidden by default.
     """
@@ -34,7 +34,7 @@ class Pseudonyms:
         choices = (each.site_choice for each in estimates if each.site_choice is not msgspec.UNSET)
         for name in (*others, *(name for choice in choices for name in choice.exclude)):
             self._aliases.setdefault(name, "another site")
-        # Our sentences quote a name. Bare, "7" or "a" is more likely a count or an article.
+        # An estimate's sentences quote each name. Unquoted, "7" or "a" is likelier a count or an article.
         self._spellings = Spellings(
             [name for name in self._aliases if len(letters(name)) > 1 and not letters(name).isdigit()]
         )
@@ -66,9 +66,11 @@ class Pseudonyms:
         return "".join(parts)
 
     def _bare(self, text: str, is_sentence: bool) -> str:
-        """In our own sentences, a short name in another spelling is an ordinary word, such as "it" for IT.
+        """Hides the unquoted names in a text.
 
-        That is not so within quotation marks, which hold the analyst's words, or in "country = it".
+        In an estimate's own sentences, a short name in another spelling is taken for an ordinary word, such
+        as "it" for IT. That is not so within quotation marks, which hold the analyst's words, or in "country
+        = it".
         """
         quotations = [match.span() for match in _QUOTATION.finditer(text)]
         for start, stop, name in reversed(list(self._spellings.find(text))):

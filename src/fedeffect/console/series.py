@@ -7,7 +7,7 @@ _STATES = {"pending": "pending", "unsubmitted": "not submitted"}
 
 
 def by_measure(series: Series) -> dict[str, list[Member]]:
-    """Only effects on one scale can share an axis."""
+    """The studies, grouped by their measure of effect, since only effects on one scale can share an axis."""
     groups: dict[str, list[Member]] = {}
     for member in series.members:
         groups.setdefault(member.measure, []).append(member)
@@ -19,7 +19,7 @@ def effect(member: Member) -> wording.Estimated | None:
 
 
 def outcome(member: Member, places: int | None = None) -> str:
-    """Its effect, or what stands in the place of one."""
+    """A study's effect as text, or its state if it has none."""
     if found := effect(member):
         return wording.interval(found, places)
     return "counted" if member.figures else _STATES.get(member.state, member.state)

@@ -7,7 +7,8 @@ from itertools import accumulate
 from anyascii import anyascii
 
 _DISTINCTIVE = 8
-"""So many letters do not turn up by chance inside another word, or as a near spelling of one."""
+"""By judgement, a name with so many letters does not turn up by chance inside another word, or as a near
+spelling of one."""
 
 _GAP = r"[\W_]{0,3}"
 _NUMBER_EDGE = r"(?!(?<=\d)\d)"
@@ -16,7 +17,7 @@ _SAME_WORD = {"and": r"(?:and|&|\+)?", "st": "s(?:ain)?t", "saint": "s(?:ain)?t"
 
 
 def letters(name: str) -> str:
-    """What is left of "St. Éloi" and of "st_eloi" alike."""
+    """A name's letters and digits in plain lower case, so that "St. Éloi" and "st_eloi" give the same."""
     return "".join(_words(name))
 
 

@@ -49,7 +49,7 @@ def table_one(estimate: "t.Estimate") -> TextTable | None:
 
 
 def _characteristic(line: "t.Characteristic") -> Iterator[str]:
-    """A number has three digits of its standard deviation."""
+    """One line's cells. A mean has enough decimals for three digits of its standard deviation."""
     spread = line.before.treated.sd or line.before.control.sd or line.before.treated.margin or 1.0
     places = max(0, 2 - math.floor(math.log10(spread)))
     for comparison in (line.before, line.after):
@@ -111,7 +111,7 @@ def subgroups(estimate: "t.Estimate") -> TextTable | None:
 
 
 def rates(estimate: "t.Estimate") -> TextTable | None:
-    """Per 1,000 units of time, or a higher power of ten if the larger rate would be under 1."""
+    """The crude rates, per 1,000 units of time, or a higher power of ten if the larger would be under 1."""
     if not (found := estimate.rates):
         return None
     arms = {"Treated": found.treated, "Control": found.control}
@@ -131,7 +131,7 @@ def rates(estimate: "t.Estimate") -> TextTable | None:
 
 
 def attrition(steps: Sequence["t.Attrition"], criteria: Sequence["t.Criterion"]) -> TextTable:
-    """The criteria, if there are any, take the place of the first step."""
+    """The attrition table. The criteria, if there are any, take the place of the first step."""
     headings, lines = ["Step", "Lost", *["Lost to blanks"] * bool(criteria), "Left"], []
     if criteria:
         start = criteria[0].remaining + criteria[0].failed + criteria[0].blank
@@ -152,7 +152,7 @@ def attrition(steps: Sequence["t.Attrition"], criteria: Sequence["t.Criterion"])
 
 
 def cohort_in_words(totals: "t.Totals") -> str:
-    """Of a dry run."""
+    """A dry run's arms and events, as sentences."""
     arms = f"{totals.treated:,} are treated and {totals.control:,} are controls."
     if totals.outcome_type == "continuous":
         return arms

@@ -150,7 +150,7 @@ def duration(seconds: float | None) -> str:
 
 
 def exact_duration(seconds: float) -> str:
-    """A time that someone chose, which must not be rounded."""
+    """A duration in full, for a time that someone chose, which must not be rounded."""
     parts = []
     for unit, length in _UNITS:
         amount, seconds = divmod(seconds, length)
@@ -173,7 +173,7 @@ def roles(allowed: tuple[str, ...] | None) -> str:
 
 
 def part(path: str) -> str:
-    """A part of an estimate, which names it by its path, as the result page calls it."""
+    """The result page's name for the part of an estimate at this path."""
     section, _, name = path.partition(".")
     return _PARTS.get(path) or (f"{_SECTIONS[section]} {name}" if section in _SECTIONS else label(path))
 
@@ -191,7 +191,7 @@ def alerts(estimate: "Estimate") -> list[str]:
 
 
 def without_field_names(warning: str) -> str:
-    """A warning is under the digest and names fields of the JSON, so it is reworded only when shown."""
+    """A warning with the JSON's field names put into words. The stored text is under the digest, so stays."""
     for stored, shown in _FIELDS.items():
         warning = warning.replace(stored, shown)
     head, lead, paths = warning.partition("lack the column or could not release it: ")
@@ -199,7 +199,7 @@ def without_field_names(warning: str) -> str:
 
 
 def missing_sites(estimate: "Estimate") -> dict[tuple[str, str], list[str]]:
-    """Those that did not contribute, by status and reason, so that fifty absences take one line."""
+    """The sites that did not contribute, by status and reason, so that fifty absences take one line."""
     groups: dict[tuple[str, str], list[str]] = {}
     for site in sorted(estimate.sites, key=lambda site: -(site.expected_rows or 0)):
         if site.status not in CONTRIBUTED:
@@ -208,7 +208,10 @@ def missing_sites(estimate: "Estimate") -> dict[tuple[str, str], list[str]]:
 
 
 def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
-    """What stands beside the headline. Other readings of it appear only where they differ from it."""
+    """The figures shown beside the headline.
+
+    Face value and the like appear only where they differ from it.
+    """
     places = decimals(estimate.effect)
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
     yield "With treatment", interval(estimate.arms.treated.outcome, places)

@@ -1,5 +1,8 @@
 """Synthetic hospital networks with known effects. Nothing here knows how effects are estimated.
 
+The coefficients in these modules define the scenarios. They are invented to be plausible or hard, and are not
+fitted to any data. journal/synthetic-worlds.md says how the scenarios' strengths were set.
+
 world = make_world("meridian", scale=0.01, seed=1)
 truth = write(world, Path("network"))        # tables, study.toml and truth.json
 site = sample(world, "hospital_07")          # one site in memory, with each row's truth

@@ -1,4 +1,7 @@
-"""The held-out worlds' laws. Whoever works on the estimator must not read this file."""
+"""The confounding laws of `blind-1` to `blind-7`, which were written without sight of the estimator.
+
+The bias allowance is calibrated on them, so they are no independent test of it. Only the `unseen` worlds are.
+"""
 
 from __future__ import annotations
 

@@ -89,7 +89,7 @@ def amount(name: str, mean: Formula, spread: float) -> Variables:
 
 
 def _prognosis(rows: PatientChunk) -> Array:
-    """Severity as this hospital's patients suffer it, with causes that no prescriber heeds."""
+    """The outcome's linear predictor: severity with this hospital's slope, and a few further causes."""
     local = {"severity": 0.9 + 0.1 * rows.trait("gradient"), "z.age": 0.15, "z.bmi": 0.1 * rows.trait("diet")}
     return combination(rows, local) + 0.25 * rows.trait("quality")
 

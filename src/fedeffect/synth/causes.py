@@ -1,4 +1,4 @@
-"""Worlds in which prescribers heed one function of the chart, and outcomes follow another.
+"""Worlds in which treatment depends on one function of the covariates, and outcomes on another.
 
 A pair of laws gives both: the indication, which drives treatment, and the severity, which drives outcomes.
 Only what the two have in common confounds. The rest is an instrument, or a pure predictor of outcome.
@@ -51,7 +51,7 @@ def whole_chart(world: World) -> World:
 
 
 def assays(world: World) -> World:
-    """Unrounded normal columns bring the covariates to 50. Each leans on the last, and shifts by site."""
+    """Unrounded normal columns bring the covariates to 50. Each depends on the last, and shifts by site."""
 
     def assay(name: str, last: str, rows: PatientChunk) -> Array:
         return 0.35 * rows[last] + 0.88 * rows.normal(name) + 0.3 * rows.trait(name)

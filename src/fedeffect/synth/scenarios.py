@@ -43,7 +43,11 @@ class Sizes:
 
 @dataclass(frozen=True)
 class Scenario:
-    """A recipe for worlds. One that is ``held_out`` may judge an estimator, and must never tune it."""
+    """A recipe for worlds. The accuracy benchmark skips one that is ``held_out`` unless asked for it.
+
+    Of those, the ``blind`` ones were used in tuning. The ``unseen`` ones may judge an estimator, and must
+    never tune it.
+    """
 
     description: str
     sizes: Sizes

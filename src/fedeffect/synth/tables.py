@@ -78,7 +78,7 @@ def write(
 
 
 def _check_folder(world: World, folder: Path) -> None:
-    """Another network's table would join this one's studies unseen, and a user's study would be lost."""
+    """Refuses a folder with another network's table, which a study would include, or a user's study file."""
     strays = sorted({path.stem for path in folder.glob("*.parquet")} - {site.name for site in world.sites})
     if strays:
         raise ValueError(f"{folder} holds {strays[0]}.parquet, from another network. Choose an empty folder.")
@@ -109,7 +109,10 @@ def _each_site(
     workers: int | None,
     work: Callable[[Site, Iterator[PatientChunk]], T],
 ) -> dict[str, T]:
-    """Threads suffice, as NumPy and Arrow release the lock. Ctrl-C or a failure stops all within a chunk."""
+    """Runs `work` on each site's chunks. Ctrl-C or a failure stops all the sites within a chunk.
+
+    Threads suffice, as NumPy and Arrow release the GIL.
+    """
     over = threading.Event()
 
     def chunks(site: Site) -> Iterator[PatientChunk]:
@@ -135,7 +138,7 @@ def _total(truths: Iterable[SiteTruth]) -> SiteTruth:
 def _write_site(
     world: World, site: Site, chunks: Iterator[PatientChunk], folder: Path, progress: Callable[[int], object]
 ) -> SiteTruth:
-    """The table takes its name only when whole, so an interrupted run leaves no short one."""
+    """Writes one site's table under a temporary name, so that an interrupted run leaves no short table."""
     partial = folder / f".{site.name}.partial"
     truths: list[SiteTruth] = []
     with pq.ParquetWriter(

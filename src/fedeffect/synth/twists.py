@@ -123,7 +123,7 @@ def rare_and_null(world: World) -> World:
 
 
 def heavy_tails(world: World) -> World:
-    """Costs, with log-normal noise of log scale 1.3: the dearest 1% of stays make a sixth of the bill."""
+    """Costs, with log-normal noise of log scale 1.3: the costliest 1% of stays make a sixth of the bill."""
 
     def mean(rows: PatientChunk) -> Array:
         return 4_000 + 6_000 * np.exp(0.4 * rows["prognosis"]) + 40_000 * rows["effect"] * rows[TREATMENT]

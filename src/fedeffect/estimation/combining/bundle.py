@@ -25,7 +25,7 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 
 FORMAT = 1
 SEAL_BYTES = 64
-LARGEST_MEMBER_BYTES = 1 << 30
+LARGEST_MEMBER_BYTES = 1 << 30  # far above any real member, so that a crafted archive cannot exhaust memory
 
 
 class AuditError(Exception):
@@ -124,7 +124,7 @@ def audit(path: Path) -> Bundle:
 
 
 def _check_summaries(bundle: Bundle) -> None:
-    """As a coordinator did when each arrived."""
+    """Repeats the checks that a coordinator made when each summary arrived."""
     for site, summary in bundle.summaries.items():
         try:
             check_summary(bundle.request, site, summary)

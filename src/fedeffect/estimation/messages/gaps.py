@@ -1,4 +1,7 @@
-"""Which covariates each site lacks. A site's *gap* is the set of them."""
+"""Which covariates each site lacks. A site's *gap* is the set of them.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -10,14 +13,14 @@ from fedeffect.exact.maths import Floats, floats
 
 Gap = tuple[int, ...]
 
-MOST_GAPS = 64
+MOST_GAPS = 64  # the most gaps that sites are asked to measure, since each costs them time and summary space
 _NONE = 255
 _SCARCE = 16
 """A column is as good as absent where it is filled this many times less often than at the best site."""
 
 
 def gaps_of(filled: Floats) -> list[Gap]:
-    """`filled` is (site, covariate): the share of the site's patients who have a value."""
+    """Each site's gap. `filled` is (site, covariate): the share of the site's patients who have a value."""
     lacking = _SCARCE * filled <= np.max(filled, axis=0, initial=0.0)
     return [tuple(np.flatnonzero(row).tolist()) for row in lacking]
 
@@ -31,10 +34,11 @@ def gaps_to_measure(shares: Floats, sizes: Sequence[int]) -> tuple[Gap, ...]:
 
 
 def halvings(shares: ArrayLike) -> NDArray[np.uint8]:
-    """How often a column is filled, as a site tells it: 0 from a half up, 1 from a quarter, and so on."""
+    """A share as the coarse code that a site sends: 0 from a half up, 1 from a quarter, and so on."""
     values = np.minimum(floats(shares), 0.5)
     return np.where(values > 0, -np.frexp(values)[1], _NONE).astype(np.uint8)
 
 
 def shares_of(counts: NDArray[np.uint8]) -> Floats:
+    """The inverse of `halvings`: the upper end of each code's range of shares."""
     return np.ldexp(1.0 * (counts < _NONE), -counts.astype(np.int32))

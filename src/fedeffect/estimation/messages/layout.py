@@ -57,7 +57,10 @@ def check_range(summary: Message, name: str, low: ArrayLike, high: ArrayLike) ->
 
 
 def is_gram(matrix: Floats, rounding: float) -> bool:
-    """A verdict, which enters no estimate, so LAPACK may give it."""
+    """Whether a matrix is positive semidefinite, allowing for `rounding`.
+
+    The verdict enters no estimate, so it may use LAPACK, whose bits vary between machines.
+    """
     diagonal = np.diag(matrix) + rounding
     if (diagonal < 0).any():
         return False

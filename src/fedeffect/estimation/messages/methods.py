@@ -19,11 +19,13 @@ class MethodChange:
 
 
 JOINT_DISCORDANCE = MethodChange(2)
-"""Sites are judged together, and a discordant one that sways the rest is kept out of what replaces it."""
+"""Discordance is judged for all sites jointly, and an influential discordant site is kept out of the fit that
+replaces it."""
 LEAST_SPREAD = MethodChange(2)
-"""While the families are fitted, the spread stays wide enough to hold the middle site."""
+"""While families are fitted, the between-site spread has a floor that keeps the median site in the core."""
 STEIN_LIMIT = MethodChange(2)
-"""Each third of the sites borrows less if it misses its predictions, and keeps the noise it did not shed."""
+"""Each third of the sites, by size, borrows less if its predictions miss. A site's variance is at least the
+part of its own that borrowing did not remove."""
 OFF_BASIS = MethodChange(2)
 """Sites measure how much of the effect's variation the basis misses, and profiles allow for it."""
 
@@ -31,7 +33,8 @@ OFF_BASIS = MethodChange(2)
 BOUNDED_OVERLAP = MethodChange(3)
 """Where one arm lacks some kind of patient, intervals allow for any outcome in that arm, and say so."""
 OMISSIONS = MethodChange(3)
-"""Every part of the result lists the sites that it leaves out, and compares or calibrates like with like."""
+"""Every part of the result lists the sites that it leaves out. Contrasts use only the sites that have both
+sides, and calibration only the negative controls that cover most patients."""
 SPANS_CALIBRATED = MethodChange(3)
 """When the negative controls fail, the headline's interval spans the calibrated one."""
 LACKING_COLUMNS = MethodChange(3)
@@ -41,14 +44,15 @@ SIGNED_BIAS = MethodChange(3)
 FACTORED_WEIGHTS = MethodChange(3)
 """A large network's transfer matrix is never formed, and is stored as two factors."""
 SHARP_SITES = MethodChange(3)
-"""A site's borrowed interval is cut to its valid one, which then need not span it."""
+"""A site's posterior interval is cut to its frequentist one, so that `effect` need not be widened to span
+it."""
 BLOCKED_CHAIN = MethodChange(3)
-"""In a large network, the chain of families along the sizes is filtered in blocks, side by side."""
+"""In a large network, the Markov chain of family labels is filtered in blocks, which is quicker."""
 UNSEEN_PROFILES = MethodChange(3)
 """A profile unlike any patient in the study gets no effect."""
 FEWER_WARNINGS = MethodChange(3)
-"""A check that fails only at sites with few of the patients stays in those sites' diagnostics, and the
-models' bias fails its check only where the finding hangs on it."""
+"""A check that fails only at sites with few of the patients stays in those sites' diagnostics. The check of
+the models' bias fails only where that bias could change the conclusion."""
 FOURIER_CURVES = MethodChange(3)
 """The effect along a numeric modifier comes from the Fourier features, where the study has them."""
 NOISE = MethodChange(3)

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 
 class Limits(Struct, frozen=True, kw_only=True):
-    """What a hospital allows in a summary."""
+    """A hospital's disclosure limits, which its policy may change. See docs/hospital.md."""
 
     min_cell: int = 11
     rows_per_entry: float = 3.0
@@ -14,7 +14,7 @@ class Limits(Struct, frozen=True, kw_only=True):
     mu: float = 1.0
     """One usual patient moves a summary by at most this many standard deviations of its noise."""
     secret: str = ""
-    """Keys the noise. It names the version of the whole table, and never leaves the site."""
+    """The key of the noise. It identifies the version of the whole table, and never leaves the site."""
 
 
 class NotEstimable(Exception):

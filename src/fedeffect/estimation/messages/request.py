@@ -16,11 +16,11 @@ from fedeffect.estimation.messages.score.basis_plan import BasisPlan
 from fedeffect.exact.message import Message, sha256
 from fedeffect.study.model import Question
 
-CURVE_POINTS = 10
+CURVE_POINTS = 10  # times on a survival curve, by judgement: each adds an effect to every summary
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Each round adds to what the rounds before it knew."""
+    """A request's fields. Each round adds to those of the round before it."""
 
     step: Literal["profile", "map", "fit", "bridge", "score"]
     question: Question
@@ -32,9 +32,9 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     encoding: Encoding | None = None
     basis: BasisPlan | None = None
     sure: tuple[int, ...] = ()
-    """The shared models that predict beyond doubt."""
+    """The shared models that surely predict their labels, so that a site may be checked against them."""
     opposed: dict[str, int] = {}
-    """The marks of the sites whose own fits run against the others', each with the model that shows it."""
+    """The `site_mark` of each site whose own fit runs against the others', with the model that shows it."""
     features: int = 0
     bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()
@@ -53,7 +53,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
 
 @lru_cache(maxsize=4)
 def header_of(request: Message) -> Header:
-    """Cached, since a coordinator checks a thousand summaries against one request."""
+    """A request's header. It is cached, since a coordinator checks many summaries against one request."""
     return msgspec.convert(request.meta, Header)
 
 
@@ -67,7 +67,7 @@ def question_of(request: Message) -> Question:
 
 
 def essence(request: Message) -> str | None:
-    """A hash of all that the answer depends on, in a round before Score.
+    """A hash of all that a Profile, Map or Fit answer depends on, or None for another round.
 
     Studies that differ only in subgroups, modifiers or choice of sites share their Profile, Map and Fit
     answers. Conventions can only turn an answer into a refusal, and Score checks them again.

@@ -50,5 +50,5 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
 
 
 def cohort_rows(summary: Message) -> int:
-    """From a Profile or a Score summary."""
+    """The size of the site's cohort, from a Profile or a Score summary."""
     return int(summary.arrays["rows"].sum())

@@ -37,11 +37,14 @@ def pooled(request: Message, summaries: Mapping[str, Message]) -> Message:
     return Message(request.meta, {**request.arrays, **network.arrays()})
 
 
-_MOST_GAP_ROWS = 10_000.0
+_MOST_GAP_ROWS = 10_000.0  # the most rows' worth of the network's gap that a site may borrow, by judgement
 
 
 def pool(sites: BridgeMoments, even: Floats, even_rows: Floats, linear: Sides) -> PooledMoments:
-    """`sites` runs over sites and then arms. The arms also borrow from each other, as far as they agree."""
+    """The network's moments, from the sites', whose axes are sites and then arms.
+
+    Each arm also borrows from the other, as far as they agree.
+    """
     gram_rows, gap_rows = total(sites.gram_rows, 0), total(sites.gap_rows, 0)
     gram = total(sites.gram * sites.gram_rows[..., None, None], 0) / gram_rows[:, None, None]
     gap = total(sites.gap * sites.gap_rows[..., None], 0) / gap_rows[:, None]
@@ -58,6 +61,6 @@ def pool(sites: BridgeMoments, even: Floats, even_rows: Floats, linear: Sides) -
 
 
 def _spread(differences: Floats, rows: Floats) -> Floats:
-    """DerSimonian and Laird's variance between sites, added over the entries as if it lay along one."""
+    """DerSimonian and Laird's between-site variance, summed over the entries as if it all lay in one."""
     excess = total(rows * total(differences * differences), 0) - (len(rows) - 1) * differences.shape[-1]
     return np.maximum(excess, 0.0) / np.maximum(total(rows, 0) - total(rows * rows, 0) / total(rows, 0), 1.0)

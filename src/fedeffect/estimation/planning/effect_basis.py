@@ -1,4 +1,7 @@
-"""Chooses the functions of the effect basis, once, from the sites' sizes."""
+"""Chooses the functions of the effect basis, once, from the sites' sizes.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 import itertools
 import math
@@ -24,13 +27,19 @@ from fedeffect.exact.random import Stream
 from fedeffect.study.model import Question
 
 _FEW_ROWS = 1500
+"""In a smaller study, doubly robust scores are too noisy to show how the effect varies, so sites also send
+each arm's regression. journal/profile-intervals.md has the case of 150 patients."""
 _LEAST_FOURIER, _MOST_FOURIER, _ROWS_PER_FOURIER = 96, 512, 200
-"""The noise on the features grows with their number. See journal/fourier-effects.md."""
+"""The fewest and most Fourier features, and the rows that a site needs for each, since their privacy noise
+grows with their number. journal/fourier-effects.md gives the last two."""
 
 
 def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> BasisPlan:
-    """Sinusoids are added while the middle site could still release its sums, and the network can learn
-    them."""
+    """The basis for a study whose sites have these cohort sizes.
+
+    Products and sinusoids are added while the median site could still release its sums, and the network has
+    the rows to learn them.
+    """
     terms = [BasisTerm("subgroup", index) for index in range(len(question.subgroups))]
     smooth, later = [], []
     for index in map(question.covariates.index, question.modifiers):
@@ -63,7 +72,7 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
 
 
 def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
-    """As many as the middle patient's site can release with little noise, or none if that is too few.
+    """How many Fourier features the median patient's site can release with little noise, or 0 if too few.
 
     Every two modifiers need features of their own, or `predict` could not tell how they vary together.
     """
@@ -80,13 +89,16 @@ def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
 
 
 def _products(numbers: Sequence[int], flags: Sequence[int]) -> list[tuple[int, int]]:
-    """A number with a flag or another number. Those of the modifiers that were listed first come first."""
+    """Each number paired with a flag or another number, in the order in which the modifiers were listed."""
     pairs = [*itertools.product(numbers, flags), *itertools.combinations(numbers, 2)]
     return sorted(pairs, key=sum)
 
 
 def _sinusoid(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -> Sinusoid:
-    """Each modifier first gets a cosine and a sine. Then faster sinusoids alternate with joint ones."""
+    """The basis's sinusoid of this number.
+
+    Each modifier first gets a cosine and a sine. Then higher frequencies alternate with joint sinusoids.
+    """
     stream, turn = Stream(seed, "effect basis", number), 1 << TURN_BITS
     lap, place = divmod(number, len(smooth))
     if lap in (0, 1, 3, 4, 7):

@@ -27,9 +27,11 @@ from fedeffect.study.model import Question
 from fedeffect.study.nesting import cutting_columns, wider
 
 WIDER_SCORE = ""
-"""No site has this name. Under it, the wider study's Score request may come with the Profile summaries."""
+"""A key that no site's name can equal. If the wider study has reached Score, a coordinator may pass its
+request under this key, among the Profile summaries."""
 LEAST_SHARE = 0.1
-"""Of the rows that the wider models are fitted on. They heed a narrower cohort little."""
+"""The least share of the wider models' rows that the cohort must hold, since they may fit a narrow one
+poorly. It is a judgement: journal/series.md tried no narrower cohort."""
 
 
 class _Own(msgspec.Struct, frozen=True):
@@ -66,18 +68,23 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
 
 
 def _following(then: Step, own: _Own) -> Step:
-    """From the wider study's next step."""
+    """The study's next step, given the wider study's. It plans for itself if the wider models do not suit."""
     if not _suits(own, then.request):
         return planner.begin(own.header, own.sizes)
     return _scored(then, own) if then.final else _on_behalf(then, own)
 
 
 def _noting(step: Step, **notes: Any) -> Step:
+    """The step, with more entries in its memo."""
     return changed(step, memo=Message({**step.memo.meta, **msgspec.to_builtins(notes)}, step.memo.arrays))
 
 
 def _on_behalf(step: Step, own: _Own) -> Step:
-    """A round named Profile sets the sizes by which sites count in the coverage rule, so the wider is not."""
+    """One of the wider study's steps, as a round of this study.
+
+    The wider Profile is named "map", because a round named "profile" sets the sites' sizes in the coverage
+    rule.
+    """
     request = with_header(step.request, replace(header_of(step.request), on_behalf_of=own.header.question))
     return _noting(
         changed(step, name="map" if step.name == "profile" else step.name, request=request), own=own
@@ -85,7 +92,11 @@ def _on_behalf(step: Step, own: _Own) -> Step:
 
 
 def _suits(own: _Own, request: Message) -> bool:
-    """The wider cohort's codes must mean the same in this one, and name no kind of patient that it lacks."""
+    """Whether the wider models can serve this cohort.
+
+    It must be a fair share of theirs, and their codes must mean the same in it and name no kind of patient
+    that it lacks.
+    """
     mine, theirs, question = own.header.encoding, header_of(request).encoding, own.header.question
     assert mine is not None and theirs is not None
     cut_by = cutting_columns(question) & {*question.modifiers}
@@ -109,6 +120,7 @@ def _is_alike(mine: Number | Category, theirs: Number | Category) -> bool:
 
 
 def _scored(step: Step, own: _Own) -> Step:
+    """The wider study's Score step, made over for this study's question and effect basis."""
     header, question = header_of(step.request), own.header.question
     assert header.encoding is not None and own.header.encoding is not None
     encoding = _narrowed(header.encoding, own.header.encoding)

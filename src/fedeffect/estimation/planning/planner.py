@@ -36,7 +36,7 @@ class _Standing(msgspec.Struct, frozen=True):
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
-    """Raises StudyError if the sites' codings conflict."""
+    """The Profile round. Raises StudyError if the sites' codings conflict."""
     registered = (registered or RegisteredSites()).chosen_by(question)
     standing = _Standing(agree_conventions(question, registered), registered.columns(question))
     counts_only = dry_run or standing.columns is not None
@@ -45,7 +45,7 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
 
 
 def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
-    """Any of the sites asked may be missing from `summaries`, or all of them."""
+    """The round after `step`. Any of the sites asked may be missing from `summaries`, or all of them."""
     if step.final:
         raise ValueError("No round follows the Score round.")
     header = header_of(step.request)
@@ -60,7 +60,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
 
 
 def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict[str, int]]:
-    """What the Profile round adds to the header, and the size of each cohort that it heard of."""
+    """The header once the Profile round has closed, and the cohort's size at each site that answered."""
     header = header_of(step.request)
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
     profiles = [read_profile(summaries[site]) for site in sorted(summaries)]

@@ -1,4 +1,7 @@
-"""A range for the whole network's effect, when some sites did not contribute."""
+"""A range for the whole network's effect, when some sites did not contribute.
+
+journal/stating-the-result.md gives the reasoning. Its multiples are judgements, on the side of a wide range.
+"""
 
 import math
 from collections.abc import Sequence
@@ -37,11 +40,11 @@ def whole_network(
 
 
 def _like_present(network: Contributors, headline: Interval, profiles: Profiles | None) -> Interval:
-    """Where the absent patients' mean effect may lie, if their sites are no more unusual than the present.
+    """A range for the absent patients' mean effect, if their sites are no more unusual than those present.
 
-    That is the widest of: any agreeing site's effect; a prediction interval for one more site; and the
-    effect of a patient mix that is shifted by one SD in the worst direction. The absent sites are taken
-    to differ all one way, since absence may go with size or kind.
+    It is the widest of: any agreeing site's effect; a prediction interval for one more site; and the effect
+    of a patient mix that is shifted by one SD in the worst direction. The absent sites are taken to differ
+    all one way, since absence may go with size or kind.
     """
     agreeing = ~network.discordant
     effects, variances = network.borrowing.effect[agreeing], network.borrowing.variance[agreeing]

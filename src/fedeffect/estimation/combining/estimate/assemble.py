@@ -55,7 +55,7 @@ def combine(
     non_contributors: Sequence[NonContributor],
     method: int | None = None,
 ) -> Estimate:
-    """The estimate from one summary a contributing site. The order of the sites is immaterial.
+    """The estimate from each contributing site's summary. The order of the sites does not matter.
 
     A site that lacks a confounder may be listed as not estimable although it sent a summary.
     To repeat a published estimate, give its `method`: a coordinator of an older release may have made it.
@@ -134,7 +134,7 @@ def predict(
 def effects_or_causes(
     request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None, method: int | None
 ) -> list[Interval | str]:
-    """As `predict`, but a row that the study cannot speak for gets a sentence that says why."""
+    """As `predict`, but a row for which the study has no effect gets a sentence that says why."""
     try:
         psi = ScoreRequest.read(request).basis.evaluate(profiles)
     except ValueError as error:

@@ -11,7 +11,7 @@ from fedeffect.estimation.combining.sums.types import Excluded, SiteSums
 from fedeffect.estimation.messages.cohort.criteria import STEPS, criteria
 from fedeffect.study.model import Question
 
-_LANDMARK = 2
+_LANDMARK = 2  # the index in STEPS of the step that is shown only if it loses rows
 
 
 def attrition(sites: Sequence[SiteSums]) -> tuple[Attrition, ...]:
@@ -21,10 +21,10 @@ def attrition(sites: Sequence[SiteSums]) -> tuple[Attrition, ...]:
 def by_criterion(
     question: Question, lost_at: Sequence[Attrition], sites: Sequence[Excluded | None]
 ) -> tuple[Criterion, ...]:
-    """Splits the first step, so that the counts add up to it.
+    """The first step of attrition, split by the cohort's criteria so that the counts add up to it.
 
-    They have noise of their own. What they miss of the step is given apart if it is more than that noise, and
-    otherwise goes to the largest count.
+    The criteria's counts have noise of their own. A shortfall beyond that noise gets a line to itself, and
+    any other difference goes to the largest count.
     """
     conditions, sent = criteria(question), [site for site in sites if site is not None]
     if not conditions or not sent:
@@ -45,9 +45,10 @@ def by_criterion(
 
 
 def steps(rows: int, sites: Sequence[Sequence[int | None]]) -> tuple[Attrition, ...]:
-    """A site's masked count is left out of the total, which is None if it would have been the only loss.
+    """Attrition, summed over sites.
 
-    Rows with no outcome stay in the cohort, so `remaining` after that step is those that the rest stand on.
+    A masked count is left out of the total, which is None if it would have been the only loss. Rows with no
+    outcome stay in the cohort, so `remaining` after that step counts the rows with an outcome.
     """
     lost = [
         (sum(filter(None, step)) or None) if None in step else sum(filter(None, step))

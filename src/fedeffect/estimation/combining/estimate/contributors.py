@@ -1,7 +1,10 @@
 """The contributing sites, and the rule by which every figure is stated.
 
 A biased site and a truly different one give the same data. So where a few sites are discordant each
-figure has two readings, with them and without, and its interval spans both.
+figure is computed twice, with them and without, and its interval spans both. *Face value* pools all sites as
+they report. The *consensus* replaces each discordant site by what the others imply for its patients.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 import math
@@ -30,8 +33,9 @@ from fedeffect.estimation.messages.score.moments import ROWS, Effect, pooled, po
 from fedeffect.exact.linalg import dot, matmul
 from fedeffect.exact.maths import Floats, normal_quantile, total
 
-_LEAST_WEIGHT = 1e-3  # of a patient
-_LEAST_SWAY = 0.02
+_LEAST_WEIGHT = 1e-3  # with less total weight, in patients, an estimand is taken to have none
+_LEAST_INFLUENCE = 0.02
+"""A discordant site with a larger transfer weight on any agreeing site is taken out of the fit."""
 
 Pick = Callable[[SiteSums], Effect | None]
 
@@ -69,9 +73,9 @@ class Contributors:
         borrowing = borrow(stacked)
         discordance = judge(borrowing, [site.everyone for site in ordered])
         if JOINT_DISCORDANCE.applies(request.method) and (out := discordance.discordant).any():
-            # A discordant site that sways the sound ones also sways what replaces it.
+            # An influential discordant site would bias its own replacement, so the model is refitted.
             swaying = out.copy()
-            swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_SWAY
+            swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_INFLUENCE
             borrowing = borrow(stacked, off_support=swaying) if swaying.any() else borrowing
         return cls(request, names, ordered, borrowing, discordance)
 
@@ -118,7 +122,7 @@ class Contributors:
         return spanning(shown[0], shown[-1]) if shown else None
 
     def consensus(self, part: SiteEffects, column: int, quantile: float = UPPER_95) -> Interval | None:
-        """With discordant sites replaced by what the main family implies for the same patients.
+        """An estimand with discordant sites replaced by what the main family implies for the same patients.
 
         `column` is the basis's flag for those patients, with 0 for everyone.
         """

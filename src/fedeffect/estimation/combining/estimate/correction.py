@@ -18,7 +18,10 @@ def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str,
 
 
 def _corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:
-    """Each allowance is a new term of `Effect.bias`. The models' is signed, and so pools as a bias does."""
+    """The site's sums less the bias, with each allowance as a new term of `Effect.bias`.
+
+    The models' allowance is signed, so that it pools over sites as a bias does.
+    """
     lacking = (site.lack.bias, site.lack.allowance) if site.lack else (0.0, 0.0)
     bias, allowances = bias + lacking[0], np.array([allowance, lacking[1]])
     whole = [site.everyone, site.treated, site.overlap, *site.subgroups.values()]
@@ -61,7 +64,7 @@ def _over_time(site: SiteSums) -> dict[Effect, float]:
 
 
 def _shifted(figures: Floats, bias: Floats) -> Floats:
-    """Each arm's scores move by half of the bias, in place."""
+    """The figures with the bias taken out, half from each arm's scores. It alters `figures`."""
     move = bias[:, None] * [0.0, 0.5, -0.5]
     products = figures[:, PRODUCTS].reshape(-1, 3, 3)
     products = products + move[:, :, None] * products[:, None, 0]

@@ -1,7 +1,8 @@
 """The checks beside every estimate. A site gets the same ones, as a network of one.
 
-Limits on balance and equipoise are OHDSI's. A check fails only on evidence that chance would not explain,
-or small sites would fail most of them.
+A check fails only on evidence that chance would not explain, or small sites would fail most of them. Limits
+on balance and equipoise are OHDSI's. The others are judgements, which trade missed problems against warnings
+that readers learn to ignore.
 """
 
 import math
@@ -27,14 +28,16 @@ from fedeffect.exact.maths import normal_quantile, total
 from fedeffect.study.spelling import some_of
 
 MOST_IMBALANCE = 0.1
-LEAST_EQUIPOISE = 0.2
-MOST_WITHOUT_CHOICE = 0.05
-MOST_OFF_SUPPORT = 0.01
-LEAST_EFFECTIVE_SHARE = 0.1
-MOST_LOSS_GAP = 0.05
-LEAST_FOLLOWED = 0.1
+"""A standardised difference after weighting."""
+LEAST_EQUIPOISE = 0.2  # the share of patients with a preference score from 0.3 to 0.7
+MOST_WITHOUT_CHOICE = 0.05  # the share who are almost never, or almost always, treated
+MOST_OFF_SUPPORT = 0.01  # the share of a kind that one arm lacks altogether
+LEAST_EFFECTIVE_SHARE = 0.1  # an arm's effective sample size, over its rows
+MOST_LOSS_GAP = 0.05  # between the arms' shares of missing or censored outcomes
+LEAST_FOLLOWED = 0.1  # of those with no event, the share followed to the horizon
 MOST_CONTROL_RATIO = 0.05
-FALSE_ALARM = 0.01
+"""A negative control's effect, over its risk without treatment."""
+FALSE_ALARM = 0.01  # the level of a check's tests together, by Bonferroni's correction
 _MOST_NAMED = 5
 _REMEDY = "Narrow the cohort, or read the effect for the overlap population instead."
 
@@ -148,7 +151,11 @@ def _is_bounded(request: ScoreRequest, sites: Sites) -> bool:
 
 
 def _positivity(supports: Sequence[Support], rows: int, bounded: bool) -> Diagnostic:
-    """By the propensity model, or by a covariate's value at which an arm is empty, whichever finds more."""
+    """The check of overlap.
+
+    Patients are counted by the propensity model, or by a covariate's value at which an arm is empty,
+    whichever finds more.
+    """
     never = sum(max(support.never_treated, support.off_support[1]) for support in supports)
     always = sum(max(support.always_treated, support.off_support[0]) for support in supports)
     stuck, capped = min((never + always) / rows, 1.0), min(sum(s.capped for s in supports) / rows, 1.0)
@@ -177,7 +184,10 @@ def _positivity(supports: Sequence[Support], rows: int, bounded: bool) -> Diagno
 
 
 def _model_fit(sites: Sites) -> Diagnostic:
-    """A model that knows nothing scores a little under 0 out of fold, the more so on few rows."""
+    """Fails if a model predicts worse than a constant.
+
+    An uninformative model scores a little under 0 out of fold, the more so on few rows, so there is a margin.
+    """
     found = [(site.rows, *site.checks.explained) for site in sites if site.checks.explained is not None]
     if not found:
         return _unevaluated("model_fit")
@@ -194,16 +204,15 @@ def _model_fit(sites: Sites) -> Diagnostic:
 
 
 def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
-    """An allowance that dwarfs the sampling error does not matter if it is small beside the effect."""
+    """Fails if the allowance for bias is large beside both the standard error and the effect."""
     effect = pooled([site.everyone for site in sites])
     if _is_bounded(request, sites):
         sentence = "The allowance for the models' bias is within that for poor overlap."
         return Diagnostic("model_bias", None, "not_evaluated", sentence)
     ratio, size = effect.allowance / effect.standard_error, abs(effect.estimate)
     slight = ratio <= 2 or effect.allowance <= 0.1 * size
-    if not slight and FEWER_WARNINGS.applies(
-        request.method
-    ):  # unless twice the allowance would undo the finding
+    if not slight and FEWER_WARNINGS.applies(request.method):
+        # It then fails only if twice the allowance would bring zero into the interval.
         slight = not 0 < size - reach(effect) < effect.allowance
     finding = (
         f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias."
@@ -251,7 +260,7 @@ def _follow_up(sites: Sites) -> Diagnostic:
 
 
 def _controls(request: ScoreRequest, sites: Sites) -> Diagnostic:
-    """With millions of rows any trace is significant, so a control must also move materially."""
+    """Fails if a control's effect is material as well as significant, as in a huge study any trace is."""
     effects = {}
     for name in request.question.negative_controls:
         if released := [effect for site in sites if (effect := site.controls[name]) is not None]:

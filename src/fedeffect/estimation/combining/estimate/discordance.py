@@ -1,4 +1,9 @@
-"""Which sites are unlike the rest, and whether the rest are enough to overrule them."""
+"""Which sites are unlike the rest, and whether the rest are enough to overrule them.
+
+A site's *gap* is the distance between its own effect and what the main family implies for its patients.
+journal/discordant-sites.md has the rule's error rates, and the trials behind the excusing of slight gaps and
+`OUTLIER_IF_APART`. The other thresholds are judgements, which trade missed faults against false alarms.
+"""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -13,13 +18,16 @@ from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, t_quantile, total
 
 MARGIN = 0.003
-"""A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome."""
+"""A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome. It is a
+judgement (journal/stating-the-result.md)."""
 SLIGHT_SHARE, SLIGHT, SURE = 1 / 3, 0.02, 0.99
-"""A gap under this share of the widest breaks no majority, if it is under so many score SDs or is unsure."""
+"""A gap is slight, and may be excused, if it is under SLIGHT_SHARE of the widest, and is also under SLIGHT
+score SDs or has a probability under SURE of being an outlier."""
 FALSE_ALARM = 0.005
-"""The most, over all sites, by which sampling error alone may make a gap look real."""
+"""The chance, over all sites, that sampling error alone makes some gap look real."""
 OUTLIER, OUTLIER_IF_APART = 0.7, 0.3
-"""How surely a site's level must be an outlier: less so if the fit, which sees shapes too, set it apart."""
+"""The probability of being an outlier that a site needs. It is lower for a site outside the main family,
+since that fit also sees how its effect varies with the modifiers."""
 
 
 @dataclass(frozen=True)
@@ -35,7 +43,7 @@ class Discordance:
 
 
 def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discordance:
-    """Unlike sites are out by more than sites differ, than chance or bias explains, and than matters."""
+    """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN."""
     own, error, degrees, allowance = np.array(
         [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
     ).T
@@ -47,9 +55,8 @@ def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discordance:
     if not JOINT_DISCORDANCE.applies(evidence.method):
         unlike = _surprising(borrowing, suspect)
         return Discordance(unlike, _is_minority(unlike | dissent, evidence.rows))
-    outlier_chance = (
-        borrowing.outlier_chance if suspect.any() else np.zeros(len(gap))
-    )  # it is dear, and moves only suspects
+    # This is slow to compute, and matters only for suspects.
+    outlier_chance = borrowing.outlier_chance if suspect.any() else np.zeros(len(gap))
     unlike = suspect & (outlier_chance > np.where(borrowing.family > 0, OUTLIER_IF_APART, OUTLIER))
     widest = float(np.max(gap * unlike))
     slight = (gap < SLIGHT_SHARE * widest) & ((gap < SLIGHT * unit) | (outlier_chance < SURE))
@@ -58,9 +65,10 @@ def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discordance:
 
 
 def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags:
-    """Less the slight gaps that move the headline least, if that leaves a minority.
+    """The dissenting sites, less those with slight gaps if excusing them leaves a minority.
 
-    A sound site can be out by chance, or by a trifle in millions of rows. It must not shield a gross one.
+    Those that move the headline least are excused first. A sound site can be out by chance, or by a trifle in
+    millions of rows, and must not stop a grossly biased one from being outvoted.
     """
     left, order = dissent.copy(), np.argsort(gap * rows, kind="stable")
     for site in order[(dissent & slight)[order]]:
@@ -75,7 +83,7 @@ def _is_minority(dissent: Flags, rows: Floats) -> bool:
 
 
 def _surprising(borrowing: Borrowing, suspect: Flags) -> Flags:
-    """Method 1's test of each site by itself. Half of its error rate is spent by rows."""
+    """Method 1's test of each site by itself. Half of its error rate is shared out in proportion to rows."""
     rows, surprise = borrowing.evidence.rows, borrowing.surprise
     level = FALSE_ALARM * (1 / len(rows) + rows / total(rows)) / 2
     found = np.zeros(len(rows), bool)

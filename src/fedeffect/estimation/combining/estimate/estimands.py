@@ -23,8 +23,9 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, exp, log, logit, t_quantile, total
 
 CONTROL, TREATED = 0, 1
-SMALLEST_COUNT = 11
-_SURE = 2.0  # standard deviations of noise by which a count must exceed that
+SMALLEST_COUNT = 11  # the rule of 11, as in the sites' default smallest cell
+_SURE = 2.0
+"""A count must also exceed that by this many standard deviations of its noise, by judgement."""
 
 
 def everyone(site: SiteSums) -> Effect:
@@ -84,7 +85,7 @@ def survival(network: Contributors) -> Survival | None:
 
 
 def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:
-    """With its standard error; None unless both arms' risks are strictly between 0 and 1."""
+    """The log risk ratio and its standard error, or None unless both risks are strictly between 0 and 1."""
     return _linked(effect, log, lambda risk: 1 / risk)
 
 

@@ -1,7 +1,8 @@
 """The effect for patients with given modifiers, from the sums over the shared Fourier features.
 
-The curve over the small effect basis still gives the level, the allowance for bias, and how a site departs
-from the rest. It also answers where the features cannot: see `Profiles`.
+The curve over the small effect basis gives the mean effect, the allowance for bias, and how a site departs
+from the rest. It also answers where the features cannot: see `Profiles`. The features' Gram matrix comes from
+the synthetic patients of `transfer.population`.
 """
 
 from collections.abc import Callable, Mapping
@@ -31,29 +32,33 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.grammar import parse_condition
 
 _GRAM_ROWS = 200_000
-"""The made-up patients' Gram matrix is about as good as one from so many real ones."""
+"""The synthetic Gram matrix is taken to be as precise as one from so many real patients.
+journal/fourier-effects.md measured its error at 3.2%, against 5.8% for 65,536 real ones."""
 _OWN_DETAIL = 0.5
-"""A site's own detail, beyond the small basis, is taken to differ from the borrowed one by this share."""
+"""A site's effect beyond the small basis is taken to differ from the borrowed one by this share of it. It is
+an assumption, and was not measured."""
 _MOST_FAVOUR = 3.0
-"""For a site's detail, no patient counts more than so many times their share of the network."""
-_CHUNK = 4096
+"""In the fit for one site, no patient counts more than so many times their share of the network. Without a
+cap, a small site's noise took over: journal/fourier-effects.md."""
+_CHUNK = 4096  # profiles evaluated at once, which bounds memory
 
-_Reading = Callable[[Floats, Floats, Floats], list[Interval]]
-"""From profiles' centred features, their small basis, and the variance of what no feature expresses."""
+_IntervalsOf = Callable[[Floats, Floats, Floats], list[Interval]]
+"""Makes intervals from profiles' centred features, their small basis, and the variance that no feature
+expresses."""
 
 
 @dataclass(frozen=True)
 class _Fit:
     population: SyntheticPopulation
     posterior: KernelPosterior
-    psi: Floats  # the made-up patients' small basis
+    psi: Floats  # the synthetic patients' small basis
     sinusoids: PooledFourierSums
 
 
 def refined(
     profiles: Profiles, psi: Floats, codes: Mapping[int, Codes], site: int | None
 ) -> list[Interval | None]:
-    """None for a row that the features cannot speak for, and for all if the sums are too few or too noisy."""
+    """Each profile's effect. It is None where the features do not apply, or the sums are too few or noisy."""
     network, found = profiles.network, list[Interval | None]([None] * len(psi))
     features = network.request.basis.fourier
     if not features.size or not len(rows := np.flatnonzero(_within_reach(profiles, psi, codes))):
@@ -89,7 +94,10 @@ def _bending(features: ModifierFeatures, slope: Floats, codes: Mapping[int, Code
 
 
 def _within_reach(profiles: Profiles, psi: Floats, codes: Mapping[int, Codes]) -> Mask:
-    """Not a number beyond the outermost cells, nor a subgroup that the modifiers do not decide."""
+    """The profiles to which the features apply.
+
+    They do not to a number beyond the outermost cells, or to a subgroup that the modifiers do not decide.
+    """
     request, within = profiles.network.request, np.ones(len(psi), bool)
     for term in request.basis.terms:
         if term.kind == "number":
@@ -101,7 +109,7 @@ def _within_reach(profiles: Profiles, psi: Floats, codes: Mapping[int, Codes]) -
 
 
 def _fit(profiles: Profiles, weights: Floats) -> _Fit | None:
-    """`weights` are those of each site's rows."""
+    """The regression on the features, with each site's rows weighted by `weights`."""
     if (sinusoids := PooledFourierSums.of(profiles, weights)) is None:
         return None
     features = profiles.network.request.basis.fourier
@@ -125,7 +133,7 @@ def _errors(values: Floats, posterior: KernelPosterior) -> Floats:
     return np.asarray((values @ posterior.covariance * values).sum(axis=1))
 
 
-def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
+def _over_network(profiles: Profiles, fit: _Fit) -> _IntervalsOf:
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         variances = _errors(values, fit.posterior) + omitted
         return fit.sinusoids.intervals(profiles, psi, values @ fit.posterior.slope, variances)
@@ -133,7 +141,7 @@ def _over_network(profiles: Profiles, fit: _Fit) -> _Reading:
     return reading
 
 
-def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _Reading:
+def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
     """The site's own curve over the small basis, plus the detail that the basis cannot express."""
     curve = replace(site_curve(profiles.network.borrowing, site, profiles.curves[0]), omitted=0.0)
     weighted, columns = fit.psi.T * fit.population.weights, modifier_columns(profiles)

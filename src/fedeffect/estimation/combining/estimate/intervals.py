@@ -10,7 +10,7 @@ from fedeffect.estimation.messages.score.moments import Effect
 from fedeffect.exact.maths import Floats, exp, floats, t_quantile
 
 UPPER_95 = 0.975
-_SECOND_TAIL = 0.6
+_SECOND_TAIL = 0.6  # about 1.96 x (1.96 - 1.645): a large bias leaves a one-sided test
 
 
 def around(centre: float | Floats, reach: float | Floats) -> Interval:
@@ -18,12 +18,12 @@ def around(centre: float | Floats, reach: float | Floats) -> Interval:
 
 
 def critical(effect: Effect, quantile: float = UPPER_95) -> float:
-    """Student's, since few events or heavy tails leave the standard error itself uncertain."""
+    """Student's t quantile, since few events or heavy tails leave the standard error itself uncertain."""
     return float(t_quantile(quantile, effect.degrees_of_freedom))
 
 
 def with_bias(value: ArrayLike, error: ArrayLike, allowance: ArrayLike) -> Floats:
-    """Half a width that keeps the level of +- value x error, under any bias up to the allowance.
+    """The half-width that keeps the coverage of +- value x error under any bias up to the allowance.
 
     This is the folded normal's quantile, from above and within 2% of it. A small bias adds only
     in quadrature; a large one adds in full, but then only one tail can miss.
@@ -61,6 +61,6 @@ def spanning(first: Interval, second: Interval) -> Interval:
 
 
 def within(found: Interval, least: float, most: float) -> Interval:
-    """Cut to the values that are possible, unless nothing of the interval would be left."""
+    """The interval clipped to the possible values, unless nothing of it would be left."""
     low, high = max(found.low, least), min(found.high, most)
     return Interval(min(max(found.estimate, low), high), low, high) if low < high else found

@@ -5,6 +5,9 @@ it may have known it or not, so the bias there may be anything from none of that
 site's sums are corrected by the measured bias, and its intervals allow as much again either way. Where that
 would cost the headline more than the site adds to it, the site is set aside. Both figures fade as the site's
 own estimate shows that it lacks the bias.
+
+journal/lacking-columns.md has the trials. The constants are judgements, which trade a narrow interval against
+keeping sites in the study.
 """
 
 import math
@@ -27,9 +30,12 @@ from fedeffect.exact.maths import Z_95, Floats, expit, total
 from fedeffect.study.spelling import some_of
 
 _WORTH_KEEPING = 1.25
-"""A site stays unless the headline is this many times wider for it, as without it the answer is for fewer."""
-_FAR_OUT = 3.0  # standard errors
-_FEWEST_WITNESSES, _MOST_WITNESSES = 3, 40  # fewer sites cannot show how far sound ones differ
+"""A site stays unless it makes the headline's interval this many times wider, since without it the estimate
+speaks for fewer patients."""
+_FAR_OUT = 3.0  # standard errors against the bias's sign, beyond which a site's own estimate is ignored
+_FEWEST_WITNESSES, _MOST_WITNESSES = 3, 40
+"""Sites with no material bias, which predict a lacking site's effect. Fewer cannot show how far sound sites
+differ, and more cost time."""
 _MOST_NAMED = 5
 
 
@@ -51,7 +57,10 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
 
 
 def diagnostic(sites: Sequence[SiteSums]) -> list[Diagnostic]:
-    """For one site or the network. It never fails, since the interval allows for what it reports."""
+    """The check, for one site or the network.
+
+    It never fails, since the interval allows for what it reports.
+    """
     lacking = [(site.rows, site.lack) for site in sites if site.lack]
     if not lacking:
         return []
@@ -69,7 +78,7 @@ def diagnostic(sites: Sequence[SiteSums]) -> list[Diagnostic]:
 
 @dataclass(frozen=True)
 class _Donors:
-    """Each site's measures, for a reader who wants those of the sites that have some covariates."""
+    """Each site's ablations, to be pooled over the sites that have the covariates in question."""
 
     weights: Floats
     variance: Floats
@@ -110,7 +119,7 @@ def _lacks(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Lack | None
 
 
 def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
-    """From the gap's own measure, or else from those of its covariates one by one."""
+    """A gap's bias, from its own ablation, or else from those of its covariates one by one."""
     names = tuple(request.question.covariates[index] for index in gap)
     if gap in request.gaps and (whole := donors.measure(request.gaps.index(gap), gap)) is not None:
         return Lack(names, float(whole[0]), float(whole[1]))
@@ -124,7 +133,7 @@ def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
 
 
 def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
-    """By the chance that each site has the bias at all, given how far it is from what the others predict."""
+    """Each bias, scaled by the probability that the site has it, given what the others predict for it."""
     biases = np.array([lack.bias if lack else 0.0 for lack in lacks])
     own, variance = np.array([(site.everyone.estimate, site.everyone.variance) for site in sites]).T
     suspects = np.flatnonzero(biases * biases > variance)

@@ -1,6 +1,6 @@
-"""From the sites' signs of their models' bias, what to take out of each site's scores and what to allow.
+"""From the sites' `BiasEvidence`, the bias to take out of each site's scores, and an allowance for its error.
 
-The multiples were fitted to simulated networks: journal/sharp-intervals.md and small-studies.md.
+The constants were fitted to simulated networks: journal/sharp-intervals.md and journal/small-studies.md.
 """
 
 import math
@@ -25,20 +25,24 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 
 _SLIGHT = 0.5
-"""The learned terms' figure is allowed for whole. Half of it is taken out if it is so many standard errors,
-and more of a larger one: a search of the usual size finds a few faint terms even where it leaves no bias."""
+"""The bias that the learned terms imply is allowed for in full, but taken out only in part: half of it at
+this many standard errors, and more if it is larger. A search of the usual size finds a few faint terms even
+where it leaves no bias."""
 _FIXED_SHARE, _FIXED_DOUBT, _HINT_DOUBT = 0.8, 1.7, 0.6
-"""How much of the fixed terms' figure is taken out and allowed for, while they are all that a search of the
-usual size has to show. Otherwise they are only a hint, and are allowed for by the third."""
+"""Multiples of the bias that the fixed terms imply. The first is taken out and the second allowed for if a
+search of the usual size learned no terms. With many learned terms, or a small search, none is taken out and
+the third is allowed for."""
 _FEW_TERMS = 6
-"""With so many learned terms, the fixed ones are half way to being a hint."""
+"""The number of learned terms that is half way between those two cases."""
 _MISFIT_DOUBT, _CHANCE = 0.65, 1.5
-"""Standard errors allowed for each one of the misfit, once chance has had so many of them in quadrature."""
+"""The allowance, in standard errors, for each unit of the residual test's z score, after the second has been
+taken from that score in quadrature."""
 _LEAST_SURE_REACH, HIDDEN = 10_000, 3.0
-"""A smaller search may leave so many standard errors of bias with no sign of it at all."""
+"""A search with fewer effective rows than the first may leave the second, in standard errors of bias, with no
+sign of it."""
 _REMOVED, _ALLOWED = 3.0, 2.6
-"""The bias is from about half of what the probes measure to twenty times as much, so half of the
-learned terms' figure is taken out beside theirs."""
+"""Multiples of the probes' measure that are taken out and allowed for. The true bias runs from about half of
+that measure to twenty times it, so half of what the learned terms imply is taken out too."""
 
 
 def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
@@ -87,7 +91,10 @@ def _unfound(rows: Floats, misfits: Floats, noises: Floats) -> float:
 def _from_probes(
     sites: Sequence[SiteSums], rows: Floats, measured: Floats, terms: list[Floats]
 ) -> list[float]:
-    """The sites share their models, so each probe measures much the same thing."""
+    """The bias and its allowance, for every site alike.
+
+    They share their models, so their probes are pooled.
+    """
     probed = measured != 0
     read, variance = np.minimum(rows, MOST_PROBE_ROWS), rows * [site.everyone.variance for site in sites]
     seen, error = _pooled(measured[probed], (PROBE_FEATURES * variance / read / read)[probed])
@@ -97,7 +104,7 @@ def _from_probes(
 
 
 def _pooled(measures: Floats, variances: Floats) -> tuple[float, float]:
-    """Their mean, drawn to zero as far as chance explains it, and its standard error."""
+    """The precision-weighted mean, shrunk to zero as far as chance explains it, and its standard error."""
     shares = 1 / variances / total(1 / variances)
     mean = float(dot(shares, measures))
     variance = float(max(dot(shares * shares, variances), total(np.square(shares * (measures - mean)))))

@@ -1,7 +1,7 @@
 """The mean effect among patients with each value of one modifier, whatever their other modifiers.
 
 A number's curve comes from the Fourier features that read it alone, where the study has them. Its histogram
-gives their Gram matrix, so this needs none of `predict`'s made-up patients, and is exact and quick.
+gives their Gram matrix, so this needs none of `predict`'s synthetic patients, and is exact and quick.
 """
 
 import numpy as np
@@ -23,12 +23,12 @@ from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, cos, exp, log, total
 
 _LOG_SIZES, _DECAYS = np.arange(-16.0, 1.0, 2.0), np.array([1.0, 2.0, 4.0])
-"""The spectra that are averaged over. At frequency w, a coefficient's variance over a score's is a size over
-(1 + w w) to the power of a decay. The first decay is that of a jump."""
+"""The grid of prior spectra that are averaged over, wide by judgement. At frequency w, a coefficient's
+variance over a score's is size / (1 + w^2)^decay. A decay of 1 is that of a jump."""
 
 
 def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
-    """The small basis answers for a category, whose levels it has in full, and beyond the outermost cells."""
+    """Each modifier's curve. The small basis gives it for a category, and beyond the outermost cells."""
     request, sinusoids, found = profiles.network.request, None, {}
     features, axes = request.basis.fourier, {}
     if FOURIER_CURVES.applies(request.method) and features.size:
@@ -50,7 +50,7 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
 def _curve(
     profiles: Profiles, sinusoids: PooledFourierSums, axis: int, places: Floats, psi: Floats
 ) -> list[Interval]:
-    """`places` are in standard deviations."""
+    """The effect along one axis at `places`, which are in standard deviations."""
     features, shares = profiles.network.request.basis.fourier, sinusoids.margins[axis]
     own = [(group, part) for group, part in features.parts() if group.support == (axis,)]  # its blanks' too
     table = np.hstack([features.summed(group, np.eye(len(shares))) for group, _ in own])
@@ -70,9 +70,8 @@ def _curve(
         fill_unknown(psi, profiles.sums.gram),
     )
     noisier = np.maximum(relative_variance(profiles, psi[:, modifier_columns(profiles)]), 1.0)
-    bending = total(
-        np.square(np.diff(gaps, 2, axis=0)), 0
-    )  # in the next cells too: at a jump itself it is nil
+    # The neighbouring cells count too, since the second difference is zero at a jump itself.
+    bending = total(np.square(np.diff(gaps, 2, axis=0)), 0)
     omitted = AT_A_JUMP * bending + ROUGHNESS * ROUGHNESS * sinusoids.signal
     return sinusoids.intervals(profiles, psi, gaps[2], noisier * variances[2] + omitted)
 

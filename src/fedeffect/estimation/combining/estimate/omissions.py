@@ -16,7 +16,7 @@ def omissions(network: Contributors) -> tuple[Omission, ...]:
 
 
 def holds_much(network: Contributors, sites: Sequence[str]) -> bool:
-    """Over a fifth of the patients. A part that leaves out so many does not speak for them all."""
+    """Whether these sites hold over a fifth of the patients, too many for a part to leave out unremarked."""
     named = set(sites)
     rows = sum(site.rows for name, site in zip(network.names, network.sums, strict=True) if name in named)
     return 5 * rows > network.everyone.rows
@@ -48,7 +48,10 @@ def _parts(request: ScoreRequest) -> Iterator[tuple[str, Has]]:
 
 
 def _is_comparable(index: int) -> Has:
-    """A site that is in no line of the table is listed once, for the whole of it."""
+    """Whether a site is in a covariate's lines.
+
+    One in no line passes, as it is listed for the whole table.
+    """
     return lambda site: site.baseline is None or bool(site.baseline.comparable[index])
 
 

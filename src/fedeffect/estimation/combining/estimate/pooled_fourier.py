@@ -1,4 +1,7 @@
-"""The sites' sums over the shared Fourier features, pooled, and the intervals of an effect fitted to them."""
+"""The sites' sums over the shared Fourier features, pooled, and the intervals of an effect fitted to them.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 from dataclasses import dataclass, replace
 
@@ -11,13 +14,15 @@ from fedeffect.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.exact.maths import Z_95, Floats, floats
 
 AT_A_JUMP = 0.4
-"""Of a fit's squared second differences: the variance of its error where it bends within a cell or two.
-Sinusoids blur a jump over a few cells, so most of their error lies there. See journal/fourier-effects.md."""
+"""The error variance that is added for each unit of the fit's squared second differences. Sinusoids blur a
+jump over a few cells, so most of their error lies there. Measured in journal/fourier-effects.md."""
 ROUGHNESS = 0.02
-"""Of the effect's standard deviation: what the cells and a Gram matrix from them get wrong at any size."""
+"""The error that cutting modifiers into cells leaves at any sample size, as a share of the effect's standard
+deviation. journal/fourier-effects.md has the coverage with it."""
 _LEAST_WORTH = 0.25
-"""With noise, the sums must be worth this share of their patients, or the small basis does better."""
+"""With noise, the sums must be worth this share of their patients, or the small basis is used instead."""
 _LEAST_VARIANCE = 0.2
+"""A floor on `relative_variance`, since a linear fit can go negative."""
 
 
 @dataclass(frozen=True)
@@ -36,7 +41,10 @@ class PooledFourierSums:
 
     @classmethod
     def of(cls, profiles: Profiles, weights: Floats) -> "PooledFourierSums | None":
-        """`weights` are those of each site's rows. None if the sums are too few or too noisy."""
+        """The pool, with each site's rows weighted by `weights`.
+
+        None if the sums are too few or too noisy.
+        """
         network, features = profiles.network, profiles.network.request.basis.fourier
         wanted = dot(weights, [site.rows for site in network.sums])
         sent = [
@@ -77,9 +85,10 @@ class PooledFourierSums:
         )
 
     def intervals(self, profiles: Profiles, psi: Floats, gaps: Floats, variances: Floats) -> list[Interval]:
-        """From each profile's fitted gap to the mean effect. The small basis gives that, and the allowance.
+        """Each profile's interval, from its fitted gap to the mean effect.
 
-        With discordant sites, the interval also spans the curve that the small basis gives with them in.
+        The small basis gives that mean, and the allowance for bias. With discordant sites, the interval also
+        spans the curve that the small basis gives with them in.
         """
         consensus, everyone = profiles.curves[0], profiles.curves[-1]
         (level,), (error,), _ = replace(consensus, omitted=0.0).at(self.small_mix[None].copy())
@@ -89,13 +98,13 @@ class PooledFourierSums:
 
 
 def modifier_columns(profiles: Profiles) -> list[int]:
-    """Those of the small basis, less the subgroups' flags."""
+    """The small basis's columns, less the subgroups' flags."""
     request = profiles.network.request
     return [0, *range(1 + len(request.question.subgroups), request.basis.size)]
 
 
 def relative_variance(profiles: Profiles, psi: Floats) -> Floats:
-    """Of the scores of patients with these `modifier_columns`, by regression on those."""
+    """The score's variance at these `modifier_columns`, over its mean, by linear regression on them."""
     sums, columns = profiles.sums, modifier_columns(profiles)
     gram = sums.gram[np.ix_(columns, columns)] / sums.gram[0, 0]
     slope = solve(gram + 1e-3 * np.eye(len(gram)), sums.noise[0, columns] / sums.noise[0, 0])

@@ -1,4 +1,7 @@
-"""The effect for patients with given modifiers."""
+"""The effect for patients with given modifiers.
+
+The constants are judgements. journal/profile-intervals.md has the coverage and width that they give.
+"""
 
 import math
 from collections.abc import Sequence
@@ -25,8 +28,9 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, normal_quantile, total
 
 _LEAST_Z, _CHANCE = 1.5, 0.25
-"""A grid counts from so many standard errors, or more among many grids, and in full from one more."""
-_UNSEEN = 1.6
+"""A grid's variance off the basis starts to count at this z score, or at the one that keeps the chance of a
+false alarm in any grid to the second. It counts in full from one standard error more."""
+_UNSEEN = 1.6  # enlarges the largest grid's variance, for the variation that no one grid can show
 
 
 @dataclass(frozen=True)
@@ -41,7 +45,7 @@ class Profiles:
 
     @classmethod
     def of(cls, network: Contributors, headline: Interval) -> "Profiles | None":
-        """None if the modifiers vary but no agreeing site was large enough to describe how."""
+        """None if no agreeing site was large enough to describe how the effect varies with the modifiers."""
         agreeing, everyone = _pool(network, network.agreeing), _pool(network, network.sums)
         if agreeing is None or everyone is None:
             return None
@@ -54,7 +58,7 @@ class Profiles:
         return cls(network, agreeing, tuple(curves), regression)
 
     def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
-        """NaN in `psi` is a column that the profile leaves open."""
+        """The effect at each row of `psi`, in which NaN is a column that the profile does not specify."""
         rows = fill_unknown(psi, self.sums.gram)
         readings = [curve.at(rows) for curve in self.curves]
         if site is not None:
@@ -88,6 +92,7 @@ def heterogeneity(network: Contributors, profiles: Profiles | None) -> Heterogen
 
 
 def _pointing(found: Interval, point: float) -> Interval:
+    """The interval with `point` as its estimate, clipped to lie within it."""
     return Interval(min(max(point, found.low), found.high), found.low, found.high)
 
 
@@ -110,7 +115,7 @@ def _pool(network: Contributors, sites: Sequence[SiteSums]) -> Pooled | None:
 
 
 def _missed(sites: Sequence[SiteSums]) -> float:
-    """The most that any grid surely shows off the basis, enlarged for what no one grid can show."""
+    """The variance of the effect off the basis: the most that any grid surely shows, times `_UNSEEN`."""
     measured = [
         (min(site.rows, ROWS), site.basis.off_basis)
         for site in sites

@@ -9,13 +9,17 @@ from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.exact.maths import total
 
 STRONG = 100.0
-"""From about here, a Wald interval for a ratio holds its level whatever the confounding."""
+"""From about this strength, a Wald interval for a ratio holds its level whatever the confounding. It is a
+judgement, well above the usual rule of 10 for a first-stage F."""
 
-MOST_IMBALANCE = 0.1
+MOST_IMBALANCE = 0.1  # the usual limit on a standardised difference, as for the covariates
 
 
 def proxy_diagnostics(sites: Sequence[SiteSums]) -> list[Diagnostic]:
-    """Sites' figures are averaged by rows. Each site's strength already counts the rows that it borrows."""
+    """The checks of the proxies, from sites' figures averaged by rows.
+
+    A strength counts borrowed rows too.
+    """
     found = [(site.rows, *site.checks.proxies) for site in sites if site.checks.proxies is not None]
     if not found:
         sentence = "There are too few patients to release the figures for this check."

@@ -9,7 +9,7 @@ from fedeffect.exact.maths import exp, normal_quantile, total
 
 
 def rates(network: Contributors, arms: Arms) -> Rates | None:
-    """Intervals take the events as Poisson, and add the noise in the events and in the time."""
+    """Each arm's rate and their ratio. Intervals take the events as Poisson, and add the privacy noise."""
     plan, sent = (
         network.request.question.follow_up,
         [s.at_risk for s in network.sums if s.at_risk is not None],
@@ -21,7 +21,7 @@ def rates(network: Contributors, arms: Arms) -> Rates | None:
     event_noise = math.fsum(site.checks.event_noise for site in network.sums)
 
     def of_arm(arm: int, first_events: int | None) -> tuple[ArmRate, float]:
-        """With the variance of the rate's logarithm."""
+        """The arm's rate, and the variance of its logarithm."""
         time = max(periods[arm], 0.0)
         events = None if first_events is None else first_events + int(further[arm])
         if events is None or time <= max(2 * math.sqrt(period_noise[arm]), 1e-6):

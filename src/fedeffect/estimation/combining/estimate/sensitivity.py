@@ -21,8 +21,8 @@ from fedeffect.estimation.messages.score.moments import Effect, Moments
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
 
-STRENGTHS = (0.01, 0.03, 0.05, 0.1)
-FEWEST_CONTROLS = 5
+STRENGTHS = (0.01, 0.03, 0.05, 0.1)  # the shares r at which bounds are shown, by judgement
+FEWEST_CONTROLS = 5  # by judgement, fewer negative controls cannot show how their effects vary
 _NEGLIGIBLE = 1e-60
 
 
@@ -47,7 +47,10 @@ def sensitivity(
 
 
 def _bound(moments: Moments, headline: Interval, strength: float) -> Bound:
-    """The interval also allows for the sampling error of sigma and nu, by the delta method."""
+    """The bounds at one strength.
+
+    Their interval allows for the error of sigma and nu, by the delta method.
+    """
     _, sigma2, nu2 = moments.means.tolist()
     covariance = moments.covariance
     bias = math.sqrt(sigma2 * nu2) * strength / math.sqrt(1 - strength)
@@ -73,7 +76,11 @@ def _robustness(moments: Moments, headline: Interval) -> tuple[float, float]:
 
 
 def _e_values(ratio: Interval | None) -> tuple[float | None, float | None]:
-    """The least risk ratio, with both treatment and outcome, by which a confounder could explain it away."""
+    """The E-values of the estimate and of its interval.
+
+    Each is the least risk ratio, with both treatment and outcome, by which a confounder could explain it
+    away.
+    """
     if ratio is None:
         return None, None
 
@@ -89,7 +96,7 @@ def _control(name: str) -> Pick:
 
 
 def calibrate(network: Contributors, headline: Interval) -> Interval | None:
-    """The headline, if its bias is one more draw from the law of the negative controls' effects.
+    """The headline, if its bias is one more draw from the distribution of the negative controls' effects.
 
     Outcomes of different frequencies are compared as log risk ratios; other outcomes in score SDs.
     """

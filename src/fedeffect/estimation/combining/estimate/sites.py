@@ -16,7 +16,8 @@ from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Z_95, Floats, total
 
 _QUANTILES, _SPANNING_QUANTILES = (0.973, 0.997), (0.955, 0.995)
-"""Of `_leaning`. At 97%, a borrowed interval that is cut to it still covers: journal/sharp-intervals.md."""
+"""The near and far quantiles of `_leaning`: for a 97% interval, and for the 95% one of methods 1 and 2. At
+97%, a borrowed interval that is cut to it still covers: journal/sharp-intervals.md."""
 
 
 def site_entries(
@@ -65,15 +66,16 @@ def site_entries(
 def _leaning(centre: float, near: float, far: float, expected: float) -> Interval:
     """An interval that keeps its level whatever the truth, and is shortest when the others predict well.
 
-    A candidate effect on one side of `expected` is tested with nine tenths of the error in the tail
-    that faces it. The prediction does not use this site's mean, so the level is exact.
+    It follows Yu and Hoff (2018). A candidate effect on one side of `expected` is tested with nine tenths of
+    the error rate in the tail that faces it. The prediction does not use this site's mean, so the level is
+    exact.
     """
     low = min(max(expected, centre - far), centre - near)
     return Interval(centre, low, max(min(expected, centre + far), centre + near))
 
 
 def _cut(borrowed: Interval, valid: Interval) -> Interval:
-    """It keeps a quarter of each side, so that its estimate stays inside it."""
+    """`borrowed`, cut to `valid`. It keeps a quarter of each side, so that its estimate stays inside it."""
     centre, least = borrowed.estimate, (borrowed.high - borrowed.estimate) / 4
     low, high = (
         max(borrowed.low, min(valid.low, centre - least)),

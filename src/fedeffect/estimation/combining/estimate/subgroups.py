@@ -48,7 +48,7 @@ def subgroups(network: Contributors) -> dict[str, Subgroup]:
 
 
 def _arms(network: Contributors, name: str, part: SiteEffects) -> Arms | None:
-    """Over the sites that released the subgroup, as its effect is."""
+    """A subgroup's arms, over the sites that released the subgroup, as its effect is."""
     index = sorted(network.request.question.subgroups).index(name)
     sites = [site for site, rows in zip(network.sums, part.figures[:, ROWS], strict=True) if rows]
     if not (tallies := [site.tallies[index] for site in sites if site.tallies is not None]):
@@ -91,7 +91,7 @@ def _contrast(
     second: SiteEffects,
     correlation: Correlation,
 ) -> Contrast | None:
-    """Over the sites that have both sides, or it would also compare one set of hospitals with another."""
+    """The difference of two effects, over the sites that have both, or it would also compare hospitals."""
     omitted: tuple[str, ...] | UnsetType = UNSET
     if OMISSIONS.applies(network.request.method):
         both = first.released & second.released
@@ -101,7 +101,10 @@ def _contrast(
 
 
 def _with_the_rest(inside: Effect, outside: Effect) -> float:
-    """The correlation of their estimates, which share no patients but do share noise."""
+    """The correlation of a subgroup's estimate with the rest's.
+
+    They share no patients, but do share noise.
+    """
     covariance = (inside.shared_noise - inside.added) / (inside.weight * outside.weight)
     return min(max(covariance / (inside.standard_error * outside.standard_error), -1.0), 0.99)
 
@@ -116,7 +119,10 @@ def _shared(profiles: Profiles | None) -> Floats | None:
 
 
 def _correlation(noise: Floats | None, i: int, j: int) -> Correlation:
-    """Of two subgroups' estimates, from the patients in both. Zero, where it is unknown, is the safe side."""
+    """The correlation of two subgroups' estimates, from the patients in both.
+
+    Where it is unknown it is zero, which gives the wider interval.
+    """
     if noise is None:
         return lambda a, b: 0.0
     spreads = noise[i - 1, i] * noise[j - 1, j]

@@ -32,7 +32,7 @@ class _Pool:
     weights: Floats  # a further first axis has each site's share of the patients
     rows: Floats  # (arms,)
     noise: Floats  # the variance of the noise in a flag's mean
-    sampling: Floats  # that from describing samples, for a term whose variance is 1
+    sampling: Floats  # the variance from describing only a sample, for a term whose variance is 1
 
 
 def table_one(request: ScoreRequest, sites: Sequence[SiteSums]) -> TableOne | None:
@@ -77,7 +77,7 @@ def _sentence(cohort: int, rows: int, read: int, partial: bool) -> str:
 
 
 def _covariate(terms: ColumnTerms, pool: _Pool, means: Floats, units: Floats) -> Iterator[Characteristic]:
-    """`means` is (before and after weighting, arms, the covariate's terms)."""
+    """One covariate's lines. `means` is (before and after weighting, arms, the covariate's terms)."""
     column, noise, levels = terms.column, pool.noise, [*terms.levels]
     if OTHER in levels[1:] and (means[0, :, len(levels) - 1] * pool.rows < _least(noise, pool.rows)).all():
         means = np.delete(means, len(levels) - 1, -1)  # as good as empty
@@ -115,7 +115,7 @@ class _Filled:
     sampling: Floats
 
     def number(self, column: Number, means: Floats, units: Floats) -> tuple[Comparison, Comparison]:
-        """A standard deviation that the noise could have made is not given."""
+        """A number's means. A standard deviation is left out if the noise alone could have made it."""
         mean, error = means[..., 0] / self.share, np.sqrt(self.noise) / self.share
         variance = means[..., 1] / self.share - mean * mean
         doubt = error * np.sqrt(units[1] * units[1] + np.square(2 * mean * units[0]))
@@ -160,7 +160,10 @@ class _Filled:
 def _compared(
     figure: Callable[[int, int], ArmFigure], means: Floats, variances: Floats, margins: Floats
 ) -> tuple[Comparison, Comparison]:
-    """Both differences are in units of the unweighted deviation, so that weighting moves only the gap."""
+    """The arms compared, before and after weighting.
+
+    Both differences are in units of the unweighted deviation, so that weighting moves only the numerator.
+    """
     deviation = math.sqrt(max(float(total(variances[0])) / 2, 0.0))
 
     def compare(when: int) -> Comparison:
@@ -175,10 +178,10 @@ def _compared(
 
 
 def _whole(count: float, margin: float) -> int:
-    """Without the digits that mean nothing beside its margin."""
+    """A count, rounded to drop the digits that mean nothing beside its margin."""
     return int(round(count, min(2 - len(str(int(margin))), 0)))
 
 
 def _tidy(value: float | Floats, digits: int = 7) -> float:
-    """To so many significant digits, which keeps an estimate short."""
+    """A value rounded to so many significant digits, which keeps an estimate's JSON short."""
     return float(f"{float(value):.{digits}g}") + 0.0

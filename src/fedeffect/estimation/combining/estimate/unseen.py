@@ -1,4 +1,4 @@
-"""Profiles that a study cannot speak for, since it saw no such patients."""
+"""Finds the profiles for which a study has no effect, since it saw no such patients."""
 
 from collections.abc import Iterator
 
@@ -37,8 +37,11 @@ def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) ->
 
 
 def _margin(network: Contributors) -> int:
-    """Sites hide their most extreme values, so patients reach beyond the known range: the more so, the
-    smaller the sites. It ends where a normal column's codes would."""
+    """How far a profile may lie beyond a column's known range, in codes.
+
+    Sites hide their most extreme values, so patients reach beyond that range: the more so, the smaller the
+    sites. The margin ends where a normal column's codes would.
+    """
     rows = median(np.array([site.rows for site in network.sums], float))
     known = float(normal_quantile(1 - min(Limits().min_cell / rows, 0.5)))
     return CODE_LIMIT - round(CODE_UNIT * min(known, NORMAL_SCORES[-1]))
@@ -83,7 +86,7 @@ def _out_of_range(column: Number, values: Floats, margin: int) -> tuple[Mask, st
 
 
 def _cohort(request: ScoreRequest, profiles: Table) -> Findings:
-    """By those of the cohort's conditions that concern the modifiers alone."""
+    """The profiles that fail one of the cohort's conditions, of those that read the modifiers alone."""
     if (text := request.question.cohort) is None:
         return
     whole = parse_condition(text)
@@ -97,9 +100,10 @@ def _cohort(request: ScoreRequest, profiles: Table) -> Findings:
 
 
 def _terms(request: ScoreRequest, psi: Floats, gram: Floats) -> Findings:
-    """A term that every site withheld, or on which all patients agree, has one value and no slope.
+    """The profiles that differ on a term with no slope: one that all sites withheld, or that never varies.
 
-    That is common in a tiny network, whose intervals are as wide as the effect's whole spread in any case.
+    A tiny network is exempt. Such terms are common there, and its intervals are as wide as the effect's whole
+    spread in any case.
     """
     if request.basis.by_arm:
         return

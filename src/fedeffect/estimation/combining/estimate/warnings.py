@@ -27,7 +27,7 @@ def warnings(
     omissions: Sequence[Omission],
     spanned: Interval | None,
 ) -> tuple[str, ...]:
-    """`spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
+    """The warnings. `spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
     return (
         *_chosen(network),
         *_missing(network, sites),
@@ -90,13 +90,13 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
 
 
 def _vary_widely(network: Contributors) -> bool:
-    """The spread must also be too large for chance, as judged by the middle site's standard error."""
+    """Whether the spread between sites exceeds both the effect and twice the median site's standard error."""
     error = median(np.array([site.everyone.standard_error for site in network.sums]))
     return network.borrowing.spread > max(abs(network.everyone.estimate), 2 * error)
 
 
 def _hidden_bias(network: Contributors) -> Iterator[str]:
-    """Only where the finding hangs on it. The check of the models' bias says so in any case."""
+    """Warns of bias that a small study could not find, but only if it could bring zero into the interval."""
     effect, hidden = network.everyone, HIDDEN * network.everyone.standard_error
     if 0 < abs(effect.estimate) - reach(effect) < hidden and may_hide_bias(network.request, network.sums):
         yield (
@@ -116,7 +116,11 @@ def _calibration(spanned: Interval | None) -> Iterator[str]:
 def _failed_at_sites(
     network: Contributors, sites: Sequence[Site], checks: Sequence[Diagnostic]
 ) -> Iterator[str]:
-    """Among many sites, some small one fails some check in nearly every study."""
+    """Names the sites at which each check failed.
+
+    Among many sites, some small one fails some check in nearly every study. So from method 3, a check must
+    also fail for the network, or at sites with many of the patients.
+    """
     sparing = FEWER_WARNINGS.applies(network.request.method)
     overall = {check.name for check in checks if check.verdict == "fail"}
     failed: dict[str, list[str]] = {}
@@ -130,7 +134,7 @@ def _failed_at_sites(
 
 
 def _withheld(network: Contributors, subgroups: Mapping[str, Subgroup]) -> Iterator[str]:
-    """Small sites often withhold a subgroup; that is worth a warning only if much is lost by it."""
+    """Warns of a subgroup that sites with many of the patients withheld. Small sites often withhold one."""
     for name, subgroup in subgroups.items():
         if subgroup.estimate is None:
             yield f"Subgroup {name} has no estimate: no site has enough patients in it to release."
@@ -139,7 +143,10 @@ def _withheld(network: Contributors, subgroups: Mapping[str, Subgroup]) -> Itera
 
 
 def _partial(network: Contributors, omissions: Sequence[Omission]) -> Iterator[str]:
-    """Only for the parts that the study asked for. Those that leave out the same sites share a sentence."""
+    """Warns of parts that the study asked for and that leave out many patients.
+
+    Those with the same sites share one.
+    """
     parts: dict[tuple[str, ...], list[str]] = {}
     for omission in omissions:
         if omission.part.startswith(_ASKED_FOR) and holds_much(network, omission.sites):

@@ -8,8 +8,8 @@ from fedeffect.estimation.combining.transfer.posterior import LowRank
 from fedeffect.estimation.messages.methods import FACTORED_WEIGHTS
 from fedeffect.exact.maths import Floats
 
-MOST_IN_FULL = 200
-_LARGEST = 99_999
+MOST_IN_FULL = 200  # sites, by judgement: the full matrix is simpler to read, but grows with their square
+_LARGEST = 99_999  # factors are five-digit integers, good to 0.0002 in a weight (journal/large-estimates.md)
 
 
 def weights_of(network: Contributors) -> Floats | LowRank:

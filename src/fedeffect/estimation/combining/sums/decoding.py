@@ -1,4 +1,4 @@
-"""Decodes a checked Score summary into the types of `view`, on the outcome's own scale."""
+"""Decodes a checked Score summary into `SiteSums`, on the outcome's own scale."""
 
 from dataclasses import replace
 from functools import lru_cache
@@ -123,7 +123,7 @@ def _baseline(summary: Message) -> Baseline:
 
 
 def excluded_rows(summary: Message) -> Excluded | None:
-    """From a dry run's summary or a Score summary."""
+    """The rows that each criterion excludes, from a dry run's summary or a Score summary."""
     arrays = summary.arrays
     return Excluded(arrays["excluded"], float(arrays["excluded_noise"][0])) if "excluded" in arrays else None
 
@@ -155,7 +155,7 @@ def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSu
 
 
 def lost_rows(summary: Message) -> tuple[int | None, ...]:
-    """At each attrition step, from a Profile or a Score summary."""
+    """The rows lost at each attrition step, from a Profile or a Score summary. None is a masked count."""
     return tuple(None if count == MASKED else count for count in summary.arrays["attrition"].tolist())
 
 

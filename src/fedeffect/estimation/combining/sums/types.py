@@ -16,7 +16,7 @@ class BasisSums:
 
     A flag that only a few patients have, or lack, is replaced in every sum by its rough mean at the site;
     `levelled` lists those columns. The site then says nothing about them, but its mix is still transported.
-    About their means, the sums are those of as many patients as the noise leaves them worth.
+    The centred sums are scaled down to the effective sample size that the privacy noise leaves.
     """
 
     mix: Floats  # sum psi; (q,)
@@ -73,9 +73,9 @@ class Checks:
     histogram: NDArray[np.int64] | None = None  # rounded rows by arm and propensity
     balance: Floats | None = None  # standardised differences (before, after) by term; NaN if withheld
     proxies: Floats | None = None  # their correlation, their strength, and the imbalance left in them
-    event_noise: float = 0.0  # its variance in each arm's count of events
-    balance_rows: int = 1  # the most on which the differences were measured
-    balance_noise: float = 0.0  # its variance in each of them
+    event_noise: float = 0.0  # the variance of the noise in each arm's count of events
+    balance_rows: int = 1  # the most rows on which the differences were measured
+    balance_noise: float = 0.0  # the variance of the noise in each difference
 
 
 @dataclass(frozen=True)
@@ -83,7 +83,7 @@ class Baseline:
     """A site's part of Table 1, as `baseline_terms` lays it out."""
 
     means: Floats  # (before and after weighting, arms, terms)
-    noise: Floats  # its variance in a flag's mean; (before and after weighting, arms)
+    noise: Floats  # the noise's variance in a flag's mean; (before and after weighting, arms)
     comparable: NDArray[np.bool_]  # the covariates that it describes
 
 
@@ -92,7 +92,7 @@ class Excluded:
     """The rows that each of the cohort's criteria excludes. A count that noise could have made is zero."""
 
     rows: NDArray[np.int64]  # those that fail it, and those with a blank; (criteria, 2)
-    noise: float  # its variance in each count
+    noise: float  # the variance of the noise in each count
 
 
 @dataclass(frozen=True)
@@ -125,10 +125,10 @@ class SiteSums:
     fourier: FourierSums | None = None
     bias: BiasEvidence = field(default_factory=BiasEvidence)
     filled: Floats | None = None  # the rough share of patients who have each covariate
-    ablations: Floats | None = None  # see `ablation.measure`
+    ablations: Floats | None = None  # see `site.score.ablation.measure`
     baseline: Baseline | None = None
     excluded: Excluded | None = None
     tallies: NDArray[np.int64] | None = None  # each subgroup's events by arm, and its treated rows
-    tally_noise: float = 0.0  # its variance in each of those events
+    tally_noise: float = 0.0  # the variance of the noise in each of those counts of events
     at_risk: Floats | None = None  # see `disclosure.counts.at_risk`
     lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

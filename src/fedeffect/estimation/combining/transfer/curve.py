@@ -1,4 +1,7 @@
-"""The effect as a function of the modifiers: over many sites' patients together, or at one site."""
+"""The effect as a function of the modifiers: over many sites' patients together, or at one site.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 from dataclasses import dataclass, replace
 
@@ -27,15 +30,16 @@ from fedeffect.exact.linalg import (
 )
 from fedeffect.exact.maths import Floats, exp, log, total
 
-_GRID_POINTS = 9
+_GRID_POINTS = 9  # prior variances that are tried for each block of the basis
 OMITTED_SHARES = (0.005, 0.4, 2.5)
-"""What the basis omits, as shares of what its named, early Fourier and late Fourier terms each add."""
-_SUPPORTED = 0.02  # the test skips a column with less of its variance left by the columns before it
+"""The variance that the basis omits, as multiples of what its named, early Fourier and late Fourier terms
+each explain. Chosen on simulated shapes: journal/profile-intervals.md."""
+_SUPPORTED = 0.02  # the test of variation skips a column if earlier ones explain all but this share of it
 
 
 @dataclass(frozen=True)
 class Pooled:
-    """Sums over the patients of one site or many."""
+    """Sums over the patients of one site or many. `gram` is sum psi psi', and `pull` sum psi x score."""
 
     gram: Floats
     pull: Floats
@@ -125,7 +129,11 @@ def _bordered(matrix: Floats, vector: Floats) -> Floats:
 
 
 def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
-    """The family's function without this site, bent towards the site's own shapes, through its effect."""
+    """One site's curve.
+
+    Its prior is the family's function without this site. The site's own sums update the slopes, and the curve
+    passes through the site's borrowed effect.
+    """
     evidence, model = borrowing.evidence, borrowing.model
     guess, family, unit = model.guess, borrowing.labels[borrowing.family[site]], evidence.scaling.unit
     alone = 1.0 * (np.arange(evidence.sites) == site)
@@ -173,7 +181,7 @@ def fill_unknown(psi: Floats, gram: Floats) -> Floats:
 
 
 def _standardise(sums: Pooled) -> tuple[Scaling, Floats, Floats, Floats]:
-    """In these units a row's score has variance 1."""
+    """The scaling, and `gram`, `pull` and `noise` in its units, in which a row's score has variance 1."""
     unit = float(np.sqrt(sums.noise[0, 0] / sums.gram[0, 0]))
     scaling = choose_scaling(sums.gram, unit)
     gram = scaling.products(sums.gram)

@@ -18,6 +18,7 @@ from fedeffect.exact.maths import Floats, total
 
 LEVEL, NAMED, FOURIER = PARTS = (0, 1, 2)
 _SITES_IN_CACHE = 32
+"""A batch small enough to stay in the cache, by judgement. It fixes the order of sums, and so the bits."""
 
 Flags = NDArray[np.bool_]
 
@@ -30,7 +31,7 @@ class EvidenceSums:
     own: Floats
     """The mean score."""
     variance: Floats
-    """Of `own`. It must be positive, and should depend little on the site's luck."""
+    """The variance of `own`. It must be positive, and should be nearly independent of the error in `own`."""
     mix: Floats
     """Sum of psi; all zero for a site that sent none."""
     gram: Floats
@@ -74,12 +75,12 @@ class Evidence:
     """The mean of psi over the site's patients; the network's where it is not known."""
     mix_known: Flags
     forms: Floats
-    """(part, site, packed upper triangle)."""
+    """Each part's quadratic form: (part, site, packed upper triangle)."""
     degrees: Floats
     """(part, site): the directions in which the site has evidence."""
     method: int
     off_support: Flags | None = None
-    """Sites that are known to be in the tail."""
+    """Sites that are forced into the tail, so that no other site borrows from them."""
 
     @property
     def sites(self) -> int:
@@ -142,7 +143,7 @@ def weigh_evidence(sums: EvidenceSums) -> Evidence:
 
 
 def choose_scaling(gram: Floats, unit: float) -> Scaling:
-    """A column that never varies is scaled to nothing."""
+    """Centres and scales each column by the pooled Gram matrix. A constant column gets a scale of zero."""
     moments = gram / max(gram[0, 0], 1.0)
     variance = diagonal(moments) - moments[0] * moments[0]
     varies = variance > 1e-10 * diagonal(moments)

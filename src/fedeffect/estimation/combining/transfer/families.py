@@ -1,8 +1,10 @@
-"""The families' effect functions, given who donates to them, and what they predict for each site.
+"""The families' effect functions, given which sites inform them, and what they predict for each site.
 
-Family k has coefficients beta_k = mu + gamma_k. The common part mu has a flat prior on its intercept,
-which is why transfer weights sum to one, and a ridge prior on each other block. With several families,
-gamma_k adds a level and named terms of the family's own. The ridge variances are learned.
+Family k has coefficients beta_k = mu + gamma_k. The common part mu has a flat prior on its intercept, which
+is why transfer weights sum to one, and a ridge prior on each other block. With several families, gamma_k adds
+a level and named terms of the family's own. The ridge variances are learned.
+
+Their starting values and floors are judgements. journal/transfer-model.md has the whole model's errors.
 """
 
 from dataclasses import dataclass
@@ -24,9 +26,11 @@ from fedeffect.exact.linalg import (
 from fedeffect.exact.maths import Floats, log, total
 
 FIRST_RIDGE = np.array([0.03 * 0.03, 0.01 * 0.01, 0.05 * 0.05, 0.02 * 0.02])
-"""Prior variances of a coefficient: common named, common Fourier, a family's level, its named terms."""
+"""Starting prior variances of a coefficient: common named, common Fourier, a family's level, its named
+terms."""
 _FLOOR_BY_NETWORK = np.array([0.3, 0.075, 0.0, 0.0])
-_FLOOR_BY_SITE = np.array([0.0, 0.0, 4.0, 0.02])
+"""Floors on those variances, to be divided by the network's rows."""
+_FLOOR_BY_SITE = np.array([0.0, 0.0, 4.0, 0.02])  # further floors, as multiples of the median site's variance
 _LEAST_DONATION = 1e-2  # a hundredth of a patient keeps every leave-one-out fit proper
 
 Groups = NDArray[np.int_]

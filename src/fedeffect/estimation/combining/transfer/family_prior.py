@@ -3,6 +3,8 @@
 Hospitals of like size often practise alike. So the labels are a Markov chain along the sites in order of
 size: with some stickiness a site keeps its neighbour's family, and otherwise draws one afresh. Half of
 the prior weight is on no stickiness at all, and the data choose.
+
+The grid and its prior are judgements. journal/transfer-model.md has the chain's gain.
 """
 
 import math
@@ -16,7 +18,7 @@ from fedeffect.exact.maths import Floats, log, total
 
 _STICKINESS = np.array([0.0, 0.7, 0.92, 0.99])[:, None]
 _PRIOR = np.array([0.5, 0.1, 0.2, 0.2])
-_FEW_SITES = 100
+_FEW_SITES = 100  # with more sites, the chain is filtered in blocks, for speed
 
 
 def family_priors(rows: Floats, log_likelihood: Floats, share: Floats, method: int) -> tuple[Floats, float]:
@@ -53,8 +55,11 @@ def _filter(likelihood: Floats, share: Floats, start: Floats) -> tuple[Floats, F
 
 
 def _filter_in_blocks(likelihood: Floats, share: Floats, start: Floats) -> tuple[Floats, Floats]:
-    """The same, in about 3 sqrt(sites) steps. The belief after a block is linear in the one before it, once
-    each is weighted by how well it explains the block. So blocks are first run from each single family."""
+    """As `_filter`, in about 3 sqrt(sites) steps.
+
+    The belief after a block is linear in the one before it, once each is weighted by how well it explains the
+    block. So all blocks are first run together, from each single family.
+    """
     sites, ends, count = likelihood.shape
     length = math.isqrt(sites) + 1
     padded = np.ones((length * length, ends, count))

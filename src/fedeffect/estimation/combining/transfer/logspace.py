@@ -8,7 +8,10 @@ from fedeffect.exact.maths import Floats, exp, log, total
 
 
 def _largest(logs: Floats, axis: int) -> Floats:
-    """NumPy is slow to reduce a large array along a short axis."""
+    """The maximum along an axis.
+
+    NumPy is slow to reduce a large array along a short one, so that is a loop.
+    """
     if logs.shape[axis] > 8 or logs.size < 1000:
         return np.max(logs, axis, keepdims=True)
     return np.expand_dims(reduce(np.maximum, np.moveaxis(logs, axis, 0)), axis)

@@ -2,7 +2,10 @@
 
 A site is in one family. With probability 1 - tail_share it is in the family's *core*: each part of its
 evidence strays from the family's function by a Gaussian amount, with one learned spread a part. Otherwise
-it is in the *tail*, where it may stray by any amount. Tail sites borrow, but do not donate.
+it is in the *tail*, where it may stray by any amount. Tail sites borrow, but nobody borrows from them.
+
+The priors are judgements, adjusted while the model was tried on the simulated networks of
+journal/transfer-model.md. No trial of any one of them alone is recorded.
 """
 
 from dataclasses import dataclass
@@ -17,19 +20,21 @@ from fedeffect.estimation.messages.methods import LEAST_SPREAD
 from fedeffect.exact.maths import Floats, exp, log, total
 
 _TAIL_SD = np.array([0.0, 2.0, 6.0, 20.0, 80.0, 400.0, 4000.0])
-"""Multiples of a core site's whole error: far enough for an outcome in the wrong units."""
-_TAIL_WEIGHT = np.array([0.0, 0.35, 0.3, 0.2, 0.1, 0.04, 0.01])
+"""The tail's scales, as multiples of a core site's whole error. The last reaches an outcome in the wrong
+units."""
+_TAIL_WEIGHT = np.array([0.0, 0.35, 0.3, 0.2, 0.1, 0.04, 0.01])  # each scale's prior probability
 _ODD_SHAPE_WEIGHT = 0.1 * _TAIL_WEIGHT + 0.2 * (_TAIL_SD == 0)
-"""A few extreme scores make a small site's shape look odd, so that alone says little about its level."""
-_GRID_POINTS = 28
-_ORDINARY_MISFIT = 1.5 * 1.5
+"""The same for the level of a site whose shape strays. A few extreme scores make a small site's shape look
+odd, so that alone says little about its level."""
+_GRID_POINTS = 28  # values of the spread that are integrated over
+_ORDINARY_MISFIT = 1.5 * 1.5  # see `_least_spread`, and journal/discordant-sites.md
 NO_SPREAD = 0.5
 """The prior probability that like patients respond alike at every core site."""
 
 
 @dataclass(frozen=True)
 class Iterate:
-    """What one sweep hands to the next."""
+    """The state of the fit, which one sweep hands to the next."""
 
     core: Floats
     """(site, family): the probability that the site is in the family's core."""
@@ -37,7 +42,7 @@ class Iterate:
     ridge: Floats
     tail_share: float = 0.05
     price: float | None = None
-    """What `core` and the tail sites add to the bound on the evidence; unknown for a first guess."""
+    """What `core` and the tail sites add to the variational bound, or None in a first guess."""
     fixed: Floats | None = None
     """(site, family): 0 or 1, if the families are given rather than learned."""
 

@@ -1,8 +1,11 @@
-"""The chance that each site's level is an outlier, and not just one end of the spread between sites.
+"""The probability that each site's level is an outlier, and not just one end of the spread between sites.
 
-The fit settles on one spread, so two odd sites can widen it and hide each other. Here the centre and the
-spread are integrated out, over four accounts of the network: no site strays; one or two do; about an
-eighth do, by any amounts; or an eighth do, mostly by the same amount, as when they share a fault.
+The fit settles on one spread, so two odd sites can widen it and mask each other. Here the centre and the
+spread are integrated out, over four hypotheses: no site is an outlier; one or two are; about an eighth are,
+by any amounts; or an eighth are, mostly by the same amount, as when they share a fault. An outlier's distance
+from the rest is its *slip*.
+
+journal/discordant-sites.md has the trials that chose the prior's form. Its exact values are judgements.
 """
 
 import math
@@ -13,14 +16,15 @@ from fedeffect.estimation.combining.transfer.evidence import median
 from fedeffect.estimation.combining.transfer.logspace import shares
 from fedeffect.exact.maths import Floats, exp, log, total
 
-STRAY_SHARE = 0.12
-_SHARE_A_SITE = 0.011  # less in a network so small that all the sites but one may lie close by luck
-NO_SPREAD = 0.3
-_SPREADS, _CENTRES = 12, 31
+STRAY_SHARE = 0.12  # the prior share of outliers
+_SHARE_A_SITE = 0.011
+"""In a small network the share is this times the sites, since all but one may lie close by luck."""
+NO_SPREAD = 0.3  # the prior probability that sound sites do not differ at all
+_SPREADS, _CENTRES = 12, 31  # points in the grids that are integrated over
 _ANY_SLIP = 6.0
 """The scale of a Cauchy slip. Slips are in standard deviations of a typical sound site's level."""
 _COMMON_SLIPS = (-10.0, -6.0, -3.5, -2.0, 2.0, 3.5, 6.0, 10.0)
-_ACCOUNTS = np.array([0.5, 0.1, 0.15, *[0.25 / len(_COMMON_SLIPS)] * len(_COMMON_SLIPS)])
+_HYPOTHESIS_PRIOR = np.array([0.5, 0.1, 0.15, *[0.25 / len(_COMMON_SLIPS)] * len(_COMMON_SLIPS)])
 
 
 def outlier_chances(level: Floats, variance: Floats, rows: Floats) -> Floats:
@@ -46,7 +50,7 @@ def outlier_chances(level: Floats, variance: Floats, rows: Floats) -> Floats:
         either = (1 - share) * sound + share * density
         log_evidence.append(total(log(either)))
         outlying.append(share * density / either)
-    log_prior = log(_ACCOUNTS[:, None] * spread_prior)[..., None]
+    log_prior = log(_HYPOTHESIS_PRIOR[:, None] * spread_prior)[..., None]
     belief = shares((np.array(log_evidence) + log_prior).ravel())
     return total(belief[:, None] * np.reshape(outlying, (-1, sites)), 0)
 

@@ -1,10 +1,13 @@
-"""Made-up patients whose Fourier features have the same means as the real ones'.
+"""Synthetic patients whose Fourier features have the same means as the real ones'.
 
 A regression on 512 features needs their Gram matrix, which would be ten times the rest of a summary. But the
 features' means already say how every one, two or three modifiers vary together. So the matrix is taken over
 quasi-random patients from a Gaussian copula, weighted to match those means by exponential tilting.
 
 Only `predict` uses this, so it may use floating-point BLAS. See journal/fourier-effects.md.
+
+That entry measures the Gram matrix's error with these patients, and the gain from the prior on the tilt. The
+constants' exact values are judgements.
 """
 
 import math
@@ -24,12 +27,14 @@ from fedeffect.exact.random import Stream
 Singles = NDArray[np.float32]
 
 _PATIENTS, _PILOT_PATIENTS, _PILOTS = 1 << 16, 1 << 13, 6
-"""Each pilot matches only the slowest features, and hands on the correlations that it ends with."""
-_SLOWEST = 4  # of each group
+"""The patients in the final draw and in each pilot draw, and the number of pilots. A pilot matches only the
+lowest frequencies, and hands on the correlations that it ends with."""
+_SLOWEST = 4  # features of each group that a pilot matches
 _STIFFNESS, _SMOOTHNESS = 30.0, 2.0
-"""Of the prior on the tilt, without which it would follow the noise wherever patients are few."""
-_MOST_STEPS, _CLOSE = 8, 1e-3
-_SLACK = 1e-5  # on the variance of each mean, since so few patients cannot match them all exactly
+"""The size of the ridge penalty on the tilt, and the power by which it grows with frequency. Without it, the
+tilt would follow the noise wherever patients are few."""
+_MOST_STEPS, _CLOSE = 8, 1e-3  # Newton's method stops after so many steps, or at so small a decrement
+_SLACK = 1e-5  # added to each mean's variance, since so few patients cannot match them all exactly
 
 
 @dataclass(frozen=True)
@@ -47,7 +52,10 @@ class SyntheticPopulation:
 def matching(
     features: ModifierFeatures, margins: Sequence[Floats], mean: Floats, doubt: float
 ) -> SyntheticPopulation:
-    """`margins` count the patients in each axis's cells. `doubt` is the variance of each entry of `mean`."""
+    """Patients whose features have the given `mean`, each entry of which has the variance `doubt`.
+
+    `margins` count the real patients in each axis's cells.
+    """
     # Being blank is a variable of its own, since blanks lie at no one place among a number's values.
     numbers = [at for at, axis in enumerate(features.axes) if axis.codes[-1] == BLANK]
     blanks = [at for at in numbers if margins[at][-1] > 0]
@@ -95,7 +103,7 @@ def _normal_points(size: int, correlation: Floats) -> tuple[Floats, Floats]:
 
 
 def _van_der_corput(size: int, base: int) -> Floats:
-    """With each place's digits permuted."""
+    """The van der Corput sequence in this base, with each place's digits permuted."""
     points, unit, stream = np.zeros(1), 1.0, Stream("Halton", base)
     while len(points) < size:
         unit /= base
@@ -108,7 +116,7 @@ def _normal_scores(shares: Floats) -> Floats:
 
 
 def _correlation(latent: Floats, weights: Floats) -> Floats:
-    """Of the weighted points' normal scores."""
+    """The correlation matrix of the weighted points' normal scores."""
     scores = np.empty_like(latent)
     for column, order in zip(scores.T, np.argsort(latent, axis=0).T, strict=True):
         column[order] = _normal_scores(np.cumsum(weights[order]) - weights[order] / 2)

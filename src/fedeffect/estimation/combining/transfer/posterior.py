@@ -1,4 +1,8 @@
-"""Each site's effect after borrowing, and the exact weights behind it."""
+"""Each site's effect after borrowing, and the exact weights behind it.
+
+The constants are judgements, which trade intervals' width for coverage. journal/transfer-model.md has the
+results for the model as a whole.
+"""
 
 from dataclasses import dataclass, replace
 
@@ -34,14 +38,15 @@ CAUTION = 1.0
 MARGIN = 1.1
 """Variances are raised by this, as the predictions take the learned quantities as known."""
 GROSS = 6.0
-"""A site this many standard deviations out is no evidence on how far ordinary sites differ."""
+"""In method 1's test, a site this many standard deviations out is no evidence on how far ordinary sites
+differ."""
 WARY = 0.1
-"""When a site is on trial, the prior probability that the others do not differ at all."""
+"""In that test, the prior probability that the other sites do not differ at all."""
 
 
 @dataclass(frozen=True)
 class Shrinkage:
-    """What one model makes of each site, in the evidence's units."""
+    """Each site's posterior under one model, in the evidence's units."""
 
     model: HierarchicalModel
     effect: Floats
@@ -101,7 +106,7 @@ class Borrowing:
     """What the main family predicts for its patients, without it."""
     implied_variance: Floats
     outside: Flags
-    """Nine to one, the site is not in the main family's core."""
+    """Whether the site's probability of being in the main family's core is under 0.1."""
     spread: float
     """The SD of core sites' effects about their family's prediction."""
 
@@ -111,8 +116,7 @@ class Borrowing:
 
     @property
     def outlier_chance(self) -> Floats:
-        """The chance that the site's level is an outlier, with the main family's slopes carrying patient
-        mix."""
+        """The probability that each site's level is an outlier, once its patient mix is allowed for."""
         evidence = self.evidence
         beta, covariance = self.model.families.function(int(self.labels[0]))
         fitted = matvec(evidence.mix, beta)
@@ -221,7 +225,7 @@ def _components(model: HierarchicalModel, log_prior: Floats) -> Floats:
 
 
 def _surprise(evidence: Evidence, model: HierarchicalModel, main: int) -> Floats:
-    """A Student's t test in effect: the fewer the other sites, the less sure their spread."""
+    """Each site's p-value, averaged over the spreads that the other sites allow, as in Student's t test."""
     each = site_spread_likelihood(model.log_core, model.log_tail, model.level_gain)
     variance = (evidence.variance + model.forecast.doubt[LEVEL, :, main])[:, None] + model.spread_grid
     usual = evidence.variance + model.forecast.doubt[LEVEL, :, main] + model.guess.spread[LEVEL]

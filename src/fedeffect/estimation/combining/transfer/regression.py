@@ -3,6 +3,8 @@
 With a few hundred patients, weighted scores are too noisy to show how the effect varies. If every
 covariate is in the basis, regressing the outcome on it leaves no confounder out and is far more precise.
 It does rest on the basis's form, so it only picks a point inside the doubly robust interval.
+
+The grids are judgements. journal/profile-intervals.md measures the gain from correlating the arms.
 """
 
 import numpy as np
@@ -13,7 +15,7 @@ from fedeffect.exact.maths import Floats, log, total
 
 _RIDGE = np.array([0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0])
 """Prior variances of a coefficient, in units of the arm's residual variance."""
-_FAMILY_PRIOR = (0.0, 0.8)
+_ARM_CORRELATIONS = (0.0, 0.8)
 """Prior correlations of the two arms' coefficients: what predicts one outcome tends to predict the other."""
 
 
@@ -29,12 +31,12 @@ def regression_effect(arms: Floats) -> Floats:
     noise = np.sqrt(np.maximum(square[:, None] - explained, 1e-30) / degrees)
     misfit = square[:, None] / (noise * noise) + 2 * degrees * log(noise)
 
-    control, treated, family_prior = (
-        grid.ravel() for grid in np.meshgrid(*[np.arange(len(_RIDGE))] * 2, _FAMILY_PRIOR)
+    control, treated, correlation = (
+        grid.ravel() for grid in np.meshgrid(*[np.arange(len(_RIDGE))] * 2, _ARM_CORRELATIONS)
     )
     control, treated = control.astype(np.intp), treated.astype(np.intp)
-    first, second, apart = _RIDGE[control], _RIDGE[treated], 1 - family_prior * family_prior
-    cross = -family_prior / np.sqrt(first * second)
+    first, second, apart = _RIDGE[control], _RIDGE[treated], 1 - correlation * correlation
+    cross = -correlation / np.sqrt(first * second)
     prior = (np.array([[1 / first, cross], [cross, 1 / second]]) / apart).transpose(2, 0, 1)
     precision = np.kron(prior, np.eye(size))
     precision[:, :size, :size] += gram[0]

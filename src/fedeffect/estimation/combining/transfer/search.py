@@ -1,4 +1,8 @@
-"""Choosing the number of families: split while the evidence gains enough. Nothing here is random."""
+"""Choosing the number of families: split while the evidence gains enough. Nothing here is random.
+
+The prices trade finding real families against inventing them. journal/transfer-model.md measures `SIZE_PRICE`
+and `NARROW_CREDIT`. The other constants are judgements.
+"""
 
 import numpy as np
 
@@ -15,7 +19,8 @@ FAMILY_PRICE = 4.0
 SIZE_PRICE = 1.3
 """Likewise against a cut at a fixed size, for each unit of the log of the number of sites."""
 NARROW_CREDIT = 7.0
-"""Nats in favour of a narrow core that holds up. Sites that merely vary pull such a core wide again."""
+"""Nats in favour of the fit from a narrow start, in which odd sites cannot mask each other. If sites truly
+vary, that fit widens by itself."""
 
 
 def fit(evidence: Evidence) -> list[tuple[float, HierarchicalModel]]:

@@ -4,6 +4,8 @@ The frequencies are seeded before any site answers. Afterwards, each feature's l
 marginal likelihood, as a linear function of the modifiers that it reads and of its log frequencies.
 
 Only `predict` uses this, so it may use floating-point BLAS. See journal/fourier-effects.md.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 from dataclasses import dataclass
@@ -13,13 +15,15 @@ import numpy as np
 from fedeffect.estimation.messages.score.modifier_features import ModifierFeatures
 from fedeffect.exact.maths import Floats
 
-_FIRST_VARIANCE = 1e-4  # of a slow feature's coefficient, over a score's
-_MOST_STEPS, _CLOSE = 30, 0.01
+_FIRST_VARIANCE = 1e-4  # the prior centre of a low frequency's variance, over a score's
+_MOST_STEPS, _CLOSE = 30, 0.01  # Fisher scoring stops after so many steps, or at so small a decrement
 _LIFT = 0.35
-"""Of the doubt in each log variance, by which intervals raise it."""
+"""For intervals, each log prior variance is raised by this share of its own posterior variance. Tuned in
+journal/fourier-effects.md."""
 _SLOW, _QUICKER, _MORE_MODIFIERS = 0.6, 0.5, 2.0
-"""What no feature expresses is judged by what the last ones add. Quicker sinusoids are taken to add half as
-much as all but the slow share do, and four or more modifiers together twice as much as three."""
+"""The variance that no feature expresses is extrapolated from the last ones. Higher frequencies are taken to
+add half as much as all but the lowest 60% do, and four or more modifiers together twice as much as three.
+journal/fourier-effects.md tuned the first and the last."""
 
 
 @dataclass(frozen=True)
@@ -33,7 +37,10 @@ class KernelPosterior:
 def regress(
     features: ModifierFeatures, gram: Floats, pull: Floats, noise: Floats, score_variance: float
 ) -> KernelPosterior:
-    """`pull` is the features' covariance with the scores: `gram` times the slope, give or take `noise`."""
+    """The posterior of the features' coefficients.
+
+    `pull` is their covariance with the scores: `gram` times the slope, plus an error with covariance `noise`.
+    """
     lower = np.linalg.cholesky(noise)
     whitened = np.linalg.solve(lower, np.column_stack([gram, pull]))
     joint = whitened.T @ whitened

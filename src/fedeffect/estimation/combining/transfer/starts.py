@@ -1,4 +1,7 @@
-"""Where the fit starts from. Mixtures have many local optima, so the starts decide what can be found."""
+"""Where the fit starts from. Mixtures have many local optima, so the starts decide what can be found.
+
+The limits here are judgements. They shape only the starts, which the fit then refines.
+"""
 
 from collections.abc import Iterator
 
@@ -16,13 +19,13 @@ Cut = tuple[float, Floats]
 
 
 def wide(evidence: Evidence) -> Iterate:
-    """A spread so wide that every site has about an equal vote."""
+    """A start with a spread so wide that every site has about an equal vote."""
     spread = np.full(3, max(0.05 * 0.05, median(evidence.variance)))
     return Iterate(np.ones((evidence.sites, 1)), spread, FIRST_RIDGE)
 
 
 def narrow(evidence: Evidence, model: HierarchicalModel) -> Iterate:
-    """A core about the median site. From a wide start, a few odd sites can hide by inflating the spread."""
+    """A start with a tight core about the median site. From a wide one, outliers can inflate the spread."""
     residual = _residuals(evidence, model, 0)
     residual -= median(residual)
     spread = np.minimum(model.next.spread, _robust_spread(evidence, model, residual))
@@ -68,19 +71,19 @@ def _residuals(evidence: Evidence, model: HierarchicalModel, family: int) -> Flo
 
 
 def _robust_spread(evidence: Evidence, model: HierarchicalModel, residual: Floats) -> float:
-    """The median of a chi-square is about half its mean."""
+    """The between-site variance, from the median squared residual, which is about half of the mean one."""
     return max(median(2 * residual * residual - evidence.variance), float(model.spread_grid[0]))
 
 
 def _loose_ridge(evidence: Evidence, model: HierarchicalModel) -> Floats:
-    """Loose enough that a new family's level can reach its sites at once."""
+    """Prior variances wide enough that a new family's level can reach its sites in one sweep."""
     deviation = evidence.own - median(evidence.own)
     loose = np.maximum(FIRST_RIDGE, [0.0, 0.0, float(dot(deviation, deviation)) / evidence.sites, 0.0])
     return np.concatenate([model.next.ridge[:2], np.maximum(model.next.ridge, loose)[2:]])
 
 
 def _pulls(evidence: Evidence, model: HierarchicalModel, family: int, member: Floats) -> Floats:
-    """(site, named column): standardised residuals about the family's mean, capped so that none rules."""
+    """(site, named column): standardised residuals about the family's mean, capped so that none dominates."""
     beta, _ = model.families.function(family)
     pull = evidence.gradient(NAMED, beta) / np.sqrt(evidence.variance + model.guess.spread[NAMED])[:, None]
     pull[:, 0] = _residuals(evidence, model, family) / np.sqrt(evidence.variance + model.guess.spread[LEVEL])
@@ -92,7 +95,7 @@ def _centred(values: Floats, member: Floats) -> Floats:
 
 
 def _by_level(residual: Floats, member: Floats) -> Cut:
-    """The most extreme tenth on each side is pulled in, since a few outliers are no family."""
+    """The best cut by level. A tenth at each end is winsorised, since a few outliers are not a family."""
     inner = np.sort(residual)[[len(residual) // 10 + 1, -(len(residual) // 10) - 2]]
     return _along(residual, _centred(np.clip(residual, *inner)[:, None], member))
 

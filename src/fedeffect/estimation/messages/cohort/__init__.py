@@ -1,1 +1,1 @@
-"""What is said of a cohort: sites' profiles, the network's conventions, and the encoding that they share."""
+"""Messages about a cohort: sites' profiles, the network's coding conventions, and the shared encoding."""

@@ -1,8 +1,13 @@
 """How the network codes the columns that a study's conditions and measures read.
 
 The planner takes the conventions from the standing profiles, and every request carries them. A site checks
-its whole table against them, so the verdict depends on neither the cohort nor the effect. Each rule asks for
-the mark of another coding, and not merely for other patients. Its limits come from journal/coding.md.
+its whole table against them, so the verdict depends on neither the cohort nor the effect. Each rule looks for
+the signature of another coding, since a site that merely has different patients must pass. A convention's
+`fault` returns a sentence for the hospital, or None if the column conforms.
+
+journal/coding.md and journal/miscodings.md give the evidence for the limits on a change of units (1.7, 20,
+1.15 and 2.5). The other limits are judgements, which trade missed miscodings against refusals of sound sites.
+`benchmarks.refusals` counts those refusals.
 """
 
 from fnmatch import fnmatchcase
@@ -14,14 +19,20 @@ from fedeffect.estimation.messages.cohort.encoding import Typical
 from fedeffect.estimation.messages.cohort.fillers import Positive, Recorded
 from fedeffect.exact.message import sha256
 
-_LEAST_PATIENTS = 20
+_LEAST_PATIENTS = 20  # with fewer values, a site's units and its commoner value are not judged
 LEAST_TIME_FACTOR = 5.0  # weeks are 7 days, and one site may well follow its patients for 4 times as long
-_LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5  # journal/miscodings.md
-NAMEABLE = 33  # a level that so many patients are expected to have is named, under the usual limits
+_LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5
+"""For a measurement that varies little between patients: the least ratio of medians, and the least gap
+between them in standard deviations, that count as other units."""
+NAMEABLE = 33  # expected patients at which a site surely names a level: 3 times the default smallest cell
 
 
 class Units(Struct, frozen=True, tag=True):
-    """A change of units multiplies the median and the spread alike. A children's hospital does not."""
+    """A numeric column's usual median and spread.
+
+    A change of units multiplies both by the same factor. A different mix of patients, as at a children's
+    hospital, does not.
+    """
 
     column: str
     typical: Typical
@@ -59,7 +70,11 @@ class Units(Struct, frozen=True, tag=True):
 
 
 class Codes(Struct, frozen=True, tag=True):
-    """A site lacks a value that matters to the study, and has values that nobody else uses in its place."""
+    """The usual values of a coded column.
+
+    A site is at fault if it lacks a value that the study needs, and in its place has values that no other
+    site uses.
+    """
 
     column: str
     needed: dict[str, float]  # with each one's usual share of patients
@@ -96,7 +111,11 @@ class Codes(Struct, frozen=True, tag=True):
 
 
 class Prefix(Struct, frozen=True, tag=True):
-    """A site has no code that a pattern matches, and has codes of another system, as ICD-9 is to ICD-10."""
+    """The usual system of codes in a column that the study matches with LIKE.
+
+    A site is at fault if no code matches a pattern and its codes are of another system, such as ICD-9 for
+    ICD-10.
+    """
 
     column: str
     patterns: tuple[str, ...]
@@ -108,7 +127,7 @@ class Prefix(Struct, frozen=True, tag=True):
 
 
 class Majority(Struct, frozen=True, tag=True):
-    """An outcome has two values, and one of them is by far the commoner. A reversed flag mirrors that."""
+    """The far commoner of an outcome's two values. A site where it is rare has reversed the flag."""
 
     column: str
     value: str
@@ -121,15 +140,16 @@ class Majority(Struct, frozen=True, tag=True):
 
 
 class Prescribing(Struct, frozen=True, tag=True):
-    """No site treats the opposite patients to the rest, as it would seem to if its arms were swapped.
+    """Asks each site to check that its propensity model does not run opposite to the network's.
 
-    That could be its policy, so it is asked only of a network too small for a site to be found discordant.
+    Swapped arms look like that, but so does a contrary policy. So the check is made only in a network too
+    small for such a site to be found discordant.
     """
 
     column: str
 
     def fault(self, own: Description) -> None:
-        """Only the shared models can tell, so `direction` checks it."""
+        """Always None: the check needs the shared models, so `site.vetting.direction` makes it."""
 
 
 Convention = Units | Codes | Prefix | Majority | Prescribing | Recorded | Positive
@@ -146,5 +166,5 @@ TREATMENT, OUTCOME = 0, 1  # their places among the models
 
 
 def site_mark(site: str) -> str:
-    """Stands for a site in a request, which everyone may read."""
+    """A short hash that stands for a site's name in a request, since every site can read a request."""
     return sha256(site.encode())[:16]

@@ -4,10 +4,12 @@ from fedeffect.study.grammar import and_terms
 from fedeffect.study.model import Question
 
 STEPS = ("outside the cohort", "treatment unknown", "follow-up ended by the landmark", "outcome unknown")
-"""Rows leave at the first three steps. Those at the last stay, and others are weighted to stand for them."""
+"""Rows leave the cohort at the first three steps. Those with an unknown outcome stay in it, and the rows with
+an outcome are weighted to stand for them."""
 
 MOST_CRITERIA = 32
-"""A site keeps two bits a row for each of a cohort's AND terms. Any further ones count with the last."""
+"""A site keeps two bits a row for each of a cohort's AND terms, so their number is capped, by judgement. Any
+further ones count with the last."""
 
 
 def criteria(question: Question) -> tuple[str, ...]:

@@ -1,4 +1,7 @@
-"""What one column looks like in a sample of patients, coarsely enough to leave the site."""
+"""What one column looks like in a sample of patients, coarsely enough to leave the site.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 import math
 from enum import IntEnum
@@ -10,12 +13,14 @@ from msgspec import Meta, Struct
 from fedeffect.estimation.messages import layout
 from fedeffect.exact.maths import Floats, floats, normal_cdf
 
-NORMAL_SCORES = np.arange(-14, 15) / 4
+NORMAL_SCORES = np.arange(-14, 15) / 4  # where quantiles are taken: steps of a quarter, from -3.5 to 3.5
 PROBABILITIES = normal_cdf(NORMAL_SCORES)
-MOST_LEVELS = 200
-LONGEST_LEVEL = 200
+MOST_LEVELS = 200  # named levels of a text column, which bounds a profile's size
+LONGEST_LEVEL = 200  # in characters
 FEW_VALUES = 12
+"""A number with no more distinct values is treated as discrete."""
 LARGEST = 1e101
+"""A bound on any value, so that its square cannot overflow."""
 
 Count = Annotated[int, Meta(ge=0, le=layout.MOST_ROWS)]
 Level = Annotated[str, Meta(min_length=1, max_length=LONGEST_LEVEL)]
@@ -39,7 +44,7 @@ class Description(Struct, frozen=True, omit_defaults=True):
     cuts: tuple[Value, ...] = ()
     """A number's quantiles, at PROBABILITIES. A small site repeats the few that it can give."""
     width: Annotated[float, Meta(ge=0, le=LARGEST)] = 0.0
-    """About a number's standard deviation."""
+    """A number's approximate standard deviation."""
 
     def __post_init__(self) -> None:
         if len(self.cuts) != len(PROBABILITIES) * (self.kind == Kind.NUMBER):
@@ -57,11 +62,11 @@ class Description(Struct, frozen=True, omit_defaults=True):
 
     @property
     def is_constant(self) -> bool:
-        """Among enough patients that a measurement would have varied."""
+        """Whether a number has one value only, among enough patients that a real measurement would vary."""
         return self.numeric and self.filled >= 100 and self.quantiles[0] == self.quantiles[-1]
 
     def share(self, level: str) -> float:
-        """Of the patients who have a value."""
+        """The level's share of the patients who have a value."""
         return self.levels.get(level, 0) / self.filled
 
     @property

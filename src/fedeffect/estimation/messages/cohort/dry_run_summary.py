@@ -17,7 +17,7 @@ def shapes(question: Question) -> layout.Shapes:
 
 
 def check(summary: Message) -> None:
-    """Noise can take the events below zero."""
+    """Checks ranges. The count of events may be negative, because it has noise."""
     layout.check_range(summary, "events", -layout.MOST_ROWS, layout.MOST_ROWS)
     for name in ("excluded", "excluded_noise", "event_noise"):
         layout.check_range(summary, name, 0, layout.MOST_ROWS)

@@ -1,4 +1,8 @@
-"""The network's one way of turning covariates into integer codes."""
+"""The network's one way of turning covariates into integer codes.
+
+journal/encoding.md gives the design. The limits on other units are judgements, which trade missed conversions
+against mistaking an unusual hospital for one.
+"""
 
 import math
 from bisect import bisect_left
@@ -14,20 +18,21 @@ from fedeffect.exact.rows import look_up
 from fedeffect.study.table import Labels, Values
 
 LARGEST_OUTCOME = 1e18
-"""A larger number is a code for missing, as infinity is."""
+"""An outcome beyond this is taken for a code for missing, as infinity is. No real measurement comes near
+it."""
 
 Codes = NDArray[np.int16]
 
 
 class Typical(Struct, frozen=True):
-    """The middle site's median and spread, and how far the sites' medians lie from one another."""
+    """The median over sites of a column's median and of its spread, and the scatter of the sites' medians."""
 
     centre: float = 0.0
     spread: float = 0.0
     between: float = 0.0
 
     def in_other_units(self, centre: float, spread: float) -> bool:
-        """Further out than a different mix of patients can explain, as pounds are from kilograms."""
+        """Whether a site's median and spread are further out than a different mix of patients can explain."""
         smaller, larger = sorted((spread, self.spread))
         if smaller == 0 or centre == self.centre:
             return False
@@ -37,7 +42,10 @@ class Typical(Struct, frozen=True):
 
 
 class Number(Struct, frozen=True, tag=True):
-    """A rising broken line from values to codes. With no `typical` site, each site uses its own scale."""
+    """A numeric column's encoding: an increasing piecewise linear map, which takes `knots` to `codes`.
+
+    `typical` is None if no site described the column, and each site then uses its own scale.
+    """
 
     name: str
     knots: tuple[float, ...]
@@ -64,9 +72,9 @@ class Number(Struct, frozen=True, tag=True):
 
 
 class Category(Struct, frozen=True, tag=True):
-    """The named levels, then one for all others, then one for a blank.
+    """A categorical column's encoding: the named levels, then a code for all others, then one for a blank.
 
-    Where the network showed no need for one of those two, such a value takes the first level's code.
+    If the profiles showed no need for one of the last two, such a value takes the first level's code.
     """
 
     name: str
@@ -88,7 +96,7 @@ class Category(Struct, frozen=True, tag=True):
         return Covariate(levels=self.size)
 
     def positions(self, values: Values) -> NDArray[np.int16]:
-        """Among `levels`; one past them for another value, and two past for a blank."""
+        """Each value's index in `levels`: len(levels) for an unnamed value, and one more for a blank."""
         other = len(self.levels)
         if isinstance(values, Labels):
             table = np.full(1 << len(values.levels).bit_length(), other, np.int16)
@@ -116,7 +124,7 @@ class Category(Struct, frozen=True, tag=True):
 
 
 def _as_number(level: str) -> float:
-    """'250' is text at a site that also has 'V70', and a number at one that does not."""
+    """A level as a number, or NaN. '250' is text at a site that also has 'V70', and a number elsewhere."""
     try:
         return float(level)
     except ValueError:

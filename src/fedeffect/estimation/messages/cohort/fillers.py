@@ -1,6 +1,7 @@
-"""What an extract writes where it has no value: a flag of zeros, one word for everyone, or a pile of zeros.
+"""Conventions that catch filler values, which an extract writes where it has no data.
 
-The limits come from journal/miscodings.md.
+They are a flag of all zeros, one word for everyone, and a pile of zeros in a measurement. The limits come
+from journal/miscodings.md.
 """
 
 from collections.abc import Sequence
@@ -11,11 +12,12 @@ from fedeffect.estimation.messages.cohort.description import Description, Kind
 from fedeffect.exact.maths import coarse
 
 LEAST_EXPECTED = 20
-"""Patients whom a site would have with a flag, at the lowest rate of the sites that record it."""
+"""A flag of all zeros is doubted if the site would be expected to have this many patients with it, at the
+lowest rate among the sites that record it."""
 
 
 class Recorded(Struct, frozen=True, tag=True):
-    """A flag or a category varies between patients. A site that says no for everyone does not record it."""
+    """A flag or a category varies between patients elsewhere, so a site with one value does not record it."""
 
     column: str
     least_share: float  # of patients without the commonest value, over the sites where it varies
@@ -23,7 +25,7 @@ class Recorded(Struct, frozen=True, tag=True):
 
     @classmethod
     def among(cls, column: str, sites: Sequence[Description]) -> "Recorded | None":
-        """Only where some site may be at fault."""
+        """The convention for this column, or None if no site could be at fault."""
         varied = [share for site in sites if (share := _varied_share(site))]
         if not varied or not any(map(cls(column, min(varied), True).is_doubted, sites)):
             return None
@@ -47,7 +49,10 @@ class Positive(Struct, frozen=True, tag=True):
 
 
 def _varied_share(site: Description) -> float:
-    """0 for a measurement, and for a fact about the hospital, which is the same for all of its patients."""
+    """The share of patients without the default value: 0 for a flag, and otherwise the commonest level.
+
+    It is 0 for a measurement, and for a fact about the hospital, which is the same for all of its patients.
+    """
     if site.kind == Kind.FLAG:
         return site.share("1") * (site.share("0") > 0.02)
     counts = sorted(site.levels.values())

@@ -1,7 +1,7 @@
-"""The part of a standing profile that says how columns vary together: the rows in each two of its indicators.
+"""The part of a standing profile that says how columns vary together: a count for each pair of indicators.
 
-A count travels as one byte, its ratio to what independent columns would give, in steps of 6%. It is first
-raised by noise and taken up to a whole number of the smallest cell, so that a few patients look like none.
+A count travels as one byte: its ratio to what independent columns would give, in steps of 6%. Noise is added
+first, and the count is rounded up to a multiple of the smallest cell, so that a few patients look like none.
 """
 
 import math
@@ -18,12 +18,13 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.table import Labels, Values
 
 MOST_INDICATORS = 384
-"""The time to count them, and their size, grow with their square: journal/cohort-bounds.md."""
+"""A judgement: more bound cohorts more closely, but time and size grow with their square. The costs at this
+number are in journal/cohort-bounds.md."""
 RATIOS = np.r_[np.cumprod(np.full(255, 1.06)) / 2048, np.inf]
 
 
 class Indicator(Struct, frozen=True, array_like=True):
-    """The rows at a level, or in a tail of a number. It is the rarer side, and never holds a blank."""
+    """The rows at one level, or in one tail of a number. It is always the rarer side, and holds no blank."""
 
     column: str
     test: Literal["=", "<", ">="]
@@ -37,7 +38,10 @@ class Indicator(Struct, frozen=True, array_like=True):
 
 
 class Pairs(Struct, frozen=True):
-    """Counts are in whole `step`s, as a tally's are. `codes` is the lower triangle, compressed."""
+    """A site's pair counts, in multiples of `step` as in a tally.
+
+    `codes` is their compressed lower triangle.
+    """
 
     step: Annotated[int, Meta(ge=1, le=1 << 20)]
     steps: Count
@@ -46,7 +50,7 @@ class Pairs(Struct, frozen=True):
     noise: Count = 0
 
     def counts(self) -> "Counts":
-        """Raises ValueError if it is not well formed."""
+        """The decompressed counts. Raises ValueError if they are not well formed."""
         size = len(self.indicators) * (len(self.indicators) - 1) // 2
         try:
             codes = zlib.decompressobj().decompress(self.codes, size + 1)

@@ -33,7 +33,10 @@ class Profile:
 
 
 def shapes(question: Question, counts_only: bool) -> layout.Shapes:
-    """The last column is the outcome. `levels` is padded JSON: (column, level, count), commonest first."""
+    """The Profile summary's arrays, in which the last column is the outcome.
+
+    `levels` is padded JSON: a list of (column, level, count), commonest first.
+    """
     columns = len(question.described) * (not counts_only) + 1
     return {
         "rows": ("int64", (2,)),

@@ -14,7 +14,10 @@ from fedeffect.estimation.messages.cohort.description import Count, Description,
 
 
 class Tally(Struct, frozen=True, omit_defaults=True):
-    """Rows of the whole table, in whole `step`s. Each count but `rows` was first raised by up to `noise`."""
+    """Counts of one column over the whole table, rounded down to multiples of `step` and given in steps.
+
+    Each count but `rows` was first raised by noise, from 0 up to `noise` rows.
+    """
 
     step: Annotated[int, Meta(ge=1, le=1 << 20)]
     rows: Count
@@ -24,7 +27,7 @@ class Tally(Struct, frozen=True, omit_defaults=True):
     """For each cut in turn: the rows below it, and the rows up to and at it."""
     levels: dict[Level, Count] = {}
     rarer: Count = 0
-    """The most rows that any level has which is not named."""
+    """An upper bound on the count of any level that is not named."""
     temporal: Literal["date", "time"] | None = None
     noise: Count = 0
 
@@ -32,7 +35,7 @@ class Tally(Struct, frozen=True, omit_defaults=True):
         return max(steps * self.step - self.noise, 0)
 
     def likely(self) -> "Tally":
-        """Less the noise's mean, for a reader who needs no sure bound."""
+        """The tally with the noise's mean subtracted, for a caller who wants estimates and not bounds."""
 
         def less(steps: int) -> int:
             return max(steps - -(-self.noise // (2 * self.step)), 0)

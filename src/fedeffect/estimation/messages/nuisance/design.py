@@ -1,4 +1,4 @@
-"""The shared map and coefficients, and their form in a request."""
+"""The design of the nuisance models: their shared feature map and coefficients, and its form in a request."""
 
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -22,8 +22,9 @@ from fedeffect.exact.message import Message
 
 Task = Literal["search", "train", "curvature", "gradient", "waves", "score"]
 
-_FEW_FOLLOWERS = 3
+_FEW_FOLLOWERS = 3  # with more models than this that do not guide the map, each takes only its leading terms
 _FOLLOWER_WIDTH = 192
+"""How many terms such a model takes. Both figures are judgements, which trade those models' fit for time."""
 
 
 class DesignHeader(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -48,10 +49,10 @@ class Design:
     """`candidates` is (versions, folds, pooled coefficients): each model's in turn, without its intercept.
 
     Fold k's coefficients never saw fold k's rows. Only the first `width` terms have pooled coefficients.
-    A learned term's `worth` is the bit length of its Wald statistic where it was found, or 0 if it only fills
-    out the map. `departures` says for each model how far sites stray from the pooled fit, and `reach` is the
-    power of the search, in rows. `deep` is the network, and `fourier` the Fourier features, in the few
-    studies that have them.
+    A learned term's `worth` is the bit length of its Wald statistic where it was found, or 0 for a guess,
+    which no site found significant. `departures` is for each model the variance of sites' coefficients about
+    the pooled ones, as a multiple of the prior's. `reach` is the search's effective sample size. `deep` is
+    the neural network, and `fourier` the Fourier features, in the few studies that have them.
     """
 
     task: Task
@@ -69,7 +70,7 @@ class Design:
     @staticmethod
     @lru_cache(maxsize=1)
     def of(request: Message) -> "Design":
-        """Cached, since several steps of a round need it."""
+        """The design in a request. It is cached, since several steps of a round need it."""
         header = DesignHeader.of(request)
         arrays = {name: request.arrays[f"nuisance.{name}"] for name in ("terms", "directions", "units")}
         learned = unpack(arrays, DesignColumns(header.plan.problem.covariates))
@@ -130,7 +131,7 @@ class Design:
 
     @cached_property
     def used(self) -> list[Index]:
-        """Each model's terms. Where many follow a map that others guide, they take its leading part."""
+        """The indices of each model's terms. Where many models do not guide the map, those use its start."""
         indices = [used_by(model, self.columns, self.terms) for model in self.models]
         if sum(not model.guides for model in self.models) <= _FEW_FOLLOWERS:
             return indices

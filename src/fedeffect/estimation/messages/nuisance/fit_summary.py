@@ -11,7 +11,7 @@ _LARGEST = 1e12
 
 
 def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]]:
-    """A Fit summary has for each model its total weight, which is zero if the model is withheld."""
+    """The arrays for the request's task. A Fit summary's `weight` is zero for a model that is withheld."""
     header = DesignHeader.of(request)
     plan, size, models = header.plan, sum(header.sizes), len(header.sizes)
     if header.task == "search":

@@ -1,4 +1,7 @@
-"""The terms that need no learning, the order of a map's terms, and the prior on their coefficients."""
+"""The terms that need no learning, the order of a map's terms, and the prior on their coefficients.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 from collections.abc import Container, Sequence
 from functools import lru_cache
@@ -21,8 +24,8 @@ from fedeffect.estimation.messages.nuisance.terms import (
 )
 from fedeffect.exact.features import Shape
 
-_MOST_ARM_SLOPES = 96
-_AHEAD = 16  # learned terms that come before any slope by arm
+_MOST_ARM_SLOPES = 96  # linear terms that also interact with the arm, which bounds the cost of a wide study
+_AHEAD = 16  # learned terms that are placed before any interaction with the arm
 _LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(1, 9)
 _SPREAD = {
     FREE: 3.0,
@@ -34,7 +37,9 @@ _SPREAD = {
     _ARM_LINEAR: 0.06,
     _ARM_OTHER: 0.02,
 }
-_OWN_EFFECT = 0.15  # a site's departure from the pooled coefficient of the arm
+"""The prior standard deviation of a coefficient in each group. These are only starting values: empirical
+Bayes tunes all but FREE's in each fit."""
+_OWN_EFFECT = 0.15  # the prior standard deviation of a site's departure from the arm's pooled coefficient
 
 
 def linear_terms(columns: DesignColumns) -> list[Term]:
@@ -42,7 +47,10 @@ def linear_terms(columns: DesignColumns) -> list[Term]:
 
 
 def ladder_terms(columns: DesignColumns, count: int) -> list[Term]:
-    """Cosines of each number, lowest first. The first rung is left out, being almost a line."""
+    """A cosine basis for each number, lowest frequencies first.
+
+    It starts at two half periods over the number's range, since one is almost a line.
+    """
     return [(rung(column(at % columns.numbers), at // columns.numbers + 2),) for at in range(count)]
 
 
@@ -51,8 +59,8 @@ def arrange(
 ) -> list[Term]:
     """A whole map, with the terms that matter most first, so that any leading part of it is a sound map.
 
-    A model by arm has a common part, and a part times -1 or +1. So the arms share strength wherever the
-    effect varies little. That second part has the linear terms, and `by_arm` others.
+    A model by arm has a common part, and a part that is multiplied by -1 or +1 for the arm. So the arms share
+    strength wherever the effect varies little. That second part has the linear terms, and `by_arm` others.
     """
     linear = linear_terms(columns)
     simple = [term for term in learned if len(term) < MOST_ATOMS]
@@ -85,7 +93,10 @@ def prior_of(columns: DesignColumns, terms: Sequence[Term], weak: Container[Term
 
 
 def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
-    """For a site's departure from the first `pooled` coefficients, with `departure` times their variance."""
+    """The prior for a site's own correction.
+
+    The first `pooled` coefficients have `departure` times their pooled variance, and groups of their own.
+    """
     corrected = (np.arange(len(prior.group)) < pooled) & (prior.group != FREE)
     variance = prior.variance * np.where(corrected, departure, 1.0)
     variance[1] = _OWN_EFFECT * _OWN_EFFECT
@@ -108,8 +119,10 @@ def _group(columns: DesignColumns, term: Term) -> int:
 
 @lru_cache(maxsize=8192)
 def _scale(term: Term) -> float:
-    """Lines and hinges are judged per standard deviation, and quick Fourier features are expected to be
-    small."""
+    """A factor on a term's prior standard deviation.
+
+    It puts lines and hinges on the scale of one standard deviation, and shrinks high frequencies more.
+    """
     scale = (1 << 2 * wide_atoms(term)) / gain(term)
     for atom in term:
         if atom.shape == Shape.SINUSOID:

@@ -1,6 +1,8 @@
 """The shared random Fourier features that a study asks for with `features`, beside the searched terms.
 
 They are a cosine and a sine at each of many seeded frequencies, which are Gaussian under a metric.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 import math
@@ -19,15 +21,17 @@ from fedeffect.exact.maths import Floats, exp, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 
-_SCATTER = 0.4  # of the log of a frequency's length, which gives the kernel heavier tails than a Gaussian's
-_WIDTHS = (256, 32_000)  # of a sinusoid, in codes
+_SCATTER = 0.4
+"""A frequency's log length is moved at random by up to this, which gives the kernel heavier tails than a
+Gaussian's."""
+_WIDTHS = (256, 32_000)  # the shortest and longest wavelength, in codes, which must fit in 16 bits
 
 
 class FrequencyLaw(msgspec.Struct, frozen=True):
     """A frequency is `root` times a standard normal vector, in radians for a standard deviation of `inputs`.
 
     Where sites are too small to send a sum for each of the `count` features, several share a coefficient, and
-    there are only `free` coefficients. In the rounds that fit them, `turn` counts those that are over.
+    there are only `free` coefficients. In the rounds that fit them, `turn` counts the finished rounds.
     """
 
     inputs: tuple[int, ...]
@@ -40,7 +44,10 @@ class FrequencyLaw(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class FourierFeatures:
-    """`whole` x `units` changes the guiding models' coefficients: (folds, models, pooled terms + free)."""
+    """The features, with a change to the guiding models' coefficients, which travels in 16 bits.
+
+    The change is `whole` x `units`, of shape (folds, models, pooled terms + free).
+    """
 
     law: FrequencyLaw
     whole: Shorts

@@ -1,4 +1,4 @@
-"""A trained network as part of the map: its heads are three more columns, which follow the arm."""
+"""A trained neural network as part of the map: its three outputs, or heads, are columns after the arm's."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -15,12 +15,14 @@ from fedeffect.exact.features import NUMBER, Shape
 from fedeffect.exact.layers import Singles
 from fedeffect.exact.rows import Shorts
 
-_HEAD_UNIT = 256  # codes to a logit
+_HEAD_UNIT = 256  # codes for each logit, so that 12-bit codes span 8 logits each way
 _PIECES, _PIECE = 8, 300
+"""The number of ramps along a head, and each one's width in codes. By judgement, they span 4.7 logits each
+way."""
 
 
 class TrainingSchedule(msgspec.Struct, frozen=True):
-    """What a network reads and how it is trained: `turns` of `rows` each, of which `done` are over."""
+    """What a network reads, and how it is trained: in `turns` rounds of `rows` each, `done` so far."""
 
     inputs: tuple[int, ...]  # columns, in order
     units: tuple[int, int]
@@ -35,7 +37,7 @@ class TrainingSchedule(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Reader:
-    """The network's inputs, from a block's codes. A gain of 0 mutes one."""
+    """Makes the network's inputs from a block's codes. A gain of 0 switches an input off."""
 
     fmap: Map
     gains: Singles
@@ -83,7 +85,7 @@ class DeepColumns(DesignColumns):
 
     @property
     def terms(self) -> list[Term]:
-        """A line in each head, and ramps end to end along the two predictors, since eight bits are coarse."""
+        """A line in each head, and adjacent ramps along the two predictors, since 8-bit lines are coarse."""
         starts = [(2 * piece - _PIECES) * _PIECE // 2 for piece in range(_PIECES)]
         ramps = [Atom(head, Shape.RAMP, start, _PIECE) for start in starts for head in self._heads[:2]]
         return [(atom,) for atom in (*map(line, self._heads), *ramps)]

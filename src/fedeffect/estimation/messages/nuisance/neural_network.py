@@ -1,9 +1,11 @@
 """A small neural network that large sites train in turn, for shapes that products of atoms cannot follow.
 
-It has two hidden layers, with heads that also read the inputs and the first layer.
+It has two hidden layers, and its outputs, or heads, also read the inputs and the first layer. Each layer's
+activation function is a learned mix of two curves, because a network learns a function quickly only if its
+activations suit that function. See journal/shared-network.md.
 
-Each layer applies one curve to all its units, and the curve is learned. A network learns a function quickly
-only if its units have the form of that function's own parts.
+The trials there favoured small first weights and a push towards one curve. The exact values of the constants
+are judgements.
 """
 
 from dataclasses import dataclass
@@ -25,14 +27,14 @@ HEADS = 3
 """The treatment's predictor, the outcome's, and half of the outcome's difference between the arms."""
 
 BATCH_ROWS = 15 * layers.ROWS
-"""Not a power of two, or all the units' rows would compete for the same places in the cache."""
+"""Not a power of two, or all the units' rows would compete for the same cache sets."""
 
 _WEIGHT_UNIT = 2048  # weights travel as 16-bit multiples of one over this
 
 
 @dataclass(frozen=True)
 class Architecture:
-    """Signals are stacked as the inputs, a constant, and then each layer's units."""
+    """A network's sizes. Its signals are stacked as the inputs, a constant, and then each layer's units."""
 
     inputs: int
     first: int
@@ -54,7 +56,7 @@ class Architecture:
 
     @property
     def shapes(self) -> list[tuple[int, int]]:
-        """Of each layer's weights, the heads', and the curves' mixes."""
+        """The shapes of each layer's weights, the heads' weights, and the activation functions' mixes."""
         return [
             (self.first, self.inputs + 1),
             (self.second, self.first + 1),
@@ -67,7 +69,7 @@ class Architecture:
         return sum(rows * columns for rows, columns in self.shapes)
 
     def parts(self, numbers: NDArray[Number]) -> list[NDArray[Number]]:
-        """Views of a vector, in the `shapes`."""
+        """A vector of all the parameters, split into views with the `shapes`."""
         ends = np.cumsum([rows * columns for rows, columns in self.shapes])
         return [
             part.reshape(shape) for part, shape in zip(np.split(numbers, ends[:-1]), self.shapes, strict=True)
@@ -75,9 +77,9 @@ class Architecture:
 
 
 class Activations:
-    """Room for what one batch makes of each unit: its weighted sum, and its signal.
+    """Buffers for one batch: each unit's weighted sum, and its output.
 
-    Every view is made here, once, since making one takes as long as a small product.
+    Every view is made here, once, since making one takes as long as a small matrix product.
     """
 
     def __init__(self, layout: Architecture) -> None:
@@ -101,7 +103,7 @@ class NeuralNetwork:
 
     @classmethod
     def unpack(cls, layout: Architecture, packed: Shorts) -> "NeuralNetwork":
-        """Any numbers make a sound network."""
+        """The inverse of `pack`. It needs no check, since any 16-bit weights make a valid network."""
         return cls(layout, packed / _WEIGHT_UNIT)
 
     def pack(self) -> Shorts:
@@ -109,7 +111,7 @@ class NeuralNetwork:
 
     @cached_property
     def weights(self) -> list[Floats]:
-        """Each layer's, and then the heads'."""
+        """Each layer's weights, and then the heads'."""
         return self.layout.parts(self.numbers)[:-1]
 
     @cached_property
@@ -117,7 +119,10 @@ class NeuralNetwork:
         return self.layout.parts(self.numbers)[-1]
 
     def forward(self, inputs: Singles, activity: Activations) -> Singles:
-        """The heads, for at most one batch of rows. They last until `activity` is used again."""
+        """The heads, for at most one batch of rows.
+
+        They are a view that the next use of `activity` spoils.
+        """
         activity.signals[: len(inputs), : inputs.shape[1]] = inputs
         activity.singles[:] = self.numbers
         for layer in activity.layers:
@@ -132,11 +137,13 @@ class NeuralNetwork:
 
 
 _FIRST_SPREAD, _FIRST_MIX = 0.4, [0.7, 0.7]
-SHAPE_SIZES, PURITY = np.array([1.0, 1.5]), 0.03
+"""The scale of the initial weights, and each layer's initial mix of curves."""
+SHAPE_SIZES = np.array([1.0, 1.5])  # each curve's coefficient in a mix is in these units
+PURITY = 0.03  # how strongly training pushes a mix towards its larger curve
 
 
 def initial(layout: Architecture, numbers: int, stream: Stream) -> NeuralNetwork:
-    """Random weights, mostly on the first so many inputs, which are numbers."""
+    """A network with random weights, which are largest on the first `numbers` inputs: the numeric ones."""
     first, second, heads = (stream.normal(shape) for shape in layout.shapes[:3])
     first[:, numbers:-1] *= 0.3
     first /= np.sqrt(numbers + 0.1 * (layout.inputs - numbers))

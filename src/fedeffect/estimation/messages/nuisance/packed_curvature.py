@@ -1,6 +1,6 @@
-"""Curvature in transit: a Cholesky factor in 16 bits, or in 8 if it is large.
+"""A curvature matrix as it travels: a Cholesky factor in 16 bits, or in 8 if it is large.
 
-It is a small part of the size of the matrix, and whatever numbers arrive, their square is a valid curvature.
+That is far smaller than the matrix, and whatever numbers arrive, L L' is positive semidefinite.
 """
 
 from typing import Any
@@ -11,7 +11,9 @@ from numpy.typing import DTypeLike, NDArray
 from fedeffect.exact import features as exact
 from fedeffect.exact.maths import Floats
 
-_LARGE = 50_000  # entries. Rounding to 8 bits then costs no accuracy; see journal/quick-planning.md
+_LARGE = 50_000
+"""Entries beyond which a factor goes in 8 bits. That cost no accuracy in large fits
+(journal/quick-planning.md); the threshold itself is a judgement."""
 
 
 def entries(size: int) -> int:
@@ -24,7 +26,7 @@ def kind(entries: int) -> np.dtype[Any]:
 
 
 def narrow(factor: Floats, kind: DTypeLike = np.int16) -> tuple[NDArray[Any], Floats]:
-    """The lower triangle, and the size of one step in each of its rows."""
+    """A factor's lower triangle as integers, and the value of one integer step in each of its rows."""
     steps = np.abs(factor).max(axis=1, initial=0.0) / np.iinfo(np.dtype(kind).name).max
     whole = np.rint(factor / np.maximum(steps, 1e-300)[:, None]).astype(kind)
     return whole[np.tri(len(factor), dtype=bool)], steps

@@ -1,4 +1,7 @@
-"""The plan that Map and Fit requests carry, and how much work it asks of a site of a given size."""
+"""The plan that Map and Fit requests carry, and how much work it asks of a site of a given size.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 import msgspec
 
@@ -7,14 +10,22 @@ from fedeffect.estimation.messages.nuisance.terms import LONGEST_RULE, MOST_ATOM
 from fedeffect.estimation.messages.protocol import Limits
 
 FIT_ROWS = 800_000
-"""The most rows, over all folds, on which a site fits coefficients. Every row is scored."""
+"""The most rows, over all folds, on which a site fits coefficients. It trades the models' error for time.
+Every row is scored."""
 
 ROUGH_ROWS = 131_072
-"""Enough for curvature, and a rough fit that the exact step mends. See journal/quick-planning.md."""
-LEAST_SEARCH_ROWS, SEARCH_ROWS, _SEARCH_CODES = 300, 400_000, 100_000_000
-_MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12
+"""Rows for the curvature and the first fit, which the Newton step on all fitted rows then corrects. Measured
+in journal/quick-planning.md."""
+LEAST_SEARCH_ROWS = 300
+"""A smaller site is not asked to search for terms."""
+SEARCH_ROWS = 400_000
+"""The most rows that a site searches. Half as many cost accuracy: journal/quick-planning.md."""
+_SEARCH_CODES = 100_000_000  # the most rows x covariates in a search, which bounds its memory
+_MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12  # terms and directions in one site's Map summary
 _MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000
-_ROWS_PER_DIRECTION = 1000
+"""A site that may release this many numbers may also propose a second layer, of so many units. See
+`terms`."""
+_ROWS_PER_DIRECTION = 1000  # rows that a smaller site needs for each direction that it proposes
 
 
 class NuisancePlan(msgspec.Struct, frozen=True):
@@ -26,7 +37,7 @@ class NuisancePlan(msgspec.Struct, frozen=True):
     rows: int  # those on which coefficients are fitted, over all sites
 
     def fourier(self, learned: int) -> int:
-        """`features` caps the terms. If they leave room under it, that many Fourier features join them."""
+        """How many Fourier features join the map: the study's `features` if that exceeds the terms, or 0."""
         wanted = self.problem.features or 0
         return wanted if wanted > self.ladders + learned else 0
 
@@ -41,7 +52,7 @@ def search_rows(problem: NuisanceProblem) -> int:
 
 
 def search_room(columns: DesignColumns, rows: int, limits: Limits) -> MapCapacity:
-    """What a site with so many rows may propose."""
+    """The size of the Map summary that a site with so many rows may send."""
     entries = int(min(rows, SEARCH_ROWS) / max(limits.rows_per_entry, 1.0))
     terms = min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS))
     if entries >= _LEAST_DEEP_ENTRIES:

@@ -31,7 +31,7 @@ class Model(msgspec.Struct, frozen=True):
 
     Logistic labels lie in [0, 1]. Identity labels must be centred and scaled alike at every site, to a
     standard deviation near 1. A model `by_arm` also depends on the treatment, and predicts for both
-    arms. The feature map is learned for the models that `guide` it; the others use it as it is.
+    arms. The feature map is learned for the models with `guides` set; the others use it as it is.
     """
 
     name: str

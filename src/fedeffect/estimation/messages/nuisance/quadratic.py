@@ -1,6 +1,8 @@
 """A model's Gaussian prior, and its posterior under a quadratic approximation of the loss.
 
 A site's Newton steps and a coordinator's pooled fit both solve this.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 from dataclasses import dataclass, replace
@@ -14,9 +16,9 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
 FREE = 0
-"""The group whose variances are given, not tuned."""
-_PROBES = 16
-_CONVICTION = 1.0  # how many coefficients' worth of belief the starting variances carry
+"""The group of coefficients whose prior variances are fixed, and not tuned."""
+_PROBES = 16  # random vectors in Hutchinson's estimate of a diagonal, where more are slower and less noisy
+_HYPERPRIOR_WEIGHT = 1.0  # in tuning, a starting variance counts as this many coefficients
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,7 @@ class Posterior:
     dispersion: float
 
     def about(self, centre: Floats) -> "Posterior":
-        """With the factor's last row, the slope's, for another centre. The mode is not kept up to date.
+        """A copy whose factor has its last row, the slope's, recomputed for `centre`. The mode is stale.
 
         The slope is nearly a combination of the other coordinates, so even a near centre's row would mislead.
         With curvature H = L L' - P, that row is L' c - L^-1 P c, and what is left is c' P c - |L^-1 P c|^2.
@@ -102,12 +104,12 @@ def _signs(size: int) -> Floats:
 
 
 def _tuned(prior: Prior, mode: Floats, determined: Floats) -> Floats:
-    """Each group's variance: its squared coefficients over the number that the data determine."""
+    """MacKay's update of each group's variance: its squared coefficients over their effective number."""
     variance = prior.variance.copy()
     for group in set(prior.group.tolist()) - {FREE}:
         members = prior.group == group
         size = total(mode[members] * mode[members] / prior.variance[members])
-        variance[members] *= (size + _CONVICTION) / (
-            max(float(total(determined[members])), 0.0) + _CONVICTION
+        variance[members] *= (size + _HYPERPRIOR_WEIGHT) / (
+            max(float(total(determined[members])), 0.0) + _HYPERPRIOR_WEIGHT
         )
     return variance

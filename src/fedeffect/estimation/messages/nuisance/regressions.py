@@ -8,7 +8,7 @@ from fedeffect.study.model import Question
 
 
 def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
-    """The regressions that the scores need. `Block.labelled` gives their labels, in the same order."""
+    """The regressions that the scores need. A site's `Block.labelled` gives their labels, in this order."""
     continuous = question.outcome_type == "continuous"
     models = [
         Model("treatment", "logistic", guides=True),

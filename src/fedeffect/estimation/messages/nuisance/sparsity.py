@@ -1,17 +1,19 @@
 """Prior variances for a study's many flags, of which few matter.
 
-One ridge penalty for them all shrinks the few that confound as hard as the rest. It does so in both
-models, and the product of the two errors is a bias. So each coefficient is taken to be either zero or
-drawn from a normal, with the share and variance of those learned from the flags themselves.
+One ridge penalty for them all shrinks the few that confound as hard as the rest. It does so in both models,
+and the product of the two errors is a bias. So the flags get a spike-and-slab prior, whose share and variance
+are fitted by EM.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 import numpy as np
 
 from fedeffect.exact.maths import Floats, exp, total
 
-MANY_FLAGS = 100
-_STEPS = 50
-_LENIENCE = 2.5  # less shrinkage than predicts best, since noise in the models costs less than their bias
+MANY_FLAGS = 100  # from this many indicators, they get this prior
+_STEPS = 50  # iterations of EM
+_LENIENCE = 2.5  # shrinks less than would predict best, since the models' noise costs less than their bias
 
 
 def sparse_variances(information: Floats, mode: Floats, variance: Floats) -> Floats:

@@ -6,6 +6,8 @@ Fourier features, and functions of a severity index.
 
 A direction may also mix *units*: atoms of the columns, used as columns themselves. That second layer holds
 such things as a threshold on a points score.
+
+The caps are judgements, which trade the shapes that a map can follow for its size and the time to search.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -23,11 +25,12 @@ from fedeffect.exact.feature_map import BinaryGate, FeatureMap
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_BUDGET, WEIGHT_UNIT, Shape
 
 MOST_ATOMS = 3
-"""In a term that is not a rule."""
+"""The most atoms in a term, unless it is a rule."""
 
 LONGEST_RULE = exact.MOST_FACTORS
-MOST_MIXED = 64
+MOST_MIXED = 64  # the most columns in one direction
 _FIRST_UNIT = 1 << 16
+"""A column index from here up stands for a unit: see `unit`."""
 
 REACH = 4 * CODE_UNIT
 """The width of a line or a hinge: four standard deviations."""
@@ -36,7 +39,7 @@ _UNBOUNDED = Shape.LINE, Shape.RAMP
 _GAINS = np.array([1 << max(wide - 1, 0) for wide in range(LONGEST_RULE + 1)], np.int16)
 """By a term's wide atoms. Their products are enlarged, or eight bits would leave little of them."""
 
-_LADDER_END = 1690  # 3.3 standard deviations
+_LADDER_END = 1690  # the cosine basis spans this many codes each way, which is 3.3 standard deviations
 T = TypeVar("T")
 
 Source = tuple[tuple[int, int], ...]
@@ -44,7 +47,7 @@ Source = tuple[tuple[int, int], ...]
 
 
 class Atom(NamedTuple):
-    """`shape` of (source - start) / width. A negative width turns it round."""
+    """The function `shape` of (source - start) / width. A negative width mirrors it."""
 
     source: Source
     shape: int
@@ -164,7 +167,7 @@ def line(source: Source) -> Atom:
 
 
 def rung(source: Source, half_turns: int) -> Atom:
-    """The cosine that makes so many half turns over the usual range of its source."""
+    """A cosine that makes so many half periods over the usual range of its source."""
     width = 4 * _LADDER_END // half_turns
     return Atom(source, Shape.SINUSOID, -_LADDER_END - width // 4, width)
 
@@ -191,6 +194,7 @@ def wide_atoms(term: Term) -> int:
 
 
 def gain(term: Term) -> int:
+    """A factor that enlarges a product of wide atoms, which 8 bits would round to almost nothing."""
     return int(_GAINS[wide_atoms(term)])
 
 
@@ -200,7 +204,7 @@ def is_cut(atom: Atom) -> bool:
 
 
 def unit(*atoms: Atom) -> int:
-    """The atoms' product as the index of a column. It spells them out, so it is the same at every site."""
+    """The column index for a product of atoms. It encodes them, so it is the same at every site."""
     numbers = [n for atom in atoms for n in (len(atom.source), *atom[1:], *chain(*atom.source))]
     return int.from_bytes(np.array([*numbers, 1], "<i2").tobytes(), "little")
 
@@ -221,7 +225,7 @@ def _unit_scale(index: int) -> int:
 
 
 class MapCapacity(NamedTuple):
-    """How many of each a packed map holds."""
+    """How many terms, directions and units a packed map has room for."""
 
     terms: int
     directions: int
@@ -239,7 +243,7 @@ class MapCapacity(NamedTuple):
 def pack(
     terms: Sequence[Term], columns: DesignColumns, room: MapCapacity | None = None
 ) -> dict[str, NDArray[np.int16]]:
-    """Arrays padded with zeros to fill the room, which by default is just enough.
+    """Terms as arrays, padded with zeros to fill `room`, which by default is just enough.
 
     An atom is its source (column + 1, or -direction - 1), shape, start and width. A direction is pairs of
     a column, or -unit - 1, and its weight.

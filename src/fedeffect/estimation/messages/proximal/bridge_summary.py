@@ -6,7 +6,8 @@ from fedeffect.estimation.messages.request import header_of
 from fedeffect.exact.message import Message
 
 ROWS = 1 << 16
-"""A site with more has no need to borrow, and should not outweigh the rest."""
+"""The most rows behind a site's moments. By judgement, a site with more has no need to borrow, and should not
+outweigh the rest."""
 
 LARGEST, BITS = 1e4, 12
 
@@ -18,7 +19,7 @@ def layout_of(request: Message) -> TermLayout:
 
 
 def shapes(request: Message) -> layout.Shapes:
-    """A site that withholds its moments sends zeros."""
+    """The Bridge summary's arrays. A site that withholds its moments sends zeros."""
     terms = layout_of(request)
     return {
         "gram": ("float64", (2, terms.size * (terms.size + 1) // 2)),

@@ -5,9 +5,10 @@ With phi the outcome proxies' terms, psi the treatment proxies', S = E psi phi' 
     the outcome bridge    h = m_a(x) + beta' phi             solves  S beta = E psi (Y - m_a)
     the treatment bridge  q = 1 / e_a(x) + odds gamma' psi   solves  S' gamma = d
 
-One inverse of S serves both. It is taken along the canonical directions of psi and phi, and fades out in
-those whose correlation could be chance. So the sides need not be equally many, nor as few as the hidden
-confounders. A direction too faint for one arm at one site is left to `two_stage`, on the whole network.
+One regularised inverse of S serves both. It is taken along the canonical directions of psi and phi, and is
+shrunk, or *faded*, towards zero in those whose correlation could be chance. So the two sides may have
+different numbers of proxies, and more than there are hidden confounders. A direction too weak for one arm at
+one site is left to `two_stage`, on the whole network. See journal/proximal-bridges.md.
 """
 
 import math
@@ -25,7 +26,7 @@ from fedeffect.study.conditions import Mask
 
 @dataclass(frozen=True)
 class BridgeMoments:
-    """Means, each with the number of plain rows that would give it as precisely. Leading axes are free."""
+    """The moments behind the bridges, each with its effective sample size. Any axes may come first."""
 
     gram: Floats  # (..., terms, terms): the mean product of two terms
     gram_rows: Floats
@@ -36,6 +37,7 @@ class BridgeMoments:
 Index = NDArray[np.intp]
 
 _LEAST_VARIANCE = 0.01
+"""A floor on eigenvalues, by judgement, so that whitening survives collinear terms."""
 
 
 @dataclass(frozen=True)
@@ -54,18 +56,21 @@ class Sides:
 
     @property
     def chance(self) -> float:
-        """About the most that rows x the largest squared canonical correlation reaches by chance."""
+        """About the largest strength (rows x squared correlation) that unrelated proxies give by chance."""
         root = math.sqrt(len(self.instruments)) + math.sqrt(len(self.regressors))
         return root * root
 
     @property
     def least_strength(self) -> float:
-        """Rows x squared correlation under which nothing is estimated: 16 for one proxy a side."""
+        """The strength under which nothing is estimated: 16 for one proxy a side.
+
+        It is a judgement, and journal/proximal-bridges.md has the coverage near it.
+        """
         return 10 + 1.5 * self.chance
 
 
 def sides_of(layout: TermLayout, kinds: int, usable: Mask) -> Sides:
-    """The first so many kinds of term, of the measures that are `usable`."""
+    """The terms of the first `kinds` kinds, for the measures that are `usable`."""
     chosen = (layout.kind < kinds) & usable[layout.owner]
     return Sides(*(side[chosen[side]] for side in (layout.instruments, layout.regressors)))
 
@@ -78,7 +83,7 @@ class Bridges:
     inverse: Floats  # of S, as faded
 
     def unbalanced(self, gap: Floats, gram: Floats, sides: Sides) -> Floats:
-        """What the treatment bridge for this gap would leave of it."""
+        """The part of a gap between the arms that its treatment bridge would not balance."""
         gap = gap[..., sides.regressors]
         return gap - matvec(transpose(sides.cross(gram)), matvec(transpose(self.inverse), gap))
 
@@ -90,7 +95,7 @@ def strength(gram: Floats, sides: Sides) -> Floats:
 
 
 def solve(moments: BridgeMoments, sides: Sides, start: Floats) -> Bridges:
-    """Along a faded direction, beta is that of least squares plus `start`."""
+    """Both bridges. Along a faded direction, beta falls back on that of least squares plus `start`."""
     noise = ((sides.chance + 4) / moments.gram_rows)[..., None]
     inverse, plain = _invert(moments.gram, sides, lambda s2: s2 / (s2 * s2 + noise * noise))
     treatment = matvec(transpose(inverse), moments.gap[..., sides.regressors])
@@ -100,7 +105,8 @@ def solve(moments: BridgeMoments, sides: Sides, start: Floats) -> Bridges:
 def two_stage(gram: Floats, rows: float, sides: Sides) -> tuple[Floats, Floats]:
     """What two-stage least squares adds to least squares, and its inverse of S.
 
-    It hardly fades. A direction that is pure noise adds at most 1 / (4 ridge) of a plain estimate's variance.
+    It has only Fuller's ridge, so a direction that is pure noise adds at most 1 / (4 ridge) of a plain
+    estimate's variance.
     """
     ridge = max(2 * min(len(sides.instruments), len(sides.regressors)) - 3, 1)
     inverse, plain = _invert(gram, sides, lambda s2: 1 / (s2 + ridge / rows))

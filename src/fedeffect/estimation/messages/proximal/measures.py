@@ -1,4 +1,7 @@
-"""The proxies as numbers that the shared models can predict from the covariates."""
+"""The proxies as numbers that the shared models can predict from the covariates.
+
+Constants that name no source are judgements, with no recorded tuning.
+"""
 
 from dataclasses import dataclass
 
@@ -10,8 +13,11 @@ from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_LIMIT, CO
 from fedeffect.exact.maths import Floats
 from fedeffect.study.model import Question
 
-_MOST_A_SIDE = 24
-_REACH, _SKEWED = 8.0, 3.0
+_MOST_A_SIDE = 24  # measures, which bounds how many levels of a categorical proxy are used
+_REACH = 8.0
+"""A standardised proxy is clipped at this many standard deviations."""
+_SKEWED = 3.0
+"""A proxy is very skewed if one tail is this many times as long as the other."""
 
 
 @dataclass(frozen=True)
@@ -33,7 +39,10 @@ class Measure:
 
     @cached_property
     def _values(self) -> Floats:
-        """By code. A very skewed number keeps its normal score, since its noise probably multiplies."""
+        """The proxy's value for each code: standardised, or its normal score if it is very skewed.
+
+        A very skewed proxy's noise is probably multiplicative.
+        """
         column = self.column
         assert isinstance(column, Number)
         codes = np.arange(-CODE_LIMIT, CODE_LIMIT + 1)
@@ -43,7 +52,7 @@ class Measure:
         return np.clip((column.decode(codes) - column.mean) / column.scale, -_REACH, _REACH)
 
     def label(self, codes: Codes) -> Floats:
-        """NaN for a blank."""
+        """The label that this measure's model predicts, or NaN for a blank."""
         if isinstance(self.column, Number):
             return np.where(codes == BLANK, np.nan, self._values.take(codes + CODE_LIMIT, mode="clip"))
         return np.where(

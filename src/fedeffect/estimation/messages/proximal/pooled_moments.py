@@ -14,19 +14,20 @@ from fedeffect.exact.linalg import diagonal
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
-# Each is a strength (rows x squared correlation) that borrowing may supply.
+# The most strength (rows x squared correlation) that borrowing may supply. They are judgements, which trade
+# a small site's variance against bias from moments that are not its own.
 MOST_FROM_SITES, MOST_FROM_OTHER_ARM = 2500.0, 400.0
-_SURPRISE = 9.0
+_SURPRISE = 9.0  # borrowing halves at 3 standard deviations out, as journal/proximal-bridges.md describes
 
 
 @dataclass(frozen=True)
 class PooledMoments:
-    """By arm. The spreads are the sites' variances about these moments."""
+    """The network's moments, by arm. The spreads are the between-site variances about them."""
 
     moments: BridgeMoments
     gram_spread: Floats
     gap_spread: Floats
-    even: Floats  # as in SiteMoments
+    even: Floats  # the linear terms' mean products over both arms, with no weights
     even_rows: float
 
     def arrays(self) -> dict[str, Floats]:
@@ -53,7 +54,7 @@ def _deviations(gram: Floats) -> Floats:
 
 
 def cross_differences(difference: Floats, gram: Floats, linear: Sides) -> Floats:
-    """A difference in the linear cross-moments, flat, in units in which one row's has variance 1."""
+    """A difference in the linear cross-moments, flattened, and scaled so that one row's has variance 1."""
     scaled = linear.cross(difference / (_deviations(gram)[..., None] * _deviations(gram)[..., None, :]))
     return scaled.reshape(*scaled.shape[:-2], -1)
 
@@ -63,7 +64,7 @@ def gap_differences(difference: Floats, gram: Floats, linear: Sides) -> Floats:
 
 
 def trust_in(differences: Floats, rows: Floats, spread: Floats) -> Floats:
-    """Near 1 for a difference that chance and the spread explain, and a half at three deviations."""
+    """A factor on the rows borrowed: near 1 for a difference that chance and the spread explain."""
     spare = differences.shape[-1] - 1
     excess = np.maximum(total(differences * differences) - (spare + np.sqrt(8 * spare)) / rows, 0.0)
     return 1 / (1 + np.square(excess / (1 / rows + spread) / _SURPRISE))

@@ -1,8 +1,8 @@
 """The terms in which both bridges are linear.
 
-The shared models take out all that the covariates and the arm explain, however curved. What is left of a
-proxy is small enough to expand: in Hermite polynomials, and in products with a few indices of the
-covariates that the same models supply. So the terms do not grow with the number of covariates.
+The shared models first take out of each proxy all that the covariates and the arm explain. The residual is
+expanded in Hermite polynomials, and in their products with a few indices of the covariates that the same
+models supply. So the number of terms does not grow with the number of covariates.
 """
 
 from collections.abc import Sequence
@@ -31,9 +31,10 @@ KINDS: tuple[tuple[int, int | None], ...] = (
         (6, None),
     ),
 )
-"""A degree and an index, in the order in which the evidence admits them."""
+"""Each kind of term is a degree and an index. Stronger proxies admit more of them, in this order.
+journal/proximal-bridges.md compares 16 kinds with 8."""
 
-_MOST_A_SIDE = 48
+_MOST_A_SIDE = 48  # terms, by judgement, since the moments grow with their square
 
 
 class TermLayout:
@@ -54,12 +55,15 @@ class TermLayout:
 
     @property
     def entries(self) -> int:
-        """In the products of all terms, and in those of the linear ones."""
+        """How many numbers a site releases: the products of all terms, and those of the linear ones."""
         return (self.size * (self.size + 1) + self.linear * (self.linear + 1)) // 2
 
 
 def plan_kinds(question: Question, encoding: Encoding, sizes: Sequence[int]) -> int:
-    """As many as the site of the middle patient could release for an arm with a quarter of its rows."""
+    """How many kinds of term to use.
+
+    It is as many as the median patient's site could release for an arm with a quarter of its rows.
+    """
     if not question.proxies:
         return 0
     ordered = np.sort([*sizes, 0])

@@ -11,15 +11,17 @@ from fedeffect.estimation.messages.nuisance.problem import BLANK
 from fedeffect.estimation.messages.score import off_basis_grids
 
 LEADING_ROWS = off_basis_grids.ROWS
-"""Enough to measure a standardised difference to 0.01, where the limit is 0.1, and a histogram to 0.2%."""
+"""A site checks its first rows, which are a random sample. These are enough to measure a standardised
+difference to 0.01, where the limit is 0.1, and a histogram to 0.2%."""
 
-BINS = 20
-PROXY_FIGURES = 3
+BINS = 20  # of the histogram of propensity scores
+PROXY_FIGURES = 3  # the proxies' correlation, strength and imbalance
 
 WITHHELD = np.iinfo(np.int16).min
-THOUSAND = 1000
+THOUSAND = 1000  # standardised differences and shares of variance travel as whole thousandths
 
 _BALANCE_LEVELS = 16
+"""A category's levels that are checked singly, by judgement, to keep a summary small."""
 
 
 @dataclass(frozen=True)

@@ -17,9 +17,11 @@ from fedeffect.exact.maths import Floats
 OTHER = "(other)"
 
 _MOST_LEVELS, _MOST_LEVELS_IN_ALL = 64, 1024
-"""The commonest are named. A printed table has no use for more, and a summary stays small."""
+"""Named levels, commonest first, for one category and for all. By judgement, a printed table has no use for
+more, and a summary stays small."""
 _SAMPLE_ROWS, _LEAST_ARM_ROWS = 65_536, 4096
-"""A site's means are then right to about 0.006 standard deviations, and a rare arm's to 0.016."""
+"""The rows that a large site describes, and the fewest in an arm. Its means are then right to about 0.006
+standard deviations, and a rare arm's to 0.016."""
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,7 @@ class ColumnTerms:
 
     @property
     def limits(self) -> Floats:
-        """Of a number. The codes reach no further, so a value beyond a limit counts as that limit."""
+        """A number's lowest and highest encodable values. A value beyond a limit counts as that limit."""
         assert isinstance(self.column, Number)
         return self.column.decode([-CODE_LIMIT, CODE_LIMIT])
 

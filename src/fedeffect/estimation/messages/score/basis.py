@@ -24,8 +24,10 @@ UNIT = 256
 """psi is held as whole multiples of 1 / UNIT, so that its sums are exact."""
 
 _REACH = 6.0
+"""Standardised values and their products are clipped here, by judgement, to limit outliers' leverage."""
 LARGEST = _REACH * UNIT
 _TABLE_BITS = 10
+"""A table of 1,024 cosines is about as fine as UNIT."""
 _PLACE = 2.0 ** (_TABLE_BITS - TURN_BITS)  # in the table of cosines, for each unit of phase
 _COSINE = np.rint(UNIT * cos(2 * math.pi * np.arange(1 << _TABLE_BITS) / (1 << _TABLE_BITS))).astype(np.int16)
 
@@ -84,8 +86,11 @@ class Basis:
         return codes[term.source] == (BLANK if term.kind == "blank" else term.level)
 
     def units(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Floats:
-        """UNIT x psi, as (size, rows), in whole numbers. `levelled` flags take the given constant, and leave
-        the sinusoids. The Score pass traces this."""
+        """UNIT x psi, as (size, rows), in whole numbers.
+
+        A flag in `levelled` is replaced by the given constant, and does not shift the sinusoids. The Score
+        pass traces this function into its native loop.
+        """
         ones, scores = np.ones(subgroups.shape[1]), {}
         psi: list[NDArray[Any]] = [UNIT * ones]
         for column, term in enumerate(self.terms, 1):
@@ -99,9 +104,8 @@ class Basis:
         for left, right in self.products:
             psi.append(np.rint(np.clip(psi[left] * (1 / UNIT) * psi[right], -LARGEST, LARGEST)) + 0.0)
         for sinusoid in self.sinusoids:
-            place = (
-                (sinusoid.phase + 0.5) * _PLACE - 0.5
-            ) * ones  # so that to round is to take the whole part
+            # The look-up rounds, so half a step is taken off to make it take the floor.
+            place = ((sinusoid.phase + 0.5) * _PLACE - 0.5) * ones
             for covariate, frequency in zip(sinusoid.covariates, sinusoid.frequencies, strict=True):
                 place = place + frequency * _PLACE * scores[covariate]
             if sinusoid.flag and sinusoid.flag not in levelled:
@@ -110,7 +114,7 @@ class Basis:
         return np.stack(psi)
 
     def codes(self, profiles: Table) -> dict[int, Codes]:
-        """Each modifier's, by its place among the covariates."""
+        """The profiles' codes for each modifier, keyed by its place among the covariates."""
         codes = {}
         for index in map(self._question.covariates.index, self._question.modifiers):
             name = self._columns[index].name
@@ -139,7 +143,7 @@ class Basis:
     def _encode(self, index: int, values: Values) -> Codes:
         column = self._columns[index]
         if isinstance(column, Category):
-            # A value too rare to be named is a fair one among others, but alone it is more likely a mistake.
+            # An unnamed value may be a rare level. But in a flag, or with no known value, it is a mistake.
             positions, named = column.positions(values), len(column.levels)
             if (positions == named).any() and (column.levels == ("0", "1") or not (positions < named).any()):
                 known = ", ".join(map(repr, column.levels[:MOST_LEVELS]))

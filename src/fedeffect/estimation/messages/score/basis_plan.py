@@ -1,13 +1,19 @@
-"""Which functions make up the effect basis, as the Score request lists them."""
+"""Which functions make up the effect basis, as the Score request lists them.
+
+The sizes are judgements, which trade how finely the effect can vary against a summary's size and noise.
+"""
 
 from typing import Literal
 
 from msgspec import Struct, field
 
-MOST_TERMS, MOST_LEVELS, MOST_PRODUCTS, FULL_SIZE = 100, 11, 18, 56
+MOST_TERMS, MOST_LEVELS, MOST_PRODUCTS = 100, 11, 18
+"""The most plain terms, flags for one category, and products of two terms."""
+FULL_SIZE = 56  # products and sinusoids are added only while the basis is smaller than this
 LEAST_SINUSOIDS = {(1, 0): 8, (1, 1): 2, (2, 0): 4}
-"""Of the Fourier features, for each set of so many numbers and flags."""
+"""The fewest Fourier features for each set of modifiers, by its count of (numbers, flags)."""
 TURN_BITS = 20
+"""A phase is a whole number of 2^-20 turns."""
 
 
 class BasisTerm(Struct, frozen=True, array_like=True):
@@ -36,4 +42,4 @@ class BasisPlan(Struct, frozen=True):
     """Whether sites also send each arm's regression of the outcome on psi. That is free of confounding only
     if psi has every covariate, and is worth its size only where scores are too few to shape a function."""
     fourier: int = 0
-    """The most shared Fourier features for `predict`; see `fourier.py`."""
+    """The most shared Fourier features for `predict`; see `modifier_features`."""

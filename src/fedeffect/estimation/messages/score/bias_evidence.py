@@ -3,23 +3,32 @@
 from typing import NamedTuple
 
 PROBE_FEATURES, MOST_PROBE_ROWS = 1000, 400_000
+"""The size of the probe, which measures bias directly in a study with a neural network. See
+journal/sharp-intervals.md."""
 
 BIAS_TERMS = 1
 USUAL_REACH = 30_000
-"""A search of more rows than this misses fewer faint confounders, and one of fewer rows more."""
+"""The search's effective rows at which the rules for bias need no scaling. A larger search misses fewer faint
+confounders, and a smaller one more. It is one of the constants fitted in journal/sharp-intervals.md."""
 
-SAMPLE_ROWS, LEAST_REACH = 8192, 1000
+SAMPLE_ROWS = 8192  # the most rows on which a site gauges the bias: a judgement, which trades noise for time
+LEAST_REACH = 1000
+"""A floor on the search's effective rows, by judgement, since the rules divide by them."""
 
 
 class BiasEvidence(NamedTuple):
-    """What a site knows of the bias in each row's score. The first `SIZES` are in the outcome's units."""
+    """A site's evidence on the bias of its mean score.
 
-    learned: float = 0.0  # as the faint and the late learned terms imply it
-    fixed: float = 0.0  # as the fixed ones do. They are shrunk rather than missed, and only hint at a crowd
-    least: float = 0.0  # the allowance, however the learned terms offset one another
-    measured: float = 0.0  # by the probe, or zero if there was none
-    misfit: float = 0.0  # the test of the residuals, or zero if there was none
-    misfit_noise: float = 0.0  # the variance that privacy adds to that
+    The first `SIZES` fields are in the outcome's units.
+    """
+
+    learned: float = 0.0  # the bias implied by learned terms that are faint, or late in a long map
+    fixed: float = 0.0  # that implied by the fixed terms, which are weaker evidence of missed ones
+    least: float = 0.0
+    """A floor on the allowance, for learned terms whose biases cancel."""
+    measured: float = 0.0  # the bias that the probe measured, or zero if there was no probe
+    misfit: float = 0.0  # the statistic of the kernel test of the residuals, or zero if there was no test
+    misfit_noise: float = 0.0  # the variance of the privacy noise in that statistic
 
     def scaled(self, unit: float) -> "BiasEvidence":
         return BiasEvidence(*(unit * size for size in self[:SIZES]), *self[SIZES:])

@@ -31,7 +31,7 @@ def _moments(totals: Floats, products: Floats, units: Floats) -> Moments:
 
 
 def effect(sums: Floats, centre: float, scale: float) -> Effect:
-    """On the outcome's own scale, where a score is centre x weight + scale x its standardised form."""
+    """An effect on the outcome's scale, where a score is centre x weight + scale x its standardised form."""
     units, square = np.array([[1.0, 0, 0], [centre, scale, 0], [centre, 0, scale]]), scale * scale
     one_event = np.maximum(sums[_SQUARED_WEIGHTS] / np.maximum(sums[_ARM_ROWS], 1.0), 1e-9)
     return Effect.of(
@@ -75,7 +75,7 @@ def _check_effect(name: str, sums: Floats, arm_rows: Floats, *, risk: bool) -> N
 
 
 def _check_moments(totals: Floats, products: Floats, rows: float) -> None:
-    """Cauchy-Schwarz, for at most `rows` patients."""
+    """Checks that the sums obey the Cauchy-Schwarz inequality for at most `rows` patients."""
     bordered = np.block([[rows, totals], [totals[:, None], layout.square(products)]])
     layout.require(
         0 <= totals[0] <= rows and layout.is_gram(bordered, 1e-6 * rows), "its scores' squares are too small"

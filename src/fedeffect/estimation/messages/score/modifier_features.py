@@ -25,8 +25,10 @@ REACH = 3 * CODE_UNIT
 """A number's cells span three standard deviations each way. The outermost hold all who lie beyond."""
 
 _SHARES = {(1, 0): 0.25, (1, 1): 0.13, (2, 1): 0.1, (3, 0): 0.12, (2, 0): 0.4}
-"""Of the features, by how many numbers and flags they read. See journal/fourier-effects.md."""
-_SLOWEST_SINGLE, _SLOWEST_JOINT = math.pi / 7, 1.05  # radians for each standard deviation
+"""The share of the features for each count of (numbers, flags) that they read. These were tuned with the
+frequencies below, on `benchmarks.fourier`."""
+_SLOWEST_SINGLE = math.pi / 7  # radians for each standard deviation: half a period just spans the cells
+_SLOWEST_JOINT = 1.05  # the same for features of several numbers, as measured in journal/fourier-effects.md
 _GOLDEN_ANGLE = 0.618034 * math.pi
 
 Support = tuple[int, ...]
@@ -86,7 +88,7 @@ class ModifierFeatures:
 
     @cached_property
     def groups(self) -> list[Group]:
-        """Where there is not room for every three modifiers, those that were listed first have it."""
+        """The features, by what they read. If not every triple of modifiers fits, the first listed win."""
         places = {axis.source: at for at, axis in enumerate(self.axes)}
         numbers = [places[term.source] for term in self._terms if term.kind == "number"]
         flags = [
@@ -121,7 +123,7 @@ class ModifierFeatures:
 
     @property
     def cells(self) -> int:
-        """Over all the axes."""
+        """The number of cells, summed over the axes."""
         return sum(axis.size for axis in self.axes)
 
     def parts(self) -> Iterator[tuple[Group, slice]]:
@@ -133,7 +135,7 @@ class ModifierFeatures:
     def summed(self, group: Group, table: Floats) -> Floats:
         """(k, features): each feature's sum against a `table` of (k, cells of each axis in its support).
 
-        A sinusoid is a product of one complex turn for each axis, so the axes are summed out one at a time.
+        A sinusoid factors into one complex exponential an axis, so the axes are summed out one at a time.
         """
         for axis, cell in reversed(group.flags):
             table = total(table * (1 - 2 * (np.arange(self.axes[axis].size) == cell)))
@@ -156,7 +158,7 @@ class ModifierFeatures:
         return real
 
     def table(self, group: Group) -> Floats:
-        """(cells of each axis in its support, features)."""
+        """A group's values in each cell, with shape (cells of each axis in its support, features)."""
         cells = np.indices([self.axes[at].size for at in group.support])
         codes = {
             self.axes[at].source: self.axes[at].codes[each.ravel()]
@@ -169,7 +171,7 @@ class ModifierFeatures:
         return np.hstack([self._values(group, codes) for group in self.groups])
 
     def _values(self, group: Group, codes: Mapping[int, Codes]) -> Floats:
-        """Only for `predict`, so the cosine may be the library's."""
+        """A group's values at these codes. Only `predict` uses them, so NumPy's cosine will do."""
         angles = group.phases
         for axis, frequencies in zip(group.numbers, group.frequencies.T, strict=True):
             code, (low, *_, high, _) = codes[self.axes[axis].source], self.axes[axis].positions
@@ -197,7 +199,7 @@ class ModifierFeatures:
 
 
 def _number_axis(source: int, column: Number, cells: int) -> ModifierAxis:
-    """A number with few values has each value at its own place within its cell."""
+    """A number's cells. Each stands at its middle, or at its own value if the number is discrete."""
     width, every = 2 * REACH // cells, np.arange(1 << 16).astype(np.int16).astype(np.int32)
     cell_of_code = np.clip((every + REACH) // width, 0, cells - 1).astype(np.int16)
     cell_of_code[BLANK] = cells

@@ -66,7 +66,7 @@ class Effect:
     def of(
         cls, rows: int, moments: Moments, expected: Floats, fourth: float, bias: Floats, one_event: ArrayLike
     ) -> "Effect":
-        """With no noise."""
+        """An effect that has no privacy noise."""
         figures = np.zeros(BIAS.start + len(bias))
         figures[ROWS], figures[TOTALS], figures[PRODUCTS] = rows, moments.totals, moments.products.ravel()
         figures[EXPECTED], figures[FOURTH] = expected, fourth
@@ -114,7 +114,7 @@ class Effect:
 
     @cached_property
     def weight(self) -> float:
-        """Nothing below can be computed unless this is positive."""
+        """The sum of the weights. The properties below need it to be positive."""
         return float(self.figures[TOTALS.start])
 
     @property
@@ -138,7 +138,7 @@ class Effect:
 
     @cached_property
     def variance(self) -> float:
-        """Never zero: a difference varies at least as much as both arms' floors together."""
+        """The estimate's variance, which is at least the sum of the arms' floors, and so never zero."""
         ((control, across), (_, treated)), floors = self.moments.covariance.tolist(), self._floor.tolist()
         return float(max(control + treated - 2 * across, floors[0] + floors[1])) + self.noise_variance
 
@@ -165,7 +165,7 @@ def pooled(effects: Sequence[Effect]) -> Effect:
 
 
 def pooled_figures(figures: Floats) -> Effect:
-    """The same, from a row for each site. `one_event` is a running mean, and all else a running sum."""
+    """As `pooled`, from a row of figures for each site. `one_event` is averaged, and all else is summed."""
     sums = np.add.accumulate(figures, 0)[-1].copy()
     (rows, control, treated), *others = figures[:, [ROWS, ONE_EVENT.start, ONE_EVENT.start + 1]].tolist()
     for more, first, second in others:
@@ -177,7 +177,10 @@ def pooled_figures(figures: Floats) -> Effect:
 
 
 def without(whole: Floats, part: Floats) -> Floats:
-    """Rows of headlines less subgroups. If a patient has rows on both sides, their covariance stays here."""
+    """The figures for everyone outside a subgroup, from rows of figures for everyone and for the subgroup.
+
+    If a patient has rows on both sides, their covariance stays in the result.
+    """
     rest, (control, across, _, treated) = whole - part, whole[:, NOISE].T
     rest[:, EXPECTED], rest[:, FOURTH] = rest[:, EXPECTED].clip(0.0), np.abs(rest[:, FOURTH])
     added, shared = np.maximum(control + treated - 2 * across, 0.0), part[:, SHARED_NOISE]

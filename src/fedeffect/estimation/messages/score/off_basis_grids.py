@@ -6,8 +6,9 @@ from fedeffect.estimation.messages.methods import OFF_BASIS
 from fedeffect.estimation.messages.request import ScoreRequest
 
 ROWS = 1 << 16
-"""It is measured on a site's first rows, which are a random sample."""
-_MOST_SINGLES, _MOST_PAIRS = 6, 10
+"""A site measures on its first rows, which are a random sample. So many are enough:
+journal/profile-intervals.md."""
+_MOST_SINGLES, _MOST_PAIRS = 6, 10  # grids of one modifier and of two: judgements, which bound the time
 
 
 def grids(request: ScoreRequest) -> list[tuple[int, ...]]:

@@ -19,10 +19,13 @@ from fedeffect.estimation.messages.score.modifier_features import ModifierFeatur
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
-FURTHEST_MEAN = 4.0  # standard deviations from its mean, for the mean of a continuous outcome
+FURTHEST_MEAN = 4.0
+"""A continuous outcome's conditional mean is taken to lie within this many standard deviations of its overall
+mean. It is a judgement, and sets the width of the bounds where an arm is empty."""
 
 ABLATION_FIGURES = 3
-"""The bias, and the standard deviations that the covariates give to the log odds and to the outcome."""
+"""For each set of covariates: the bias of leaving it out, and the standard deviations that it gives to the
+log odds of treatment and to the outcome."""
 
 # An effect's figures, in order. Pairs run (control, treated), and variances are those of totals.
 ROWS, WEIGHT, SQUARED_WEIGHT, MEANS = 0, 1, 2, slice(3, 5)
@@ -100,7 +103,10 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
 
 
 def _description_shapes(request: ScoreRequest) -> layout.Shapes:
-    """As in `SiteSums`. Each array that ends in `noise` holds variances."""
+    """The arrays for Table 1, attrition and rates, as in `SiteSums`.
+
+    Those ending in `noise` hold variances.
+    """
     question = request.question
     return {
         "baseline": ("float64", (2, 2, term_count(request.encoding))),
@@ -115,7 +121,7 @@ def _description_shapes(request: ScoreRequest) -> layout.Shapes:
 
 
 def _fourier_shapes(features: ModifierFeatures) -> layout.Shapes:
-    """As in `SinusoidSums`."""
+    """The arrays that the combiner reads into `FourierSums`."""
     return {
         "fourier": ("float64", (2, features.size)),
         "fourier_cells": ("int32", (features.cells,)),
@@ -189,7 +195,7 @@ def _check_regressions(request: ScoreRequest, summary: Message, rows: int) -> No
 
 
 def _check_noisy(summary: Message, rows: int, *, risk: bool) -> None:
-    """Noise can take a count of events, or a risk, below zero."""
+    """Checks a summary that has privacy noise, which can take a count of events, or a risk, below zero."""
     layout.check_range(summary, "events", -layout.MOST_ROWS, layout.MOST_ROWS)
     layout.check_range(summary, "count_noise", 0, _LARGEST)
     layout.check_range(summary, "sensitivity", 0, _LARGEST)

@@ -1,6 +1,9 @@
 """Takes the network's units and codes from the sites' standing profiles.
 
-The outcome is a list of `messages.cohort.conventions`, which every request carries.
+The result is a list of `messages.cohort.conventions`, which every request carries.
+
+journal/coding.md explains the rules. Their limits are judgements, which trade missed miscodings against
+refusals of sound sites.
 """
 
 from collections import Counter, defaultdict
@@ -30,17 +33,22 @@ from fedeffect.study.roles import Role, every_test, measures, operands, uses
 from fedeffect.study.spelling import some_of
 
 Voters = Mapping[str, Description]
-"""By site, with the largest first."""
+"""Each site's description of one column, with the largest site first."""
 
-_MOST_VOTERS = 101
+_MOST_VOTERS = 101  # only the largest sites vote, which bounds the time in a large network
 _TOO_FEW_FOR_DISCORD = (3, 4)
+"""Numbers of sites at which one can be outvoted, but cannot be found discordant, since that needs 80% to
+agree."""
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
 _EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
 _SELECTING: tuple[Role, ...] = ("cohort", "subgroup")
 
 
 def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[Convention, ...]:
-    """Sites vote, not rows. Raises StudyError where they split evenly, since neither side can be trusted."""
+    """The conventions for the columns that a study reads. Each site has one vote, whatever its size.
+
+    Raises StudyError where the sites split evenly, since neither side can be trusted.
+    """
     tests: dict[str, list[tuple[Role, Test]]] = defaultdict(list)
     for role, test in every_test(question):
         tests[test.column] += [(role, test)] * (test.operator != "blank")
@@ -68,7 +76,11 @@ def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[
 def _units(
     column: str, sites: Voters, tests: Sequence[tuple[Role, Test]], measure: Role | None
 ) -> Iterator[Convention]:
-    """A threshold says which units the analyst means, so sites whose values lie near it outvote the rest."""
+    """A number's usual units.
+
+    A threshold in a condition shows which units the analyst means, so if any sites' values lie near it, only
+    those sites vote.
+    """
     thresholds = [number for number in _numbers(tests) if number]  # zero is the same in any units
     sites = {name: site for name, site in sites.items() if site.kind == Kind.NUMBER}
     near = {name: site for name, site in sites.items() if any(_reaches(site, t) for t in thresholds)}
@@ -85,6 +97,7 @@ def _reaches(site: Description, threshold: float) -> bool:
 
 
 def _words(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
+    """A convention for each text value that a condition tests for equality."""
     sites = {name: site for name, site in sites.items() if site.kind == Kind.TEXT and site.levels}
     listed = {word for _, test in tests for word in test.constants if isinstance(word, str)}
     roles: dict[str, set[Role]] = defaultdict(set)
@@ -102,7 +115,7 @@ def _words(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> It
 
 
 def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
-    """The commonest code that any of the column's patterns matches stands for them all."""
+    """A convention for a column's LIKE patterns. The commonest code that they match stands for them all."""
     likes = [(role, test) for role, test in tests if test.operator == "like"]
     matched: Counter[str] = Counter()
     for site in sites.values() if likes else ():
@@ -117,7 +130,7 @@ def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
 
 
 def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
-    """Codes such as 0 and 1, or 1 and 2. A shift changes what each one means, so all of them matter."""
+    """A convention for small codes, such as 0 and 1 or 1 and 2. A shift alters each, so all are needed."""
     sites = {
         name: site
         for name, site in sites.items()
@@ -159,7 +172,10 @@ def _used(site: Description) -> set[str]:
 
 
 def _in_general_use(sites: Sequence[Description], ties: bool) -> set[str]:
-    """A site votes against a level only if it has enough patients to have named it."""
+    """The levels that most sites use.
+
+    A site votes against one only if it is large enough to have named it.
+    """
     shares: dict[str, list[float]] = defaultdict(list)
     for site in sites:
         for level in _used(site):
@@ -185,6 +201,7 @@ def _codes(
 
 
 def _upheld(convention: Units | Majority, voters: Voters) -> Convention:
+    """The convention, if most of the voters conform to it. Otherwise raises StudyError."""
     dissenters = [name for name, site in voters.items() if convention.fault(site)]
     if 2 * len(dissenters) >= len(voters):
         raise _split(convention.column, voters, dissenters)

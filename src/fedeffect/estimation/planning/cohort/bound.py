@@ -1,7 +1,8 @@
-"""The most rows that a site's cohort can have, from its standing profile alone.
+"""An upper bound on the size of a site's cohort, from its standing profile alone.
 
-A condition on one column is tried on every kind of value that the tally counts apart. Conditions on several
-are joined by the bounds that hold for any dependence, and an AND is then tightened by the counts of pairs.
+A condition on one column is evaluated on one value from each cell of the tally. Conditions on several are
+joined by the Fréchet bounds, which hold for any dependence, and an AND is then tightened by the counts of
+pairs. See journal/cohort-bounds.md.
 """
 
 from collections import defaultdict
@@ -21,15 +22,18 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of
 from fedeffect.study.table import Labels, Values, to_precision
 
-_ANY = 2**62
-_MOST_PAIRED = 6
+_ANY = 2**62  # stands for no bound
+_MOST_PAIRED = 6  # only an AND's narrowest terms are paired: a judgement, which bounds the time
 
 _Cover = list[tuple[int | None, int]]
 """Signed indicators, whose sum is 1 where a condition holds and never negative. None is the whole table."""
 
 
 class _Most(NamedTuple):
-    """The most rows for which a condition holds, for which it fails, and for which each is not so."""
+    """Upper bounds on the rows for which a condition is true, false, not true and not false.
+
+    The last two include the rows for which a blank leaves it unknown.
+    """
 
     holds: int = _ANY
     fails: int = _ANY
@@ -47,7 +51,7 @@ def most_rows(
     table_rows: int,
     pairs: Callable[[], Pairs | None] = lambda: None,
 ) -> int:
-    """Never fewer than the rows that the study would keep. `table_rows` may have been rounded down.
+    """An upper bound on the rows that the study would keep. `table_rows` may have been rounded down.
 
     The pairs are not read where the tallies give the cohort's size as closely as a pair's count would.
     """
@@ -64,14 +68,14 @@ def most_rows(
 
 
 def least_share(condition: Condition, profile: StandingProfile) -> float:
-    """Of the table's rows, for which it holds, give or take the noise."""
+    """A lower bound on the share of the table's rows that meet the condition, give or take the noise."""
     profile = {name: ColumnProfile(each.description, each.tally.likely()) for name, each in profile.items()}
     rows = max((each.tally.rows * each.tally.step for each in profile.values()), default=0)
     return max(1 - _most(condition, profile).not_holds / max(rows, 1), 0.0)
 
 
 def bounding_columns(question: Question) -> set[str]:
-    """Those whose profiles `most_rows` reads."""
+    """The columns whose profiles `most_rows` reads."""
     return {
         name
         for text in (question.cohort, question.treatment)
@@ -97,7 +101,10 @@ def _most(condition: Condition, profile: StandingProfile, counts: Counts | None 
 
 
 def _jointly(parts: Sequence[Condition], profile: StandingProfile, counts: Counts) -> int:
-    """The most rows for which any two of the parts hold. Their covers multiply, term by term."""
+    """An upper bound on the rows that meet all the parts: the least over each two of them.
+
+    The product of two covers is a signed sum of pair counts.
+    """
     covers = [list(_covers(part, profile, counts.pairs.indicators)) for part in parts]
     sums = (
         sum(a * b * counts.rows(i, j)[a * b > 0] for i, a in first for j, b in second)
@@ -110,7 +117,11 @@ def _jointly(parts: Sequence[Condition], profile: StandingProfile, counts: Count
 def _covers(
     condition: Condition, profile: StandingProfile, indicators: Sequence[Indicator]
 ) -> Iterator[_Cover]:
-    """The least indicators that hold all of its rows; and the table, less the largest that hold none."""
+    """Up to two covers of a one-column condition.
+
+    One is the smallest indicators that together hold all of its rows. The other is the whole table, less the
+    largest indicators that hold none of them.
+    """
     column, *others = condition.columns()
     if others or column not in profile:
         return
@@ -185,7 +196,10 @@ def _kinds_of_text(condition: Condition, tally: Tally) -> tuple[Labels, bool]:
 
 
 def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
-    """The cuts part the line into cells: below the first, at it, between it and the next, and so on."""
+    """Bounds for a condition on a number.
+
+    The cuts make cells: below the first, at it, above it, and so on.
+    """
     values = _kinds_of_number(condition, tally)
     cells = np.searchsorted(tally.cuts, values[:-1], "left") + np.searchsorted(
         tally.cuts, values[:-1], "right"
@@ -198,7 +212,7 @@ def _of_numbers(condition: Condition, column: str, tally: Tally) -> _Most:
     ]
 
     def most(marked: Mask) -> int:
-        """A run of cells is counted as a whole, so that rounding costs once."""
+        """Adjacent cells are counted together, so that a range suffers rounding only at its ends."""
         possible = set(cells[marked[:-1]].tolist())
         rows = sum(most_through[cell] for cell in possible if cell + 1 not in possible)
         rows -= sum(least_before[cell] for cell in possible if cell - 1 not in possible)

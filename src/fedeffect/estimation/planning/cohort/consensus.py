@@ -1,4 +1,7 @@
-"""Agrees one encoding from the sites' profiles. Sites vote, not rows, so none can impose its coding."""
+"""Agrees one encoding from the sites' profiles. Each site has one vote, so no large one imposes its coding.
+
+journal/encoding.md gives the design. Constants that name no source are judgements, with no recorded tuning.
+"""
 
 import math
 from collections import Counter
@@ -26,9 +29,15 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.study.model import Question
 
 _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
-_MOST_UNCROWDED = 48  # levels. With more, shrinking their terms leaves confounding (journal/coding.md)
+"""The probability that each quantile stands for."""
+_MOST_UNCROWDED = 48
+"""With more levels, shrinking their terms leaves confounding, so the models also get each level's rate of
+treatment. journal/coding.md has the remedy's trials, though not of this threshold."""
 _NEGLIGIBLE = 0.001
+"""A share of unknown outcomes up to which they need no model."""
 _MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
+"""The most skewed covariates that the models also see on their own scale, and the cohort's size from which
+none are. A second scale slows the search, and a large study can learn the shape without it."""
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
 
@@ -43,10 +52,9 @@ class AgreedColumn:
 
     @classmethod
     def of(cls, name: str, sites: Sequence[Description], measured: bool = False) -> "AgreedColumn":
-        """The largest site comes first, which settles ties. A `measured` column is always a number."""
-        if any(
-            site.width for site in sites
-        ):  # a site with one value for a measurement has filled in its blanks
+        """`sites` has the largest first, which settles ties. A `measured` column is always a number."""
+        # If a measurement varies at some sites, one with a single value has filled in its blanks.
+        if any(site.width for site in sites):
             sites = [Description(Kind.BLANK, s.patients, s.patients) if s.is_constant else s for s in sites]
         column, filled = (
             _column(name, sites, measured),
@@ -111,7 +119,10 @@ class AgreedColumns(Struct, frozen=True):
 
 
 def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
-    """A level that a small site cannot name is usually named by the largest, so that one is held closer."""
+    """Whether a category has too many levels, or leaves too many of some site's patients unnamed.
+
+    The limit is tighter at the largest site, which can name levels that a small one cannot.
+    """
     for place, site in enumerate(sites):
         unnamed = site.filled - sum(site.levels.get(level, 0) for level in column.levels)
         most = max(0.2 * site.patients, 100) if place else max(0.03 * site.patients, 33)
@@ -157,9 +168,8 @@ def _number(name: str, sites: Sequence[Description], blanks: bool) -> Number:
     values = np.unique([site.quantiles for site in sites])
     few = len(values) <= FEW_VALUES and all(site.patients >= 30 * len(values) for site in sites[:1])
     below, above = mean - quantiles[0], quantiles[-1] - mean
-    lopsided = 1.3 + 12 / math.sqrt(
-        sum(site.patients for site in sites)
-    )  # few patients make any column look so
+    # The ratio of the tails' lengths that counts as skewed. It is larger in a small sample, by chance alone.
+    lopsided = 1.3 + 12 / math.sqrt(sum(site.patients for site in sites))
     if len(values) == 1 or (
         not few and max(below, above) <= min(_REACH * scale, lopsided * min(below, above))
     ):
@@ -191,7 +201,7 @@ def _mean_and_deviation(quantiles: Floats) -> tuple[float, float]:
 
 
 def _scores(knots: Floats, quantiles: Floats, standardise: bool) -> Floats:
-    """Equal steps from each knot to the next, centred on the mean as far as the codes reach."""
+    """Each knot's normal score: equal steps, centred on the mean as far as the range of codes allows."""
     steps = np.arange(len(knots)) * (NORMAL_SCORES[1] - NORMAL_SCORES[0])
     mean, deviation = _mean_and_deviation(steps[np.searchsorted(knots[:-1], quantiles)])
     if standardise:

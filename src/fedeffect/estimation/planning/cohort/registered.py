@@ -1,7 +1,7 @@
-"""What the planner makes of all sites' standing profiles, whether or not the sites answer.
+"""What the planner derives from all sites' standing profiles, whether or not the sites answer.
 
-A cohort that holds most of the patients takes its encoding from them. That encoding then stands from study to
-study, so that a site which is missing from one round does not change the requests of the next.
+A cohort that holds most of the patients takes its encoding from them. That encoding is the same from study to
+study, so a site that is missing from one round does not change the requests of the next.
 """
 
 from collections.abc import Callable, Collection, Mapping
@@ -21,11 +21,13 @@ from fedeffect.study.model import Question, SiteChoice
 from fedeffect.study.roles import condition_of, formulas
 
 LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
-"""Of the rows, for the standing encoding to serve a cohort; and for its thresholds on covariates, which leave
-it only a part of their codes. See journal/standing-encoding.md."""
+"""The share of all rows that a cohort must hold to use the standing encoding, and the share that its
+thresholds on covariates must keep, since those leave it only some of the codes. Measured in
+journal/standing-encoding.md."""
 
-_MOST_BOUNDED = 16  # sites, from which that share is judged
+_MOST_BOUNDED = 16  # the shares are judged at the largest sites only, by judgement, to bound the time
 _CHOICES_KEPT = 8
+"""A cache's size: how many studies' choices of sites are remembered."""
 
 
 @dataclass(frozen=True)
@@ -34,7 +36,7 @@ class RegisteredSite:
 
     rows: int
     columns: Collection[str] | None
-    """Those that it offers, or None if it registered no profile."""
+    """The columns that it offers, or None if it registered no profile."""
     description: Callable[[str], Description | None]
     profile: Callable[[str], ColumnProfile | None]
 
@@ -44,7 +46,7 @@ class RegisteredSite:
 
 @dataclass
 class RegisteredSites:
-    """It keeps what it has worked out, so a coordinator keeps one until a site registers again."""
+    """Every site's standing profile. It caches its results, and is replaced when a site registers again."""
 
     sites: Mapping[str, RegisteredSite] = field(default_factory=dict)
     _agreed: dict[tuple[str, bool], consensus.AgreedColumn | None] = field(default_factory=dict)
@@ -55,7 +57,7 @@ class RegisteredSites:
         self.sites = dict(sorted(self.sites.items(), key=lambda entry: (-entry[1].rows, entry[0])))
 
     def chosen_by(self, question: Question) -> "RegisteredSites":
-        """A site that the study leaves out has no vote on its units, codes or encoding."""
+        """The study's own sites. One that it leaves out has no vote on its units, codes or encoding."""
         if (choice := question.sites) is UNSET:
             return self
         if choice not in self._chosen:
@@ -65,7 +67,7 @@ class RegisteredSites:
         return self._chosen[choice]
 
     def descriptions(self, column: str) -> dict[str, Description]:
-        """By site, with the largest first."""
+        """Each site's description of the column, with the largest site first."""
         return {name: found for name, site in self.sites.items() if (found := site.description(column))}
 
     def recorded(self, column: str) -> Recorded | None:
@@ -74,7 +76,7 @@ class RegisteredSites:
         return self._recorded[column]
 
     def columns(self, question: Question) -> consensus.AgreedColumns | None:
-        """None where the cohort needs an encoding of its own."""
+        """The standing encoding of the study's columns, or None if the cohort needs one of its own."""
         if not self._is_broad(question):
             return None
         names = [(name, False) for name in question.described]
@@ -91,7 +93,10 @@ class RegisteredSites:
         return self._agreed[column, measured]
 
     def _is_broad(self, question: Question) -> bool:
-        """A cohort that is chosen by the outcome may leave out the very values that set its scale."""
+        """Whether the cohort is enough like the whole tables to use their encoding.
+
+        One that is chosen by the outcome never is, since it may leave out the very values that set its scale.
+        """
         if not question.cohort or not self.sites:
             return bool(self.sites)
         cohort = condition_of(question, question.cohort)

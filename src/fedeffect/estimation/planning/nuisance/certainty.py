@@ -1,4 +1,4 @@
-"""Which of the shared models predict beyond doubt, so that a site may be judged against them."""
+"""Which shared models surely predict their labels, so that a site's coding may be checked against them."""
 
 import math
 
@@ -8,13 +8,14 @@ from fedeffect.estimation.messages.nuisance.design import Design, DesignHeader
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.message import Message
 
-_LEAST_SITES = 3  # so that a miscoded one is outvoted
+_LEAST_SITES = 3  # so that a miscoded site is outvoted (journal/coding.md)
 
 
 def sure_models(request: Message, memo: Message) -> tuple[int, ...]:
-    """From the round that asks for gradients, and none from any other.
+    """The indices of such models, from the round that asks for gradients. Any other round gives none.
 
-    A model's Wald statistic, without the arm's terms, must be beyond what unshrunk noise would give.
+    A model's Wald statistic, without the arm's terms, must be two standard deviations above its mean under
+    the null.
     """
     if DesignHeader.of(request).task != "gradient" or len(memo.meta["expanded"]) < _LEAST_SITES:
         return ()

@@ -4,6 +4,8 @@ The curvature over 4,000 features would be 18 MB from each site. Instead, each r
 direction, and they return their curvature times it. The directions are preconditioned by the terms' pooled
 curvature, and by the Fourier features' curvature for normal covariates, which has a closed form.
 Each fold's step is judged by the gradient of the rows that it never saw. See journal/fourier-models.md.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 from collections.abc import Mapping, Sequence
@@ -25,18 +27,25 @@ from fedeffect.exact.maths import Floats, exp, total
 
 Arrays = Mapping[str, NDArray[Any]]
 
-MOST_TURNS = 4
-_PROGRESS = 0.03  # of the held-out gain so far, that a turn must add for another to follow
-_STRAY = 100  # times the middle site's squared sums for each unit of weight
-_LEAST_GAIN = 3.0  # in log likelihood
-_LEFT = 0.1  # a first guess at the variance, in logits, of what the terms leave for the Fourier features
-_RIDGES = 2.0 ** np.arange(-5, 9)  # over the first guess
+MOST_TURNS = 4  # iterations, each of which costs a round
+_PROGRESS = 0.03  # the share of the held-out gain so far that an iteration must add, for another to follow
+_OUTLIER_RATIO = 100
+"""A site is left out if its squared sums, over its weight, are this many times the median site's."""
+_LEAST_GAIN = 3.0  # in log likelihood, which an iteration must add besides
+_FIRST_VARIANCE = 0.1
+"""A first guess at the variance, in logits, that the terms leave for the Fourier features. Measured in
+journal/fourier-models.md."""
+_RIDGES = 2.0 ** np.arange(-5, 9)  # the penalties that are tried, as multiples of the first guess's
 _LIGHTEN = 8.0
-"""The ridge that predicts best shrinks both models alike, and that is a bias."""
+"""The best-predicting ridge is divided by this, since it shrinks both models alike, which biases the score.
+It lies between the 6 and 16 that journal/fourier-models.md measured."""
 
 
 def first_fourier(design: Design, kept: Arrays, count: int, free: int) -> FourierFeatures:
-    """`kept` has each guiding model's pooled curvature, as the Fit rounds keep it."""
+    """The features, with no change yet to any coefficient.
+
+    `kept` has each guiding model's pooled curvature, as the Fit rounds keep it.
+    """
     law = learned_law(design, _correlation(design, kept), count, free)
     return FourierFeatures.of(
         law, np.zeros((design.plan.folds, len(design.plan.problem.guides), design.width + free))
@@ -44,7 +53,7 @@ def first_fourier(design: Design, kept: Arrays, count: int, free: int) -> Fourie
 
 
 def _terms_curvature(design: Design, kept: Arrays, model: int) -> Floats:
-    """For each unit of weight, over all the pooled terms. The model's others are zeros."""
+    """A model's curvature for a unit of weight, over all pooled terms, with zeros for those that it lacks."""
     curvature, index = np.zeros((design.width, design.width)), design.pooled[model]
     pooled = packed_curvature.square(kept[f"{model}.factor"], kept[f"{model}.steps"])
     curvature[np.ix_(index, index)] = pooled / kept[f"{model}.scale"][0]
@@ -82,7 +91,7 @@ class _Preconditioner:
     fourier: Sequence[Floats]
 
     def solve(self, vectors: Floats) -> Floats:
-        """Along the last axis of (folds, models, coefficients)."""
+        """Applies the inverse along the last axis of (folds, models, coefficients)."""
         width, solved = len(self.terms[0]), np.empty_like(vectors)
         for m, factor in enumerate(self.terms):
             solved[:, m, :width] = solve_factored(factor, vectors[:, m, :width].T).T
@@ -94,7 +103,7 @@ class _Preconditioner:
         return solved
 
     def noise(self, noise: GradientNoise, model: int, added: float) -> Floats:
-        """For one model's gradient, in the shape of its sampling error."""
+        """Privacy noise for one model's gradient, with a covariance shaped like its sampling error's."""
         width, factors = len(self.terms[0]), [self.terms[model], *self.fourier]
         drawn = np.empty((noise.folds, sum(map(len, factors))))
         places = slice(width), slice(width, None, 2), slice(width + 1, None, 2)
@@ -124,7 +133,7 @@ def advance(
     normal, state = normal_curvature(fourier, _correlation(design, kept)), dict(kept)
     if not law.turn:
         state |= {"information": weight / dispersion, "gains": np.zeros(0)}
-        state["ridge"] = law.count / 2 / _LEFT / state["information"]
+        state["ridge"] = law.count / 2 / _FIRST_VARIANCE / state["information"]
         state["directions"] = state["curvatures"] = np.zeros((*sums.shape[:2], 0, sums.shape[2]))
     penalty = np.zeros(used.shape)
     penalty[:, :width] = 1 / np.outer(state["information"], design.prior.variance[:width])
@@ -162,12 +171,12 @@ def _without_outliers(answers: Sequence[Arrays]) -> list[Arrays]:
     return [
         each
         for each, size in zip(answers, sizes, strict=True)
-        if size <= _STRAY * np.sort(sizes)[(len(sizes) - 1) // 2]
+        if size <= _OUTLIER_RATIO * np.sort(sizes)[(len(sizes) - 1) // 2]
     ]
 
 
 def _held_out(gradient: Floats) -> Floats:
-    """Each fold's own rows' gradient, from those of the rows that the folds were trained on."""
+    """The gradient over each fold's held-out rows, from the gradients over the folds' training rows."""
     return np.asarray(total(gradient, axis=0) - (len(gradient) - 1) * gradient)
 
 
@@ -196,7 +205,10 @@ def _best(state: Arrays, model: int, penalty: Floats, width: int) -> tuple[Float
 
 
 def _lengths(joint: Floats, pull: Floats) -> Floats:
-    """Sites that answer one turn and miss another make the curvature inconsistent, and perhaps indefinite."""
+    """Newton's step along each direction, using only the curvature's clearly positive eigenvalues.
+
+    Sites that answer one round and miss another make the curvature inconsistent, and perhaps indefinite.
+    """
     scale = np.sqrt(np.abs(diagonal(joint)) + 1e-300)
     values, vectors = eigh(joint / scale[:, :, None] / scale[:, None])
     along = matvec(transpose(vectors), pull / scale) * (values > 1e-3) / np.maximum(values, 1e-3)

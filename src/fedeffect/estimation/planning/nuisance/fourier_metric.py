@@ -1,7 +1,9 @@
 """The metric under which frequencies are drawn: the pooled models' average outer product of gradients.
 
-So the Fourier features are quick along the directions in which the searched models bend. The linear part is
-left out, since the linear terms already have it. See journal/fourier-models.md.
+So frequencies are high along the directions in which the searched models bend. The linear part is left out,
+since the linear terms already have it. See journal/fourier-models.md.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 import numpy as np
@@ -14,13 +16,19 @@ from fedeffect.exact.linalg import cholesky, diagonal, eigh, matmul
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
-_PATIENTS, _MOST_INPUTS, _MOST_TRIED = 2048, 24, 200
-_SPEED = 2.2  # the standard deviation, over patients, of a usual sinusoid's phase
+_PATIENTS = 2048  # simulated patients, over whom the gradients are averaged
+_MOST_INPUTS, _MOST_TRIED = 24, 200  # the columns that the features read, and the candidates for those
+_SPEED = 2.2
+"""The standard deviation, over patients, of a typical feature's phase. It was tuned together with the ridge:
+journal/fourier-models.md."""
 _EVEN = 0.02  # the share of the metric that favours no direction
 
 
 def learned_law(design: Design, correlation: Floats, count: int, free: int) -> FrequencyLaw:
-    """`correlation` is that of the leading columns: the numbers, or else the indicators."""
+    """The frequencies' distribution.
+
+    `correlation` is that of the leading columns: the numbers, or the indicators if there are no numbers.
+    """
     columns, problem = design.columns, design.plan.problem
     tried, stream = min(len(correlation), _MOST_TRIED), Stream(problem.seed, "metric")
     codes = stream.integers(

@@ -1,7 +1,10 @@
 """Whether to train a neural network, which sites take each turn, and the average of their results.
 
-Sites start each turn from the same weights and take few enough steps that their units stay in step, so their
-weights can be averaged.
+This is federated averaging. Sites start each turn from the same weights, and take few enough steps that their
+hidden units still correspond.
+
+journal/shared-network.md gives the trials behind the turns, the trainers, `_LEAST_ROWS` and `_LEAST_FAINT`,
+and found that a larger network gained little. The other constants are judgements.
 """
 
 from collections import Counter
@@ -18,20 +21,22 @@ from fedeffect.estimation.planning.nuisance.sizing import ranked_sites
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 
-_UNITS, _MOST_INPUTS = (48, 24), 40
+_UNITS = (48, 24)  # in each hidden layer
+_MOST_INPUTS = 40  # columns that the network reads
 _TURNS, _TURN_ROWS, _TRAINERS = 6, 2_000_000, 6
-_PASSES = 4  # over its rows, that a smaller site makes in a turn
+"""Rounds, the most rows that a site visits in one, and the sites in one."""
+_PASSES = 4  # the most passes that a smaller site makes over its rows in a turn
 _LEAST_ROWS = 1_000_000  # at all the trainers together
 _FAINT, _LEAST_FAINT = 6, 2  # the bit length of a faint term's Wald statistic, and how many a site must find
-_STRAY = 3  # times the median site's squared distance from the rest
+_OUTLIER_RATIO = 3  # times the median site's squared distance from the median weights
 
 
 def start(
     problem: NuisanceProblem, sizes: Mapping[str, int], proposals: Sequence[Sequence[tuple[Term, int]]]
 ) -> Deep | None:
-    """An untrained network, if half the sites' searches ended with faint terms along directions.
+    """An untrained network, if half of the sites' searches ended with faint terms along directions.
 
-    That is the mark of a shape that terms can only nibble at. Elsewhere a network has been of little use.
+    Those are the sign of a shape that the terms approximate poorly. Elsewhere a network is of little use.
     """
     columns = DesignColumns(problem.covariates)
     strained = sum(sum(_faint(columns, *pair) for pair in found) >= _LEAST_FAINT for found in proposals)
@@ -45,23 +50,26 @@ def start(
 
 
 def trainers(problem: NuisanceProblem, sizes: Mapping[str, int], turn: int) -> tuple[str, ...]:
-    """Where many sites are large enough, each turn goes to others."""
+    """The sites that train in this turn. Where many are large enough, a hash rotates the turns among them."""
     ranked = ranked_sites(problem, sizes, _TURN_ROWS, f"turn {turn}")[:_TRAINERS]
     return tuple(site for site in ranked if 4 * sizes[site] >= min(sizes[ranked[0]], _TURN_ROWS))
 
 
 def averaged(deep: Deep, results: Sequence[Shorts]) -> Deep:
-    """After a turn. A site whose weights strayed far from the others' is left out."""
+    """The network after a turn: the mean of the sites' weights, leaving out any far from the rest."""
     weights = np.array(results, np.int64)
     middle = np.sort(weights, axis=0)[[(len(weights) - 1) // 2, len(weights) // 2]].sum(axis=0)
     distances = np.square(2 * weights - middle).sum(axis=1)
-    kept = weights[distances <= _STRAY * np.sort(distances)[len(weights) // 2]]
+    kept = weights[distances <= _OUTLIER_RATIO * np.sort(distances)[len(weights) // 2]]
     mean = np.rint(kept.sum(axis=0) / len(kept)).astype(np.int16)
     return Deep(replace(deep.schedule, done=deep.schedule.done + 1), mean)
 
 
 def _faint(columns: DesignColumns, term: Term, worth: int) -> bool:
-    """Only along a sum of plain columns. A points score sums atoms, and the search follows those well."""
+    """Whether a term is faint, and lies along a direction in plain columns.
+
+    A direction over units does not count: it is a points score, which the search follows well.
+    """
     plain = (max(source)[0] < columns.treatment for source in directions_of([term]))
     return 0 < worth <= _FAINT and any(plain)
 

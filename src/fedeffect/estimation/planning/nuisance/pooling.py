@@ -3,6 +3,8 @@
 Nothing is iterated, so nothing can diverge. The first fit minimises a sum of sites' quadratics, which makes
 it a matrix-weighted average of their own fits. One Newton step on every site's exact score follows, and each
 site later checks that step on its own rows.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 from collections.abc import Sequence
@@ -20,11 +22,15 @@ from fedeffect.exact.maths import Floats, total
 
 _USUAL_DEPARTURE = 0.05  # a mean squared difference in logits that is never held against a site
 _USUAL_IN_STEP = 0.01
-"""The same for the exact step, which overshoots for a site that lies where the curvature has few rows.
-See journal/quick-planning.md."""
+"""The same for the Newton step, which overshoots for a site whose patients are rare in the pooled curvature.
+Measured in journal/quick-planning.md."""
 _WEIGHT_PER_TERM, _MOST_LENIENCE = 4.0, 10.0
-_TUNINGS = 8
-_TRUSTED, _IGNORED = 3.0, 9.0  # a site's distance from the pool, over what is expected of it
+"""The tuned penalty is divided by the fit's weight for each term over the first, but by at least 1 and at
+most the second. A lighter penalty trades the models' bias for noise, which hurts small studies:
+journal/nuisance-fit.md."""
+_TUNINGS = 8  # empirical-Bayes updates of the penalties in a small model
+_TRUSTED, _IGNORED = 3.0, 9.0
+"""A site's weight falls from 1 to 0 between these ratios of its score statistic to the expected one."""
 
 
 @dataclass(frozen=True)
@@ -47,7 +53,10 @@ class SiteGradients:
 
 
 def combine(sites: Sequence[Expansion], prior: Prior) -> Expansion:
-    """The trusted sites' sum. Judging starts with one vote a site, so a large one cannot set the norm."""
+    """The sum of the sites' quadratics, weighted by trust.
+
+    The first pass gives every site the same weight, so that a large one cannot set the norm.
+    """
     weights = np.array([site.weight for site in sites])
     trust = np.sort(weights)[len(sites) // 2] / weights
     for _ in range(2):
@@ -60,7 +69,7 @@ def combine(sites: Sequence[Expansion], prior: Prior) -> Expansion:
 
 
 def minimise(pool: Expansion, prior: Prior, rows: int, noise: GradientNoise) -> Floats:
-    """(folds, terms), for a network of so many rows."""
+    """The penalised minimum for each fold, as (folds, terms). `rows` is the size of the whole cohort."""
     origin = np.zeros(len(pool.curvature))
     return _modes(
         [Quadratic(origin, 0.0, b, pool.curvature, None) for b in pool.target],
@@ -101,8 +110,8 @@ def step(
 def departure(pool: Expansion, prior: Prior, sites: SiteGradients) -> float:
     """The median site's mean squared difference from the pooled predictor, over what `prior` expects of it.
 
-    Products of different folds' scores are free of noise on average. A fold's own score is the part that
-    its training rows lack.
+    Different folds' scores have independent noise, so their products are unbiased for the squared difference.
+    The score of a fold's own rows is the total less that of its training rows.
     """
     scores, weights = sites.score, sites.weight
     folds, factor = scores.shape[1], factorise(pool.curvature, 1 / prior.variance)
@@ -120,10 +129,11 @@ def departure(pool: Expansion, prior: Prior, sites: SiteGradients) -> float:
 def _modes(
     folds: Sequence[Quadratic], prior: Prior, weight: float, rows: int, noise: GradientNoise
 ) -> Floats:
-    """Each fold tunes its own penalties, so that they do not depend on the rows that it will score.
+    """Each fold's posterior mode, after privacy noise is added to the pooled gradient.
 
-    Penalties that predict best shrink both models alike, and that is a bias. So they are lightened as far
-    as the rows can bear it.
+    Each fold tunes its own penalties, so that they do not depend on the rows that it will score. Penalties
+    that predict best shrink both models alike, which biases the score, so they are lightened as far as the
+    sample size allows.
     """
     modes, size = [], len(prior.variance)
     if added := noise.relative_variance(size, weight):
@@ -145,9 +155,10 @@ def _modes(
 
 
 def _trust(factor: Floats, pooled_weight: float, scores: Floats, weights: Floats, least: float) -> Floats:
-    """From 1 down to 0, by each site's score statistic: about terms + weight x its mean squared departure.
+    """Each site's weight, from 1 down to 0, by its score statistic.
 
-    Departures are from where the sites' votes would put the fit, wherever the scores were taken.
+    That is about terms + weight x the site's mean squared departure. Departures are measured from a fit in
+    which no site outweighs the median one, wherever the scores were taken.
     """
     trust = np.ones(len(weights))
     if len(weights) < 3:

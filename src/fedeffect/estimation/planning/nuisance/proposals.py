@@ -3,6 +3,8 @@
 Sites seldom propose the very same term, but they agree on which covariates act together. So they vote on
 sets of covariates, and an interaction too faint for any one small site stands out by being named at many.
 A vote is the logarithm of a term's worth, so a site with bad data cannot outvote the rest.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 from collections import Counter, defaultdict
@@ -15,14 +17,15 @@ Proposal = Sequence[tuple[Term, int]]
 """A site's terms, best first, each with the bit length of its Wald statistic, or 0 if it is a guess."""
 
 _GUESS_VOTE = 2
-_MOST_VOTE = 16
-_QUORUM = 3
+"""A guess counts as a term with a Wald statistic of 2 or 3."""
+_MOST_VOTE = 16  # so that no one site's term outweighs many sites' agreement
+_QUORUM = 3  # sites that must support a guess in a small study
 
 
 def seconded(proposals: Sequence[Proposal]) -> list[Proposal]:
-    """Without the guesses that fewer than three sites bear out, by joining two of the same covariates.
+    """The proposals, less each guess unless three sites propose a term that shares a pair of its covariates.
 
-    A small study cannot afford them: they are fitted to much the same rows that chose them.
+    A small study cannot afford other guesses, since they are fitted to much the same rows that chose them.
     """
     quorum = min(len(proposals), _QUORUM)
     named = Counter(

@@ -1,7 +1,11 @@
-"""Finds the sites whose own fits run against the other sites', as a reversed flag makes them.
+"""Finds the sites whose own fits run against the other sites', as they do if a flag is reversed.
 
-In a small network such a site cancels much of the pooled fit, so that `direction` cannot tell. Here each is
-compared with the sum of the others, and only where those agree among themselves. See journal/miscodings.md.
+In a small network such a site cancels much of the pooled fit, so that its own check against that fit
+(`site.vetting.direction`) cannot tell. Here each site is compared with the sum of the others, and only where
+those agree among themselves.
+
+journal/miscodings.md gives the reason for `_OPPOSED_Z`, and how often the whole rule is right. The other
+constants are judgements, which trade missed reversals against refusals of sound sites.
 """
 
 import math
@@ -20,10 +24,10 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
-_MOST_TERMS = 48
-_LEAST_SITES = 3
-_AGREEING_Z, _OPPOSED_Z = 2.0, 2.5
-_LEAST_SLOPE = 0.25  # of the others' slope, in the other direction
+_MOST_TERMS = 48  # only the map's leading terms are compared
+_LEAST_SITES = 3  # so that two others can agree
+_AGREEING_Z, _OPPOSED_Z = 2.0, 2.5  # the z scores at which the others agree, and at which a site opposes them
+_LEAST_SLOPE = 0.25  # the site's reversed slope must also be this share of the others'
 _FULL_VOTE = 40.0  # the Wald statistic beyond noise at which a site has a whole vote, however large it is
 
 
@@ -35,7 +39,7 @@ class _Fit(NamedTuple):
 
 
 def opposed_sites(request: Message, summaries: Mapping[str, Message]) -> dict[str, int]:
-    """From the round that asks for curvature: each such site's mark, with the model that shows it."""
+    """Each such site's `site_mark`, with the model that shows it. Only the curvature round gives any."""
     if DesignHeader.of(request).task != "curvature" or len(summaries) < _LEAST_SITES:
         return {}
     design = Design.of(request)

@@ -7,6 +7,8 @@
     Fit   with Fourier features, large sites send their gradient, and then curvature along a few directions
 
 A round that no site can answer is skipped, and a site always fits what it was not given.
+
+Constants that name no source are judgements, with no recorded tuning.
 """
 
 from collections.abc import Mapping
@@ -30,11 +32,15 @@ from fedeffect.exact.message import Message, sha256
 
 Arrays = Mapping[str, NDArray[Any]]
 
-_HOPEFUL_WIDTH = 96
-_SMALL_REACH = 8000
+_HOPEFUL_WIDTH = 96  # terms to ask for first, where the default limits leave too little room
+_SMALL_REACH = 8000  # with fewer effective rows in the search, a guessed term needs several sites' support
 _LEAST_WEIGHT = 1e-3
-_ROUGH = 2.0  # the step's rows over its start's; see journal/quick-sizing.md
+"""A model with no more weight counts as withheld."""
+_ROUGH = 2.0
+"""The first fit is too rough to offer to sites if the Newton step rests on this many times its rows. See
+journal/quick-planning.md."""
 _LEAST_DEPARTURE, _USUAL_DEPARTURE = 0.003, 0.03
+"""The floor on `Design.departures`, and its value where too few sites answer to estimate it."""
 
 
 @dataclass(frozen=True)
@@ -87,7 +93,11 @@ def advance(
 
 
 def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[str, Arrays]) -> Design:
-    """The allowance for bias must go by the sites that did search, not those that were asked to."""
+    """The design, with the sites' proposals merged into its map.
+
+    `reach` counts the sites that did search, not those that were asked, since the allowance for bias rests on
+    it.
+    """
     given, proposals = set(design.terms), {}
     for site, arrays in answers.items():
         terms = unpack(arrays, design.columns)
@@ -113,7 +123,10 @@ def _ask_for_turn(
 
 
 def _after_turn(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> NuisanceRound | SharedModels:
-    """A site that missed its turn is not waited for again. If all did, the training ends where it stands."""
+    """The round after a turn of training.
+
+    A site that missed its turn is not asked again. If all did, the training ends where it stands.
+    """
     results = {site: arrays["weights"] for site, arrays in answers.items() if arrays["weights"].any()}
     sizes, deep = memo.meta["sizes"], design.deep
     if not (deep and results):
@@ -126,9 +139,10 @@ def _after_turn(design: Design, memo: Message, answers: Mapping[str, Arrays]) ->
 
 
 def _ask_for_curvature(design: Design, sizes: Mapping[str, int]) -> NuisanceRound | SharedModels:
-    """The coordinator does not know the sites' limits, so it may have to ask again for fewer terms.
+    """The round that asks for curvature.
 
-    Where the usual limits leave no room even for the linear terms, it first hopes that they are looser.
+    The coordinator does not know the sites' limits, so it may have to ask again for fewer terms. Where the
+    default limits leave no room even for the linear terms, it first asks for more, in case theirs are looser.
     """
     usual, narrowed = sizing.pooled_width(design.plan.problem, design.plan.folds, sizes), design.width > 0
     if narrowed:
@@ -182,15 +196,19 @@ def _ask_for_scores(
 
 
 def _noise_key(answers: Mapping[str, Arrays], name: str = "score") -> str:
-    """From what only coordinators see, so that each of them draws the same noise, and nobody else can."""
+    """A key for the pooled fit's noise, hashed from summaries that only coordinators see.
+
+    So every coordinator draws the same noise, and nobody else can.
+    """
     return sha256(b"noise" + b"".join(arrays[name].tobytes() for arrays in answers.values()))
 
 
 def _stepped(design: Design, memo: Message, answers: Mapping[str, Arrays]) -> Design:
-    """The step's starting point goes to the sites too, unless it rests on far fewer rows.
+    """The design after the Newton step.
 
-    A site keeps whichever fits it better, and its own quirks would often favour a rough start.
-    Over the same sites, both get the same noise, since two draws could be averaged.
+    The step's starting point goes to the sites too, and each keeps whichever fits it better. A start from far
+    fewer rows is left out, since a site's own quirks would often favour it. Over the same sites both get the
+    same noise, since two draws could be averaged.
     """
     summaries = list(answers.values())
     key = memo.meta["key"] if set(answers) == set(memo.meta["expanded"]) else _noise_key(answers)
@@ -233,7 +251,7 @@ def _ask_for_fourier(design: Design, memo: Message) -> NuisanceRound | SharedMod
 def _after_fourier(
     design: Design, memo: Message, answers: Mapping[str, Arrays]
 ) -> NuisanceRound | SharedModels:
-    """A site that missed a turn is not waited for again."""
+    """The round after an iteration on the Fourier features. A site that missed one is not asked again."""
     assert design.fourier
     sent = {site: arrays for site, arrays in answers.items() if arrays["weight"].any()}
     key, caution = _noise_key(sent, "sums"), memo.meta["caution"]

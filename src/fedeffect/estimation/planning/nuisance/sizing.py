@@ -1,4 +1,8 @@
-"""How much to learn, and from which sites, given only the sizes of their cohorts."""
+"""How much to learn, and from which sites, given only the sizes of their cohorts.
+
+Constants that name no source are judgements, with no recorded tuning. Most trade the models' accuracy against
+the sites' time.
+"""
 
 import math
 from bisect import bisect_left
@@ -24,17 +28,24 @@ from fedeffect.exact.random import hash64
 
 _USUAL = Limits()
 _NETWORK_SEARCH_ROWS = 2_400_000
-_SMALL_STUDY, _CRAMPED = 20_000, 200
+"""Over all the searching sites. Six of 400,000 rows did better than eight of 200,000:
+journal/quick-planning.md."""
+_SMALL_STUDY = 20_000  # with fewer rows a study takes five folds, not two (journal/nuisance-fit.md)
+_CRAMPED = 200  # it also does if two folds allow fewer pooled terms than this, and five allow clearly more
 _SMALL_SEARCH_ROWS, _MOST_SEARCHING = 150_000, 40
-_MOST_LADDERS, _MOST_LEARNED = 300, 1000
-_MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000  # sites, and rows; more would only add requests
+"""Where sites are small, more of them search, up to so many rows or sites. journal/nuisance-map.md compares
+8, 20 and 40 sites."""
+_MOST_LADDERS, _MOST_LEARNED = 300, 1000  # the most cosine terms, and learned terms, in a map
+_MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000
+"""More sites than the first are asked for gradients only until they hold the second, in rows."""
 _FITTED_SHARE = 0.97  # of the rows. The smallest sites would add little to the fit, and one may be slow
 _LEAST_POOLED = 5  # sites, so that a bad one is outvoted
 _SPARED, _SPARED_THE_SEARCH = 0.25, 0.6
-"""Shares of the largest cohort, above which a site is asked last. The search goes to larger sites than the
-fits do, which evens out a burst's load (journal/harsh-week.md)."""
+"""A site with more than this share of the largest cohort's rows is asked last: for a fit, and for the search.
+The second was chosen to even out the load in a burst of studies (journal/harsh-week.md)."""
 _MOST_FOURIER_SITES = 16
-_CURVATURE_BYTES = 3_200_000  # from all sites together
+_CURVATURE_BYTES = 3_200_000
+"""From all sites together. Twice the sites did only a little better: journal/quick-planning.md."""
 
 
 def make_plan(problem: NuisanceProblem, sizes: Mapping[str, int]) -> NuisancePlan:
@@ -63,13 +74,13 @@ def make_plan(problem: NuisanceProblem, sizes: Mapping[str, int]) -> NuisancePla
 
 
 def reach_of(problem: NuisanceProblem, sizes: Sequence[int]) -> int:
-    """The power of these sites' search, as rows: the geometric mean of the largest's and of all of them."""
+    """The search's effective sample size: the geometric mean of the largest site's rows and all sites'."""
     searched = [min(size, search_rows(problem)) for size in sizes]
     return math.isqrt(sum(searched) * max(searched, default=0))
 
 
 def searching_sites(problem: NuisanceProblem, sizes: Mapping[str, int]) -> tuple[str, ...]:
-    """Several large sites, so that no one shapes the map. Where they are small, more are asked."""
+    """The sites that search: several large ones, so that none shapes the map, or more small ones."""
     ranked = ranked_sites(problem, sizes, SEARCH_ROWS, "search", _SPARED_THE_SEARCH)
     best = min(max(sizes.values(), default=0), SEARCH_ROWS)
     able = [site for site in ranked if sizes[site] >= LEAST_SEARCH_ROWS]
@@ -103,9 +114,10 @@ def pooled_width(problem: NuisanceProblem, folds: int, sizes: Mapping[str, int])
 
 
 def fitting_sites(plan: NuisancePlan, sizes: Mapping[str, int], width: int) -> list[str]:
-    """Those that can send a vector so wide, largest first; or else all, as their limits may be looser.
+    """The sites to ask for a vector so wide, largest first.
 
-    The sites that limit the Score round are left out, if enough others have rows to fill a fit.
+    If the default limits let none send it, all are candidates, as their own limits may be looser. The largest
+    sites, which set the pace of Score, are left out if enough others have the rows for a fit.
     """
     ranked, least = ranked_sites(plan.problem, sizes, FIT_ROWS, "fit"), _least_spared(sizes, FIT_ROWS)
     if sum(FIT_ROWS / 2 <= rows < least for rows in sizes.values()) >= 2 * _LEAST_POOLED:
@@ -119,7 +131,7 @@ def fitting_sites(plan: NuisancePlan, sizes: Mapping[str, int], width: int) -> l
 def curvature_sites(
     plan: NuisancePlan, sizes: Mapping[str, int], width: int, entries: int
 ) -> tuple[str, ...]:
-    """As many as may send `entries` numbers each."""
+    """The fitting sites that send curvature: as many as the byte budget allows, at `entries` numbers each."""
     most = min(
         max(_CURVATURE_BYTES // (entries * packed_curvature.kind(entries).itemsize), _LEAST_POOLED), 48
     )
@@ -140,15 +152,18 @@ def fourier_sites(
 
 
 def _vector_room(folds: int, rows: int) -> int:
-    """With a margin for uneven folds and missing outcomes."""
+    """The longest vector that a site may release, with a margin for uneven folds and missing outcomes."""
     return int(0.8 * rows * (1 - 1 / folds) / _USUAL.rows_per_entry)
 
 
 def ranked_sites(
     problem: NuisanceProblem, sizes: Mapping[str, int], enough: int, task: str, spared: float = _SPARED
 ) -> list[str]:
-    """Largest first, up to `enough` rows. Beyond that, a hash spreads different studies' work over the sites
-    and spares those with the most rows to score."""
+    """The sites in the order in which to ask them: largest first, up to `enough` rows.
+
+    Among larger ones, those with the most rows to score come last, and a hash spreads different studies' work
+    over the rest.
+    """
     least = _least_spared(sizes, enough, spared)
     return sorted(
         sizes,
@@ -157,5 +172,5 @@ def ranked_sites(
 
 
 def _least_spared(sizes: Mapping[str, int], enough: int, share: float = _SPARED) -> int:
-    """A study's last round waits for its largest sites, and a queue of studies forms at them."""
+    """The size from which a site is asked last, since Score waits for the largest sites."""
     return max(2 * enough, int(share * max(sizes.values(), default=0)))
