@@ -53,10 +53,10 @@ async def _site(home: Home, habits: Habits) -> None:
             if not is_carried:
                 await dialler.fetch(api.REQUEST, **parts, request=task.request)
             states[key] = "computing"
-            await asyncio.sleep(random.uniform(0, habits.took_s))
+            await asyncio.sleep(took_s := random.uniform(0, habits.took_s))
             states[key] = "sending"
             summary = toy.summary_of(site, task.request, 1000)
-            await dialler.call(api.SUMMARY, summary, **parts, request=task.request)
+            await dialler.call(api.SUMMARY, summary, {"computed_s": took_s}, **parts, request=task.request)
         del states[key]
 
     async with Dialler(home, FOREVER_S) as dialler, asyncio.TaskGroup() as group:

@@ -1,57 +1,68 @@
-"""A burst in virtual time, with one slow site, under a small network's heartbeat and a large one's.
+"""A burst in virtual time, with some slow sites, under a small network's heartbeat and a large one's.
 
 python -m journal.paths.slow_backlog
+
+Machines differ twofold and tasks by 15% either way, so it also counts healthy sites that version 1 lacks.
 """
 
 import asyncio
+import logging
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from functools import partial
 from itertools import cycle, product
 from unittest import mock
 
 from fedeffect.coordinator.cluster import presence
-from tests.coordinator import conftest, toy
+from journal.paths import heartbeat_timing
+from journal.paths.week_model import WeekCompute, WeekSite
+from tests.coordinator import toy
 from tests.coordinator.test_jams import stay_with
 from tests.simulation.loop import now
 from tests.simulation.world import simulate
 
-SITES, STUDIES = 20, 24
-TASK_S = {"profile": 0.2, "map": 3.0, "fit": 0.4, "score": 1.5}
-RULE = {"min_site_share": 0.7, "min_patient_share": 0.8, "wait_s": 2}
+ROWS = {f"s{n:02}": int(1_500_000 * 0.93**n) for n in range(24)}
+SLOW = ("s02", "s05", "s09")
+RULE = {"min_site_share": 0.7, "min_patient_share": 0.7, "wait_s": 2}
+TIMINGS = {"heartbeats": heartbeat_timing.installed, "reported": nullcontext}
+ONE_CORE = 1.5
+"""Times the cost of a task on two cores, which makes a large site's Score about 1.5 s."""
 
 
-class Site(toy.ToySite):
-    """What it is given as `took_s` multiplies the cost of the task in hand."""
-
-    @property
-    def took_s(self):
-        return self._slowness * TASK_S[self.tasks[0].step]
-
-    @took_s.setter
-    def took_s(self, slowness):
-        self._slowness = slowness
-
-
-async def burst(net, slowdown, figures):
-    speeds = {f"s{n:02}": 0.7 + 0.6 * n / SITES for n in range(SITES)} | {"s07": slowdown}
-    await net.start({name: {"rows": 1000, "took_s": speed} for name, speed in speeds.items()})
-    for site, name in zip(net.sites.values(), cycle(net.world.machines)):
-        stay_with(site, name)
+async def burst(studies, slowdown, figures, world):
+    toy.install(world)
+    world.boot_all()
+    await world.all_serving(10)
+    for (name, rows), coordinator in zip(ROWS.items(), cycle(world.machines)):
+        site = WeekSite(world, name, rows, [ROWS], ONE_CORE * 2 ** world.random.uniform(-0.5, 0.5))
+        site.pace = 1 / slowdown if name in SLOW else 1
+        stay_with(site, coordinator)
+        await site.register()
+        site.start()
     await asyncio.sleep(10)
-    began, studies = now(), [await net.analyst.submit(f"k{n}", coverage=RULE, seed=n) for n in range(STUDIES)]
-    for study in studies:
-        await net.analyst.until(study, within_s=3000)
-    figures.append(round(now() - began))
+    began, analysts = now(), [toy.Analyst(world, f"analyst-{n}") for n in range(studies)]
+    ids = [await analyst.submit("k", coverage=RULE, seed=n, title="0") for n, analyst in enumerate(analysts)]
+    for study in ids:
+        await analysts[0].until(study, within_s=3000)
+    took_s, healthy = round(now() - began), ROWS.keys() - (SLOW if slowdown > 1 else ())
+    absent = [len(healthy - (await analysts[0].result(study, 1))["summaries"].keys()) for study in ids]
+    figures.append((took_s, sum(absent)))
 
 
 def run(case):
-    (beat_s, slowdown), figures = case, []
-    slow_beat = mock.patch.object(presence, "POLLS_A_SECOND", SITES / beat_s)
-    with slow_beat, mock.patch.object(conftest, "ToySite", Site):
-        for seed in range(2):
-            simulate(lambda world: burst(conftest.Network(world), slowdown, figures), seed, sizes=(1,))
-    return f"a beat of {beat_s} s, and one site {slowdown} times slower: {figures} s"
+    (studies, beat_s, slowdown, timing), figures = case, []
+    logging.disable()
+    with (
+        TIMINGS[timing](),
+        mock.patch.object(presence, "POLLS_A_SECOND", len(ROWS) / beat_s),
+        mock.patch.object(toy, "ToyCompute", partial(WeekCompute, took_s=0.25)),
+    ):
+        for seed in range(3):
+            simulate(partial(burst, studies, slowdown, figures), seed, sizes=(1,))
+    seconds, absent = zip(*figures, strict=True)
+    return f"{studies} studies, beat {beat_s} s, {slowdown}x, {timing}: {seconds} s, {sum(absent)} absent"
 
 
 if __name__ == "__main__":
     with ProcessPoolExecutor(4) as pool:
-        print(*pool.map(run, product((1.0, 3.3), (1, 5, 7, 10))), sep="\n")
+        print(*pool.map(run, product((1, 24), (1.0, 3.3), (1, 4, 7, 10), TIMINGS)), sep="\n")

@@ -29,8 +29,6 @@ PEERS = (5, 20)
 """A site is compared with an eighth of those asked, within these bounds."""
 GRACE_S = (2.0, 15.0)
 """Every online site gets a quarter of the study's `wait_s` in each round, within these bounds."""
-UNTIMED_GRACE_S = 60.0
-"""For a round whose opening this coordinator missed. Any coordinator that saw it may close it sooner."""
 KNOWN_SLOW_GRACE_S = 1.0
 REPORT_LAG_S = 0.5
 """A site may have been computing for this long while it was still thought to be busy with another study."""
@@ -61,7 +59,7 @@ class Pace:
         self._arrivals = deque([now], maxlen=CROWD)
         self._jammed_at: float | None = None
 
-    def summarised(self, site: str, now: float) -> None:
+    def summarised(self, site: str, computed_s: float, presence: Presence, now: float) -> None:
         self._took_s[site] = now - max(self._started.get(site, self._opened) - REPORT_LAG_S, self._opened)
         self._arrivals.append(now)
         heapq.heappush(self._largest, (self._rows[site], site))
@@ -70,8 +68,6 @@ class Pace:
 
     def expects_any(self, silent: Collection[str], presence: Presence, now: float) -> bool:
         """Whether any of these sites is worth waiting for. Call it often: it also keeps their timers."""
-        if presence.away[0] < self._opened <= presence.away[1]:
-            self._grace_s = UNTIMED_GRACE_S
         doing = {site: presence.doing(site, self._task, now) for site in silent}
         self._started.update((site, now) for site in silent if doing[site] not in ("computing", "sending"))
         online = [site for site in silent if doing[site] in ("computing", "sending", "queued")]

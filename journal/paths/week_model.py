@@ -9,6 +9,7 @@ from fedeffect.coordinator.compute.interface import EncodedStep
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.exact.message import canonical_json
 from fedeffect.site.tasks.scheduler import Scheduler
+from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.wire import api
 from tests.coordinator.toy import ToyCompute, ToySite, chunks, key_of, summary_of
 from tests.simulation.loop import now
@@ -80,7 +81,7 @@ class WeekSite(ToySite):
             await self._thawed()
             asked_at, poll = (
                 now(),
-                api.Poll(cursor=cursor, activity=self.scheduler.activity(), protocol=api.PROTOCOL),
+                api.Poll(cursor=cursor, activity=self.scheduler.activity(now()), protocol=api.PROTOCOL),
             )
             work = await self.call(lambda c, poll=poll: c.sites.poll(self.name, poll), 8)
             cursor = work.cursor
@@ -103,13 +104,14 @@ class WeekSite(ToySite):
             rate = not job.paused and self.pace * min(1, PAIR / sum(not j.paused for j in self._in_hand))
             await asyncio.sleep(step_s := min(SLICE_S, left_s / rate) if rate else SLICE_S)
             left_s -= rate * step_s
+            job.stopwatch.tick(now(), counts=bool(rate))
         self._in_hand.remove(job)
-        self.scheduler.charge(job, now() - job.began_at)
+        self.scheduler.charge(job, seconds := job.stopwatch.seconds(now()))
         job.state, job.paused = "sending", False
         self._begin()
         if job.wanted:
-            content = chunks(summary_of(self.name, task.request, rows))
-            send = lambda c: c.sites.summarise(self.name, key_of(task), content, "pin")  # noqa: E731
+            content, seconds = chunks(summary_of(self.name, task.request, rows)), coarse_s(seconds)
+            send = lambda c: c.sites.summarise(self.name, key_of(task), content, "pin", seconds)  # noqa: E731
             with suppress(Denied):
                 await self.call(
                     send if rows else lambda c: c.sites.refuse(self.name, key_of(task), NONE, "pin"), 8

@@ -9,7 +9,7 @@ from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.scheduling import driver, rounds, stragglers
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.site.tasks.scheduler import Job
-from journal.paths import stacked_patience, week_model
+from journal.paths import heartbeat_timing, stacked_patience, week_model
 
 
 def _every_round_waits(rule, round, participants, answers, age_s, decide=rounds.decide):
@@ -50,6 +50,7 @@ RULES = {
     "wait-behind-backlogs": partial(patch.object, driver, "BACKLOG", math.inf),
     "keeping-places": _keeping_places,
     "stacked-patience": stacked_patience.installed,
+    "heartbeat-timing": heartbeat_timing.installed,
     "no-stragglers": partial(patch.object, stragglers, "GRACE_S", (math.inf, math.inf)),
     "slow-sites-known": partial(
         patch.object, Presence, "overdue_s", lambda _, site, since: 99 * (week_model.SITES[site].pace < 0.5)

@@ -17,6 +17,7 @@ from fedeffect.coordinator.state.answer_store import RoundKey
 from fedeffect.estimation.messages.protocol import BadSummary
 from fedeffect.exact.message import canonical_json
 from fedeffect.ledger import MissingFile, Unavailable
+from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.wire import api
 from tests.simulation.loop import now
 
@@ -155,7 +156,7 @@ class ToySite(Caller):
         self.rows, self.took_s, self.refusal, self.holds = rows, took_s, refusal, False
         self.protocol = api.PROTOCOL
         self.tasks, self.answered, self._computing, self._loops = (), [], None, []
-        self._stirred, self._answered_at = asyncio.Event(), {}
+        self._stirred, self._answered_at, self._computed_s = asyncio.Event(), {}, 0.0
 
     async def register(self):
         registration = api.Registration(rows=self.rows, columns=COLUMNS)
@@ -170,7 +171,8 @@ class ToySite(Caller):
         self.tasks, self._computing = (), None
 
     async def send(self, task, content, pin="pin"):
-        return await self.call(lambda c: c.sites.summarise(self.name, key_of(task), chunks(content), pin))
+        key, seconds = key_of(task), coarse_s(self._computed_s)
+        return await self.call(lambda c: c.sites.summarise(self.name, key, chunks(content), pin, seconds))
 
     async def work(self, poll=None):
         poll = replace(poll or api.Poll(), protocol=self.protocol)
@@ -178,7 +180,8 @@ class ToySite(Caller):
 
     def _activity(self, task):
         state = "held" if self.holds else self._state if key_of(task) == self._computing else "queued"
-        return api.Activity(study=task.study, round=task.round, state=state)
+        seconds = coarse_s(self._computed_s) if state == "computing" else 0.0
+        return api.Activity(study=task.study, round=task.round, state=state, computed_s=seconds)
 
     async def _poll(self):
         cursor = ""
@@ -199,9 +202,11 @@ class ToySite(Caller):
                 await self._stirred.wait()
             task = self.tasks[0]
             self._computing = key_of(task)
-            done_at, self._state = now() + self.took_s, "computing"
+            began, done_at = now(), now() + self.took_s
+            self._state, self._computed_s = "computing", 0.0
             while now() < done_at - 1e-6 and task.request in (t.request for t in self.tasks):
                 await asyncio.sleep(min(0.25, done_at - now()))
+                self._computed_s = round(now() - began, 6)
             if now() >= done_at - 1e-6:
                 self._state = "sending"
                 await self._answer(task)

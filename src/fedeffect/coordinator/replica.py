@@ -70,7 +70,7 @@ class Coordinator:
     def _on_stage(self, before: ActiveStudy | None, after: ActiveStudy | None) -> None:
         if after is not None and after.key is not None:
             for entry in self.components.answer_store.entries(after.key).values():
-                after.hear(entry, now())
+                after.hear(entry, self.components.presence, now())
         for active in (before, after):
             self._tell_sites(active)
         self._driver.nudge()
@@ -84,7 +84,7 @@ class Coordinator:
         self.gossip.changed.wake()
         active = self.components.ledger_cache.active.get(entry.round.study)
         if active is not None and active.key == entry.round:
-            active.hear(entry, now())
+            active.hear(entry, self.components.presence, now())
             self.sites.work_changed.wake(entry.site)
             if not any(self.components.presence.is_online(site, now()) for site in active.silent):
                 self._driver.nudge()

@@ -182,7 +182,7 @@ class SiteNode:
         troubles = (trouble for doing, trouble in self._troubles.items() if doing != "polling")
         return api.Poll(
             cursor=self._cursor,
-            activity=self._scheduler.activity(),
+            activity=self._scheduler.activity(time.monotonic()),
             pinned=resting[: api.MAX_PENDING_STUDIES],
             protocol=api.PROTOCOL,
             trouble="table"

@@ -36,6 +36,8 @@ MAX_HELD_TASKS = 1000
 PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
 MAX_HOLD_S = 10.0
+SECONDS_STEP = 0.25
+"""A site rounds down the seconds that it has computed, to a multiple of this."""
 
 SERIES_PREFIX = "series-"
 """A series' id starts with it, and no study's does."""
@@ -51,6 +53,7 @@ REVISION_HEADER = "Fedeffect-Revision"
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Sentence = Annotated[str, Meta(max_length=1000)]
 Count = Annotated[int, Meta(ge=0, le=1 << 40)]
+Seconds = Annotated[float, Meta(ge=0, le=1 << 40)]
 
 
 class Wire(msgspec.Struct, frozen=True, kw_only=True):
@@ -109,11 +112,13 @@ class Activity(Wire, frozen=True):
     """What a site is doing about a task. Nobody waits long for one that is `held` for approval.
 
     It is `sending` once its answer is computed, and `stuck` while a fault at the site keeps it from that.
+    `computed_s` is given while it is `computing`, and leaves out any time in a queue or paused.
     """
 
     study: Name
     round: Count
     state: Literal["queued", "computing", "sending", "held", "stuck"]
+    computed_s: Seconds = 0.0
 
 
 class Poll(Wire, frozen=True):
@@ -457,7 +462,7 @@ REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
 SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
                 "Answer a round. Other bytes than were first sent get 409; a wrong shape gets 400.",
-                bytes, Receipt, ("pin",))
+                bytes, Receipt, ("pin", "computed_s"))
 REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with a refusal.",
                Refusal, Receipt, ("pin",))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
@@ -511,6 +516,7 @@ ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value,
 
 QUERY: dict[str, tuple[Any, str]] = {
     "pin": (Annotated[str, Meta(max_length=64)], "Stands for the version of the table behind this answer."),
+    "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),
     "limit": (Annotated[int, Meta(ge=1, le=MAX_PAGE)], f"Studies on a page; {PAGE} unless given."),
     "before": (int, "The `before` of the previous page."),
     "owner": (str, "Only this analyst's studies."),

@@ -103,3 +103,15 @@ def test_only_values_that_enough_patients_share_are_registered():
     assert offer(table, "ward", 11) == Offer("text", ("north",), complete=False)
     assert offer(table, "ward", 1) == Offer("text", ("east", "north", "south"), complete=True)
     assert offer(table, "same", 11) == Offer("text")
+
+
+def test_seconds_leave_only_rounded_and_do_not_change_an_answers_length(gate, answer):
+    sent = [
+        gate.release(dataclasses.replace(answer(), computed_s=seconds), open_policy()).query["computed_s"]
+        for seconds in (0.1234, 1.2345, 123.45)
+    ]
+    assert [msgspec.convert(each, api.Seconds, strict=False) for each in sent] == [0, 1, 120]
+    assert len(set(map(len, sent))) == 1
+    poll = api.Poll(activity=(api.Activity(study="s", round=0, state="computing", computed_s=0.6789),))
+    body = gate.release(poll, open_policy()).body
+    assert msgspec.json.decode(body, type=api.Poll).activity[0].computed_s == 0.5

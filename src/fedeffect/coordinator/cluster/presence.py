@@ -37,7 +37,8 @@ its network beats (journal/own-slowness.md)."""
 
 
 class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    computing: tuple[str, ...] = ()
+    computing: dict[str, float] = {}
+    """Each such task, with the seconds that the site has computed it."""
     held: tuple[str, ...] = ()
     queued: int = 0
     protocol: int | None = None
@@ -82,7 +83,7 @@ class Presence:
         self.position = 0
         self._answered: dict[str, float] = {}
         self._overdue: dict[str, tuple[float, float]] = {}
-        """The seconds that each site has spent on overdue tasks, and when it last had one."""
+        """The seconds that each site has lost on overdue tasks, and when it last had one."""
         self._calls: dict[object, tuple[str, float]] = {}
         self._kept: dict[str, float] = {}
         self._awaited: dict[str, float] = {}
@@ -94,8 +95,6 @@ class Presence:
         self.own_lag_s: Callable[[], float] = lambda: 0.0
         self._started = now
         self._deaf = (now, now)
-        self.away = (now, now)
-        """When this coordinator was last out itself. It cannot time a round that it first saw then."""
 
     @property
     def hold_s(self) -> float:
@@ -129,12 +128,13 @@ class Presence:
     @contextmanager
     def polled(self, site: str, poll: Poll, now: float) -> Iterator[None]:
         """Around a poll. The site can send no other heartbeat until this ends."""
-        tasks: dict[str, list[str]] = defaultdict(list)
+        tasks: dict[str, dict[str, float]] = defaultdict(dict)
         for activity in poll.activity:
-            tasks[activity.state].append(task_name(activity.study, activity.round))
-        named = {state: tuple(tasks[state]) for state in ("computing", "held", "sending", "stuck")}
+            tasks[activity.state][task_name(activity.study, activity.round)] = activity.computed_s
+        held, sending, stuck = (tuple(tasks[state]) for state in ("held", "sending", "stuck"))
         queued = len(tasks["queued"])
-        self._hear(site, now, Workload(**named, queued=queued, protocol=poll.protocol, trouble=poll.trouble))
+        workload = Workload(tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble)
+        self._hear(site, now, workload)
         with self.attending(site, now + self.hold_s):
             yield
         if self._heard[site][0] == now:  # or it has polled again, here or elsewhere

@@ -71,7 +71,7 @@ class Driver:
                     continue
                 were_alive, alive = alive, len(components.gossip.alive())
                 was_away = now() - last_sound > TURN_S
-                if was_away and not await self._catch_up(last_sound):
+                if was_away and not await self._catch_up():
                     continue
                 if was_away or alive < were_alive:
                     components.presence.was_deaf(last_sound, now())
@@ -81,13 +81,12 @@ class Driver:
             for _, task in self._working.values():
                 task.cancel()
 
-    async def _catch_up(self, away_since: float) -> bool:
-        """Learn of the rounds that opened meanwhile. Their answers will seem to have taken no time at all."""
+    async def _catch_up(self) -> bool:
+        """Learn of the rounds that opened meanwhile."""
         try:
             await self._components.ledger_cache.sync()
         except Unavailable:
             return False
-        self._components.presence.away = away_since, now() + TICK_S
         return True
 
     def _survey(self) -> None:

@@ -141,7 +141,7 @@ class SiteService:
         return round.request
 
     async def summarise(
-        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None
+        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None, computed_s: float
     ) -> api.Receipt:
         """The time that its bytes take to arrive is the site's. The rest is this coordinator's."""
 
@@ -151,7 +151,7 @@ class SiteService:
             stack.enter_context(self._components.presence.attending(site, now()))
 
         with ExitStack() as stack:
-            return await self._take(site, round, arriving(), pin)
+            return await self._take(site, round, arriving(), pin, computed_s)
 
     async def refuse(self, site: str, round: RoundKey, refusal: api.Refusal, pin: str | None) -> api.Receipt:
         answer = Answer(None, refusal, refusal.cohort_rows, pin)
@@ -161,7 +161,7 @@ class SiteService:
             return await self._settle(site, round, answer)
 
     async def _take(
-        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None
+        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None, computed_s: float
     ) -> api.Receipt:
         active = await self._open_round(site, round)
         if active is None or active.stage.round is None or site in active.answers:
@@ -179,7 +179,7 @@ class SiteService:
         except BadSummary as error:
             log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
-        return await self._settle(site, round, Answer(summary, None, cohort_rows, pin))
+        return await self._settle(site, round, Answer(summary, None, cohort_rows, pin), computed_s)
 
     async def _record(self, site: str, wanted: Callable[[], SiteMembership]) -> None:
         """What is `wanted` is decided again whenever another record wins the race."""
@@ -218,11 +218,13 @@ class SiteService:
             return None
         return active if site in active.silent or site in active.answers else None
 
-    async def _settle(self, site: str, round: RoundKey, answer: Answer) -> api.Receipt:
+    async def _settle(
+        self, site: str, round: RoundKey, answer: Answer, computed_s: float = 0.0
+    ) -> api.Receipt:
         answer_store = self._components.answer_store
         if await self._is_wanted(site, round):
             held = answer_store.entries(round).get(site)
-            entry = AnswerEntry(round, site, answer, held.revision + 1 if held else 0)
+            entry = AnswerEntry(round, site, answer, held.revision + 1 if held else 0, computed_s)
             agreed = await self._components.gossip.agree(entry)
             if await self._is_wanted(site, round):
                 if not agreed:

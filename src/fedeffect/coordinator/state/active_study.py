@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable
 
-from fedeffect.coordinator.cluster.presence import task_name
+from fedeffect.coordinator.cluster.presence import Presence, task_name
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.stragglers import StragglerDetector
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
@@ -114,7 +114,7 @@ class ActiveStudy:
         """The answers so far seemed to meet the rule, but too few of them could be used."""
         self._verdict = self._verdict[0], rounds.WAIT
 
-    def hear(self, entry: AnswerEntry, now: float) -> None:
+    def hear(self, entry: AnswerEntry, presence: Presence, now: float) -> None:
         """Follow the answer store. What a published version has counted never changes."""
         site = entry.site
         if site in self._counted or not (site in self.silent or site in self.answers):
@@ -125,7 +125,7 @@ class ActiveStudy:
             self.silent.add(site)
             return
         if entry.answer.summary is not None and site in self.silent:
-            self.stragglers.summarised(site, now)
+            self.stragglers.summarised(site, entry.computed_s, presence, now)
         self.answers[site] = entry.answer
         self.silent.discard(site)
         self.first_late_answer = min(self.first_late_answer, now)

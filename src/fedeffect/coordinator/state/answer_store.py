@@ -32,6 +32,8 @@ class AnswerEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     site: str
     answer: Answer | None
     revision: int = 0
+    computed_s: float = 0.0
+    """As the site reported it. It only decides whom rounds wait for, so the ledger never holds it."""
 
     def outranks(self, other: "AnswerEntry") -> bool:
         if self.revision != other.revision:

@@ -134,7 +134,8 @@ class Handlers:
     async def _summary(self, call: Call) -> api.Receipt:
         if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
             raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
-        return await self._sites.summarise(call.caller.name, call.round, call.upload(), call.query("pin"))
+        pin, computed_s = call.query("pin"), call.query("computed_s", 0.0)
+        return await self._sites.summarise(call.caller.name, call.round, call.upload(), pin, computed_s)
 
     async def _refuse(self, call: Call) -> api.Receipt:
         refusal = await call.body(api.Refusal)

@@ -27,6 +27,7 @@ from fedeffect.site.access.policy import ROLES, Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import Kind, ReleaseLog
+from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
 from fedeffect.wire import api
@@ -53,6 +54,7 @@ class ProposedSummary:
     limits: Limits
     key: str
     draft: Draft | None
+    computed_s: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -80,6 +82,7 @@ class Envelope:
     note: str
     task: api.Task | None = None
     query: Mapping[str, str | None] = field(default_factory=dict)
+    computed_s: float | None = None
 
 
 Outgoing = ProposedSummary | ProposedRefusal | api.Registration | api.Poll | api.Enquiry | Withdrawal
@@ -98,7 +101,7 @@ class Gate:
         envelope = self._pack(outgoing, policy)
         self._outbox.keep(envelope.body, outgoing.key if isinstance(outgoing, ProposedSummary) else None)
         with self._writing:
-            self.log.append(envelope.kind, envelope.body, envelope.note, envelope.task)
+            self.log.append(envelope.kind, envelope.body, envelope.note, envelope.task, envelope.computed_s)
         return envelope
 
     def account_for(self, received: Iterable[api.ReceivedAnswer]) -> int:
@@ -143,7 +146,9 @@ class Gate:
                 body = draft.summary.encode() if draft else self._outbox.answer(outgoing.key)
                 if body is None:
                     raise FileNotFoundError("the stored answer was dropped")
-                return Envelope("summary", api.SUMMARY, body, task.step, task, {"pin": pin})
+                computed_s = coarse_s(outgoing.computed_s)
+                query = {"pin": pin, "computed_s": f"{computed_s:.8f}"[:10]}  # always of one length
+                return Envelope("summary", api.SUMMARY, body, task.step, task, query, computed_s)
             case ProposedRefusal(task=task, pin=pin, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
                 # These rows count against the share of patients covered, so they are rounded up.
@@ -159,7 +164,9 @@ class Gate:
                 note = f"{len(outgoing.activity)} tasks in hand" + f"; stuck: {outgoing.trouble}" * bool(
                     outgoing.trouble
                 )
-                return Envelope("poll", api.POLL, msgspec.json.encode(outgoing), note)
+                activity = tuple(replace(a, computed_s=coarse_s(a.computed_s)) for a in outgoing.activity)
+                body = msgspec.json.encode(replace(outgoing, activity=activity))
+                return Envelope("poll", api.POLL, body, note)
             case api.Enquiry():
                 note = "asked what the network holds from this site"
                 return Envelope("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)

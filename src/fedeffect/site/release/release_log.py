@@ -44,6 +44,8 @@ class LogEntry(msgspec.Struct, frozen=True, kw_only=True):
     """SHA-256 of the line before; empty for the first."""
     recovered: bool = False
     """Lost from the log, and told by the network at `time`: without its size, or a refusal's hash."""
+    computed_s: float | None = None
+    """The seconds that were sent with a summary."""
 
 
 class Head(NamedTuple):
@@ -63,11 +65,13 @@ class ReleaseLog:
         self.head = Head(size, sha256(last) if last else "")
         sync_path(path.parent)
 
-    def append(self, kind: Kind, body: bytes, note: str, task: Task | None = None) -> None:
+    def append(
+        self, kind: Kind, body: bytes, note: str, task: Task | None = None, computed_s: float | None = None
+    ) -> None:
         """Return only once the entry would survive a power cut. If this raises, do not send the body."""
         study, round, analyst = (task.study, task.round, task.owner) if task else (None, None, None)
-        names = {"study": study, "round": round, "analyst": analyst}
-        self._write([{"kind": kind, **names, "bytes": len(body), "sha256": sha256(body), "note": note}])
+        facts = {"study": study, "round": round, "analyst": analyst, "computed_s": computed_s}
+        self._write([{"kind": kind, **facts, "bytes": len(body), "sha256": sha256(body), "note": note}])
 
     def recover(self, received: Iterable[ReceivedAnswer]) -> int:
         """Add those of the answers that no line tells of, and count them."""

@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Literal, NamedTuple
 
+from fedeffect.site.tasks.stopwatch import Stopwatch, coarse_s
 from fedeffect.wire.api import Activity, Task, Trouble
 
 TASK_THREADS = 2
@@ -66,6 +67,11 @@ class Job:
     """Its request is on its way. That time is the coordinator's, so the task is reported as queued."""
     moved_at: float = 0.0
     """When it last went on from one block of rows to the next."""
+    stopwatch: Stopwatch = field(default_factory=Stopwatch)
+
+    @property
+    def is_computing(self) -> bool:
+        return self.state == "computing" and not (self.paused or self.fetching)
 
     @property
     def is_spare(self) -> bool:
@@ -146,7 +152,7 @@ class Scheduler:
             return None
         if not job.is_spare:
             self._begin_turn(job, least, now)
-        job.state, job.began_at = "computing", now
+        job.state, job.began_at, job.stopwatch = "computing", now, Stopwatch(now)
         return job
 
     def charge(self, job: Job, seconds: float) -> None:
@@ -179,12 +185,13 @@ class Scheduler:
     def in_state(self, state: State) -> list[Job]:
         return [job for job in self.jobs.values() if job.state == state]
 
-    def activity(self) -> tuple[Activity, ...]:
+    def activity(self, now: float) -> tuple[Activity, ...]:
         return tuple(
             Activity(
                 study=job.task.study,
                 round=job.task.round,
                 state="stuck" if job.trouble else "queued" if job.paused or job.fetching else job.state,
+                computed_s=coarse_s(job.stopwatch.seconds(now)) if job.is_computing else 0.0,
             )
             for job in self.jobs.values()
             if job.state != "answered"

@@ -1,6 +1,7 @@
 """Does a site's tasks: fetches the request, computes off the event loop, and delivers what the gate packs."""
 
 import asyncio
+import dataclasses
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
@@ -18,6 +19,7 @@ from fedeffect.site.release.link import Link
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.responder import Held, Responder
 from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, TASK_THREADS, Job, Scheduler, by_precedence
+from fedeffect.site.tasks.stopwatch import TICK_S
 from fedeffect.site.tasks.threads import TaskThreads
 from fedeffect.site.tasks.workspaces import Abandoned, memory_share, threads
 from fedeffect.site.troubles import TROUBLE, trouble_of
@@ -104,7 +106,7 @@ class Worker:
 
     async def _attempt(self, job: Job) -> Envelope | None:
         names = {"study": job.task.study, "round": job.task.round}
-        watch = _Watch(self, job)
+        watch, timing = _Watch(self, job), asyncio.create_task(_keep_time(job))
         try:
             request = await self._request(job)
             return await self._task_threads.run(lambda: self._compute(job, request, watch))
@@ -123,7 +125,8 @@ class Worker:
             else:
                 self.scheduler.put_back(job, "queued", time.monotonic())
         finally:
-            seconds = max(time.monotonic() - job.began_at - watch.paused_s, 0.0)
+            timing.cancel()
+            seconds = job.stopwatch.seconds(time.monotonic())
             self.scheduler.charge(job, seconds)
             self.events.busy_seconds.inc(seconds)
         return None
@@ -134,6 +137,7 @@ class Worker:
             return await self.link.request(job.task, carried)
         finally:
             job.fetching = False
+            job.stopwatch.tick(time.monotonic(), counts=False)
 
     def _compute(self, job: Job, request: bytes, watch: "_Watch") -> Envelope:
         policy = self.home.policy()
@@ -151,6 +155,8 @@ class Worker:
         latest = self.home.policy()
         if latest != policy or (isinstance(answer, ProposedRefusal) and self.home.policy_is_fresh()):
             raise Abandoned
+        if isinstance(answer, ProposedSummary):
+            answer = dataclasses.replace(answer, computed_s=job.stopwatch.seconds(time.monotonic()))
         return self.gate.release(answer, latest)
 
     def _respond(
@@ -207,6 +213,12 @@ class Worker:
             return str(error)
 
 
+async def _keep_time(job: Job) -> None:
+    while True:
+        await asyncio.sleep(TICK_S)
+        job.stopwatch.tick(time.monotonic(), counts=job.is_computing)
+
+
 @dataclass
 class _Watch:
     """What one try at a task looks at between blocks of rows, from any of its threads."""
@@ -214,7 +226,6 @@ class _Watch:
     worker: Worker
     job: Job
     resources: Resources = field(default_factory=Resources)
-    paused_s: float = 0.0
     _pausing: threading.Lock = field(default_factory=threading.Lock)
     _may_pause: bool = False
     _had_company: bool = False
@@ -236,7 +247,7 @@ class _Watch:
                 and self._may_pause
                 and self.job.must_pause(self._in_hand(), time.monotonic())
             ):
-                self.job.paused, self.paused_s = True, self.paused_s + _PAUSE_S
+                self.job.paused = True
                 time.sleep(_PAUSE_S)
             self.job.paused, self.job.moved_at = False, time.monotonic()
         return wanted
