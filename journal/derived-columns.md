@@ -51,8 +51,9 @@ spellings. Trying the patient's own value too would catch only a right guess, an
 trials move are the crowd that hides a patient, and the rows that interval arithmetic (`site/access/ranges.py`) cannot rule out are those who may be exposed. Widening everyone's
 interval then hides nobody. Taking every formula as unknown would be simpler, but would hold `age + cost >= 0`, which nobody can fail.
 
-Two limits remain, by reasoning and not by trial. A direct test of the column counts as unknown for everyone, so one that is never true (`died = 7 OR ...`) makes a crowd of
-patients who hide nobody. And two sums that every patient can move, but that differ in how one patient moves them, count as the same sum.
+That left two limits. A direct test of the column counted as unknown for everyone, so one that is never true (`died = 7 OR ...`) made a crowd of
+patients who hide nobody. And two sums that every patient can move, but that differ in how one patient moves them, counted as the same sum.
+[A second regression](budget-disguises.md) closes both.
 
 ## Left out
 

@@ -65,3 +65,11 @@ margin of 0.3 points. But such a site's own estimate tells which case holds: it 
 its standard errors from where the bias would put it. I first excused a site where that was plain, at four standard errors. That left a site of 4,800 rows
 corrected by 2.3 of its own. So the correction is weighed by the chance that the site has the bias, with no threshold. This
 reads the effect, but only to choose within the range that the other sites measured. `layers` is then 2.0 times the oracle's width.
+
+## The reason's words, and the width of a harmless gap
+
+The reason for setting a site aside once gave the allowance as the bias: "about 2.8", for a risk difference. The allowance includes a loose bound on what
+covariates do together, so the sentence gives no size, only the comparison that decided it.
+
+With every allowance in place, a harmless lab missing at 4 of 8 sites made the interval 0.71 to 1.20 times as wide in 16 networks, with a median of 1.00.
+The scatter is chance in the misfit's allowance, which strikes the whole network's study as often.

@@ -1,7 +1,7 @@
 # Holding a campaign, but never an ordinary week
 
 This replaces [the differencing check](differencing.md). `python -m benchmarks.privacy.programmes` gives the figures.
-[A series](series.md#the-budget) later lowered a subgroup's share, and lets its variants pay with more noise.
+[A series](series.md#the-budget) later let its variants pay with more noise, and [disguised campaigns](budget-disguises.md) changed how subgroups and conditions count.
 
 ## The problem
 

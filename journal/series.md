@@ -65,5 +65,5 @@ a budget of 4. An exemption for a series would exempt any campaign written as on
 the ledger counts honestly: at the greatest cost and the worst split, series of 10, 20, 21 and 30 pass, and those of 20 or more are held with `noise = 1`. The table above has the price in a small
 network. In a large one the noise follows the sampling error, and hardly changes.
 
-Two corrections came with it. Each subgroup was charged a quarter of the study, though all of them share that quarter. And cohorts that share models count in full, not at 0.8, since no
+Two corrections came with it. Each subgroup was charged a quarter of the study, though all of them share that quarter ([since redone](budget-disguises.md)). And cohorts that share models count in full, not at 0.8, since no
 refitting blurs their difference.

@@ -31,6 +31,7 @@ from fedeffect.study.table import Table, spans
 _OTHERS_VARIANCE = 0.16
 """Of another patient's unknown value: that of an outcome which one patient in five has."""
 _BLOCK_ROWS = 16_384
+_BLOCKS_KEPT = 4  # from one pass to the next; a larger table's answers are mostly too cheap to be entered
 _SLICE_PATIENTS = 2048  # with every tried value, about as much memory as a block with one
 _SLIGHT = 0.05
 """A patient who makes up less than this of the sums' variance gets a bound that is at most 5% high."""
@@ -52,7 +53,7 @@ def exposure(
 
     Columns that are summed over the same groups, as covariates are, share one result through `known`.
     """
-    block = lru_cache(1)(partial(_Block, table, column))
+    block = lru_cache(_BLOCKS_KEPT)(partial(_Block, table, column))
 
     def blocks() -> Iterator[_Block]:
         for span in spans(table, _BLOCK_ROWS):
@@ -120,6 +121,7 @@ class _Block:
         self._table, self._column, self._span = table, column, (start, stop)
         self._firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
         self._influence = cache(lambda derived: Influence(table, dict(derived), column, start, stop))
+        self._trials = cache(self._try_values)
 
     def patients(self, group: Group) -> int:
         rows = self._rows(group)
@@ -128,30 +130,24 @@ class _Block:
         return int(np.count_nonzero(_by_patient(rows, self._firsts)))
 
     def by_any_change(self, released: list[Group]) -> _Movements:
-        moved = np.empty((2, len(released), self._span[1] - self._span[0]), np.float32)
+        layers = 2 if any(group.reader for group in released) else 1
+        moved = np.empty((layers, len(released), self._span[1] - self._span[0]), np.float32)
         for at, group in enumerate(released):
             rows, influence = self._rows(group), self._influence(group.derived)
-            moved[:, at] = influence.over(group.reader, rows) if group.reader else rows
-            if group.subgroup:
-                moved[:, at] *= _sides(influence.holds(group.subgroup))
-        inside, perhaps = _by_patient(moved, self._firsts)
-        yield inside[None], perhaps
+            found = influence.over(group.reader, rows) if group.reader else rows
+            moved[:, at] = found * _sides(influence.holds(group.subgroup)) if group.subgroup else found
+        moved = _by_patient(moved, self._firsts)
+        yield moved[:1], moved[1] if layers > 1 else None
 
     def by_value(self, released: list[Group]) -> _Movements:
         """For each tried value but the first, what a patient adds with it beyond what they add with that."""
         if self._column not in self._table.kinds:
             return
-        written: list[Formula] = [
-            part for group in released for part in (*group.within, group.subgroup, group.reader) if part
-        ]
-        written += [formula for group in released for _, formula in group.derived]
-        trials = trial_tables(self._table, self._column, dict.fromkeys(written), *self._span)
-        tried = cache(lambda derived: self._influence(derived).trying(trials))
-
-        for at in range(0, len(self._firsts) if len(trials) > 1 else 0, _SLICE_PATIENTS):
+        count, tried = self._trials(tuple(released))
+        for at in range(0, len(self._firsts) if count > 1 else 0, _SLICE_PATIENTS):
             firsts, later = self._firsts[at : at + _SLICE_PATIENTS], self._firsts[at + _SLICE_PATIENTS :]
             rows = slice(firsts[0], later[0] if len(later) else self._span[1] - self._span[0])
-            added = np.empty((len(trials), len(released), rows.stop - rows.start), np.float32)
+            added = np.empty((count, len(released), rows.stop - rows.start), np.float32)
             for place, group in enumerate(released):
                 assert group.reader is not None
                 values = tried(group.derived)
@@ -161,6 +157,17 @@ class _Block:
                 if group.subgroup:
                     added[:, place] *= _sides(values(group.subgroup)[:, rows])
             yield _by_patient(added[1:] - added[0], firsts - firsts[0]), None
+
+    def _try_values(
+        self, released: tuple[Group, ...]
+    ) -> tuple[int, Callable[[Any], Callable[..., NDArray[Any]]]]:
+        """How many values are tried, and `Influence.trying` for each group's derived columns."""
+        written: list[Formula] = [
+            part for group in released for part in (*group.within, group.subgroup, group.reader) if part
+        ]
+        written += [formula for group in released for _, formula in group.derived]
+        trials = trial_tables(self._table, self._column, dict.fromkeys(written), *self._span)
+        return len(trials), cache(lambda derived: self._influence(derived).trying(trials))
 
     def _rows(self, group: Group) -> Mask:
         rows = np.ones(self._span[1] - self._span[0], bool)
