@@ -42,9 +42,10 @@ def forward(weights: Singles, values: Singles, mix: Singles, sums: Singles, curv
 
 
 def backward(weights: Singles, errors: Singles, mix: Singles, sums: Singles, pushes: Singles) -> None:
-    """Replace `sums` by the pulls, weights @ errors, times the curve's slope there.
+    """Backpropagates: replaces `sums` by weights @ errors, times the curve's slope at `sums`.
 
-    Adds to `pushes`, which is (SHAPES, units, LANES), the sums over rows of pull times shape.
+    Adds to `pushes`, which is (SHAPES, units, LANES), the sums over rows of weights @ errors times each of
+    the curve's two shapes. They give the gradient in `mix`.
     """
     if native.kernels:
         native.kernels.layer_backward(weights, errors, mix, sums, pushes)

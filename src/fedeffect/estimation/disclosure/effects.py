@@ -1,8 +1,9 @@
 """Noise on the effects: the headline first, and then each other one as a departure from it.
 
-A patient moves many effects together. So another effect takes `slope` times the headline's noise, and its
-own noise need only hide what that leaves. Means are sent, and not totals, so a noisy count cannot bias them.
-Squares are too noisy at a small site to give a variance. They are drawn towards what the noisy means imply.
+A patient moves many effects together. So another effect takes `slope` times the headline's noise, and its own
+noise need only hide the remainder. Means are sent, and not totals, so a noisy count cannot bias them. At a
+small site, noisy sums of squares are too rough to give a variance, so they are shrunk towards a prior that
+the noisy means imply.
 """
 
 from collections.abc import Callable, Sequence
@@ -18,23 +19,25 @@ from fedeffect.estimation.messages.score import summary as at
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
+# Shares of mu squared. journal/noise.md has the measurements behind HEADLINE, SUBGROUPS and CONTROLS. The
+# other shares, and the constants below them, are judgements between precision and privacy.
 HEADLINE, PROGNOSIS = Share(0.5, reads_outcome=True), Share(0.03, reads_outcome=True)
 SUBGROUPS, TIMES = Share(0.22, reads_outcome=True), Share(0.1, reads_outcome=True)
 POPULATIONS, CONTROLS = Share(0.04, reads_outcome=True), Share(0.055)
 SQUARES, OTHER_SQUARES = Share(0.045, reads_outcome=True), Share(0.015, reads_outcome=True)
-BIAS, GLANCE = Share(0.005, reads_outcome=True), Share(0.01, reads_outcome=True)
+BIAS, ROUGH_RISK = Share(0.005, reads_outcome=True), Share(0.01, reads_outcome=True)
 SUBGROUP_ROWS = Share(0.02)
 
 BIAS_REACH = 0.007
-"""The allowance for proxies is a product of fitted errors, which a patient moves by this much of an event."""
-_OFF_SUPPORT_REACH = 0.5
-_DOUBT = 0.7  # how far off, as a fraction, a variance may be that is worked out from the means
-_GAP = 0.2  # and how far from the one that the models expect
+"""The estimated sensitivity of the allowance for proxies, as a fraction of what one event adds to a total."""
+_OFF_SUPPORT_REACH = 0.5  # likewise for the bound on an outcome that is never seen in one arm
+_PRIOR_ERROR = 0.7  # the relative error of a variance that is worked out from the means
+_GAP = 0.2  # the usual relative gap between observed squares and those that the models expect
 
 
 @dataclass(frozen=True)
 class NoisyHeadline:
-    """What is known, with noise, once the headline is."""
+    """The noisy scales and headline, on which every other effect's noise builds."""
 
     scales: Scales
     headline: Floats  # its row of the summary
@@ -43,7 +46,7 @@ class NoisyHeadline:
 
 @dataclass(frozen=True)
 class Relation:
-    """How an effect follows the headline. Sizes are multiples of what a patient adds to the headline."""
+    """How an effect moves with the headline. Sizes are multiples of what a patient adds to the headline."""
 
     slope: Floats
     rest: Floats  # the square of the most that a patient adds beyond `slope`
@@ -51,8 +54,12 @@ class Relation:
 
 
 def _nested(site: NoisyHeadline, usual: float, share: Share, count: int, noise: Noise) -> Relation:
-    """Each patient adds all or nothing. A slope of a half leaves least to hide, but at a large site, where
-    the headline's noise follows its sampling error, the `usual` fraction passes on less of it."""
+    """For an effect to which a patient adds either all of their part in the headline, or none.
+
+    A slope of a half leaves the least to hide. At a large site the headline's noise grows with its sampling
+    error, and a half would pass on too much of it. So there the slope moves towards `usual`, the fraction
+    that a patient adds on average.
+    """
     own = noise.variance(share, np.sqrt(count * site.scales.influence / 4))
     slope = abs(usual) + (0.5 - abs(usual)) * own / np.maximum(own + site.headline[at.NOISE_BY_ARM], 1e-300)
     return Relation(np.copysign(slope, usual), np.square(np.maximum(slope, 1 - slope)))
@@ -84,7 +91,7 @@ def _time(site: NoisyHeadline, name: str, portion: float, count: int, noise: Noi
 
 
 def _control(site: NoisyHeadline, name: str, portion: float, count: int, noise: Noise) -> Relation:
-    """Each is another fact about the patient, hidden as well as if it were the only one."""
+    """A negative control is another outcome, so it shares no noise. Each gets the whole of the share."""
     return Relation(np.zeros(2), np.full(2, 1 / count))
 
 
@@ -113,6 +120,7 @@ def _with_own_noise(sums: dict[str, Floats]) -> dict[str, Floats]:
 
 
 def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales, limits: Limits) -> Floats:
+    """The summary's row for each of the request's effects, with noise. One that is withheld is zeros."""
     sums = dict(zip(request.effects, exact.arrays["effects"], strict=True))
     site = _headline(noise, sums["everyone"], scales)
     rows, others = float(sums["everyone"][at.ROWS]), _with_own_noise(sums)
@@ -140,26 +148,28 @@ def _row(rows: float, weight: float, scales: Scales, width: int) -> Floats:
 
 
 def _headline(noise: Noise, exact: Floats, scales: Scales) -> NoisyHeadline:
-    """A continuous outcome's arms share some more noise, which hides what the covariates foretell of it."""
+    """A continuous outcome's arms also share one draw, which hides the part that the covariates predict."""
     rows = scales.total
     row, means = _row(rows, rows, scales, len(exact)), exact[at.MEANS]
-    if scales.residual is None:  # a first look, for the sampling variance of a site that has many events
-        glance = noise.add(GLANCE, means * rows, np.sqrt(scales.weight), scales.weight * scales.patients / 50)
-        sampling = _implied(scales, (glance.values - 2 * np.sqrt(glance.variance)) / rows, risk=True)
+    if scales.residual is None:  # a rough risk, from which the sampling variance is worked out
+        rough = noise.add(
+            ROUGH_RISK, means * rows, np.sqrt(scales.weight), scales.weight * scales.patients / 50
+        )
+        sampling = _implied(scales, (rough.values - 2 * np.sqrt(rough.variance)) / rows, risk=True)
     else:
         sampling = _implied(scales, means, risk=False)
     totals = noise.add(HEADLINE, means * rows, np.sqrt(scales.influence), sampling)
     row[at.MEANS], row[at.NOISE_BY_ARM] = totals.values / rows, totals.variance
     if scales.residual is not None:
-        shared = noise.add(PROGNOSIS, 0.0, 1.0, rows * _foretold(scales))
+        shared = noise.add(PROGNOSIS, 0.0, 1.0, rows * _predicted_variance(scales))
         row[at.MEANS] += shared.values / rows
         row[at.COMMON_NOISE] = shared.variance
     row[at.SHARED_NOISE] = total(totals.variance)
     risk = scales.residual is None
-    prior = _prior(scales, _implied(scales, row[at.MEANS], risk=risk), rows * _foretold(scales))
-    bound = _square_bound(scales, scales.influence, _foretold(scales))
+    prior = _prior(scales, _implied(scales, row[at.MEANS], risk=risk), rows * _predicted_variance(scales))
+    bound = _square_bound(scales, scales.influence, _predicted_variance(scales))
     squares = noise.add(SQUARES, _squares(exact, rows), bound, bound * prior / 3)
-    _fill_squares(row, _best(squares, prior, bound), scales, 1.0, risk=risk)
+    _fill_squares(row, _shrunk(squares, prior, bound), scales, 1.0, risk=risk)
     return NoisyHeadline(scales, row, totals.values - means * rows)
 
 
@@ -183,6 +193,7 @@ def _means(
     relations: dict[str, Relation],
     portions: dict[str, float],
 ) -> dict[str, Floats]:
+    """The rows for one kind of effect, with their noisy means but not yet their squares."""
     scales, headline, own_outcome = site.scales, site.headline, share is CONTROLS
     weights = np.array([[portions[name] * scales.total] for name in relations])
     slopes = np.array([relation.slope for relation in relations.values()])
@@ -199,7 +210,7 @@ def _means(
     totals = noise.add(share, exact, bound, departs * np.minimum(sampling, headline[at.EXPECTED]))
     common = np.zeros((2, len(relations)))
     if scales.residual is not None and not own_outcome:
-        shared = noise.add(PROGNOSIS, common[0], np.sqrt(total(rests[:, 0] * _foretold(scales))))
+        shared = noise.add(PROGNOSIS, common[0], np.sqrt(total(rests[:, 0] * _predicted_variance(scales))))
         common[:] = shared.values, shared.variance
     found = {}
     for index, name in enumerate(relations):
@@ -222,10 +233,13 @@ def _other_squares(
     relations: dict[str, Relation],
     sent: dict[str, Floats],
 ) -> None:
-    """The prior is corrected by how far the headline's own squares came out from theirs."""
+    """Fills in the squares of every effect but the headline.
+
+    Their priors are scaled by the ratio of the headline's squares to its own prior.
+    """
     scales, headline, risk = site.scales, site.headline, site.scales.residual is None
-    foretold, one = _foretold(scales), _prior(scales, scales.influence, 0.0)
-    usual = _prior(scales, _implied(scales, headline[at.MEANS], risk=risk), scales.total * foretold)
+    predicted, one = _predicted_variance(scales), _prior(scales, scales.influence, 0.0)
+    usual = _prior(scales, _implied(scales, headline[at.MEANS], risk=risk), scales.total * predicted)
     correction = (_squares(headline, scales.total) + one) / (usual + one)
     priors, bounds = [], []
     for name, relation in relations.items():
@@ -233,7 +247,7 @@ def _other_squares(
         size = relation.size * row[at.ROWS] / scales.total
         implied = _implied(scales, row[at.MEANS], risk=risk or control) * size
         implied *= _of_time_lost(name, row[at.MEANS], headline[at.MEANS])
-        spread = 0.0 if control else foretold * float(row[at.WEIGHT] * row[at.WEIGHT] / row[at.ROWS])
+        spread = 0.0 if control else predicted * float(row[at.WEIGHT] * row[at.WEIGHT] / row[at.ROWS])
         priors.append(_prior(scales, implied, spread) * (1.0 if control or name == "overlap" else correction))
         influence = (scales.weight if control else scales.influence) * relation.size
         bounds.append(_square_bound(scales, influence, spread / row[at.ROWS]))
@@ -241,26 +255,28 @@ def _other_squares(
     exact = np.array([_squares(sums[name], float(sent[name][at.WEIGHT])) for name in relations])
     noisy = noise.add(OTHER_SQUARES, exact, bound * np.sqrt(len(relations)), bound * prior / 3)
     for index, (name, relation) in enumerate(relations.items()):
-        squares = _best(Noisy(noisy.values[index], noisy.variance[index]), prior[index], bound[index])
+        squares = _shrunk(Noisy(noisy.values[index], noisy.variance[index]), prior[index], bound[index])
         _fill_squares(sent[name], squares, scales, relation.size, risk=risk or name.startswith("control"))
 
 
 def _of_time_lost(name: str, means: Floats, risks: Floats) -> Floats | float:
-    """Its variance over that of an event with the same mean, if those with the event lose anything up to
-    twice their average. It is 1 for any other effect."""
+    """The variance of time lost, over that of a binary outcome with the same mean; 1 for any other effect.
+
+    It takes the time lost by a patient with the event to be uniform, from 0 to twice its mean.
+    """
     if name not in ("restricted mean", "time lost"):
         return 1.0
     lost = np.clip(means if name == "time lost" else 1 - means, 1e-9, 0.99)
     return np.clip((4 / 3 * lost / np.maximum(risks, lost) - lost) / (1 - lost), 0.1, 1.0)
 
 
-def _foretold(scales: Scales) -> float:
+def _predicted_variance(scales: Scales) -> float:
     """The variance of a continuous outcome's predictions, given that the outcome's is about 1."""
     return 0.0 if scales.residual is None else max(1 - float(total(scales.residual)) / 2, 0.0)
 
 
 def _implied(scales: Scales, means: Floats, *, risk: bool) -> Floats:
-    """Each arm's sum of squared weighted residuals, if they had nothing to do with the weights."""
+    """Each arm's sum of squared weighted residuals, if the residuals were independent of the weights."""
     chance = np.clip(means, 0.0, 1.0)
     variance = chance * (1 - chance) if risk or scales.residual is None else scales.residual
     return scales.patients * scales.weight * variance
@@ -271,24 +287,27 @@ def _prior(scales: Scales, implied: Floats, spread: float) -> Floats:
     return np.r_[implied + spread, total(implied), implied]
 
 
-def _square_bound(scales: Scales, influence: Floats, foretold: float) -> Floats:
+def _square_bound(scales: Scales, influence: Floats, predicted: float) -> Floats:
     """A patient moves one arm's square, the difference's, and what the models expect of that arm."""
-    return np.sqrt(3) * np.r_[influence + foretold, influence.max(), influence]
+    return np.sqrt(3) * np.r_[influence + predicted, influence.max(), influence]
 
 
 def _squares(row: Floats, weight: float) -> Floats:
-    """Scaled as if the rows were as many as their noisy count."""
+    """The observed and then the expected squares, rescaled from the exact total weight to the noisy one."""
     return np.r_[row[at.SQUARES], row[at.EXPECTED]] * (weight / max(float(row[at.WEIGHT]), 1e-300))
 
 
-def _best(noisy: Noisy, prior: Floats, bound: Floats) -> Noisy:
-    """Observed squares are near the expected ones. An interval takes the larger, so noise in their gap would
-    only widen it."""
+def _shrunk(noisy: Noisy, prior: Floats, bound: Floats) -> Noisy:
+    """The noisy squares, shrunk towards their prior.
+
+    The gap between observed and expected squares is shrunk too. An interval takes the larger of the two, so
+    noise in that gap could only widen it.
+    """
 
     def expected(squares: Floats) -> Floats:
         return np.r_[squares[3:], total(squares[3:])]
 
-    best = noisy.towards(prior, _DOUBT * prior + bound / 2)
+    best = noisy.towards(prior, _PRIOR_ERROR * prior + bound / 2)
     gaps = Noisy(noisy.values[:3] - expected(noisy.values), noisy.variance[:3] + expected(noisy.variance))
     gaps = gaps.towards(
         prior[:3] - expected(prior), (_GAP * prior + np.sqrt(bound * (prior + bound)) / 2)[:3]
@@ -300,7 +319,10 @@ def _best(noisy: Noisy, prior: Floats, bound: Floats) -> Noisy:
 
 
 def _fill_squares(row: Floats, best: Noisy, scales: Scales, size: Floats | float, *, risk: bool) -> None:
-    """The arms' squares are raised where they must be for the three to come from one covariance matrix."""
+    """Writes an effect's variance figures into its row.
+
+    The arms' squares are raised if need be, so that with the difference's they fit one covariance matrix.
+    """
     squares = np.maximum(best.values, 0.0)
     arms, apart = np.sqrt(squares[:2]), np.sqrt(squares[2])
     arms = np.maximum(arms, arms.max() - apart)
@@ -314,7 +336,7 @@ def _fill_squares(row: Floats, best: Noisy, scales: Scales, size: Floats | float
 
 
 def _add_bias(noise: Noise, sums: dict[str, Floats], sent: dict[str, Floats], *, off_support: bool) -> None:
-    """The term is an allowance for weak proxies, and a bound for each patient who lacks an arm."""
+    """Writes each effect's noisy bias term: the allowance for weak proxies, or for positivity violations."""
     exact, rows = np.array([sums[name] for name in sent]), np.array([*sent.values()])
     bias = exact[:, at.BIAS] * (rows[:, at.WEIGHT] / np.maximum(exact[:, at.WEIGHT], 1e-300))[:, None]
     reach = np.full(bias.shape, BIAS_REACH) * np.sqrt(total(rows[:, at.ONE_EVENT]) / 2)[:, None]

@@ -1,11 +1,11 @@
-/* Twins of cells.py. A span of rows is turned row by row and sorted by cell, so that a cell's sums stay in
+/* Twins of cells.py. A span of rows is transposed and sorted by cell, so that a cell's sums stay in
  * registers, and one addition serves a vector of features. */
 
 enum {
     CELL_SPAN = 4096,          /* rows at a time, so that a panel fits the second-level cache */
     CELL_PAIRS = 32,           /* of weighed features in a row of a panel, which is one line of the cache */
     CELL_VECTORS = 64 / WIDTH,
-    CELL_RUN = 256,            /* unsigned bytes that 16 bits can sum */
+    CELL_RUN = 256,            /* the most unsigned bytes whose sum fits 16 bits */
 };
 
 /* A row of a panel. Each short holds two weighed features plus 128: one in its low byte, and the one

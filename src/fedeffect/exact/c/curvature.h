@@ -1,6 +1,7 @@
 /* Left times right's transpose. Features that are mostly zero, as rules are, take only their other rows. */
 
-/* The dense product copies its operands into the form that the path multiplies fastest. */
+/* The dense product copies its operands into the form that the path multiplies fastest. The costs are rough, and only
+ * choose between two ways to the same sums. journal/native-kernels.md times both ways. */
 #ifdef HAS_QUADS
 typedef int8_t Staged;
 #define OFFSET 128 /* makes the left operand unsigned; taken off again through the right one's sums */

@@ -1,7 +1,7 @@
 /* Twins of feature_map.py, a tile of rows at a time. A feature stays in registers from its atoms to its use. */
 
 enum {
-    DEPTH = 8, /* vectors in a tile */
+    DEPTH = 8, /* vectors in a tile; 4 and 16 were slower, in journal/merged-models.md */
     SHORTS = WIDTH / 2,
     TILE = DEPTH * SHORTS,
     BATCH = 32,     /* features that `predict_codes` makes before it uses them */
@@ -30,7 +30,7 @@ INLINE Shorts minus(Shorts a, Shorts b) { return (Shorts)((Halves)a - (Halves)b)
 INLINE Shorts low_product(Shorts a, Shorts b) { return (Shorts)((Halves)a * (Halves)b); }
 INLINE Shorts held(Shorts x, int16_t low, int16_t high) { return short_min(short_max(x, every(low)), every(high)); }
 
-/* A curve that several features share is stored. */
+/* Allocates the tiles. A curve that several features share gets one, so that it is computed once. */
 INLINE int start_work(Work *work, const FeatureMap *map) {
     const Size sources = map->columns + map->directions;
     int32_t *place = zeros((map->atom_count + 1) * sizeof *place), stored = 0;

@@ -1,4 +1,4 @@
-/* What each instruction set provides. features.py and linalg.py define the results, to the bit. */
+/* What each instruction set provides. The NumPy code in exact/ defines the results, to the bit. */
 #include <stddef.h>
 #include <stdint.h>
 

@@ -1,6 +1,8 @@
 /* Linear algebra in the order of linalg.py: each entry takes its products one by one, from the first to
  * the last, each rounded before it is added. Blocking changes only which entries are worked on together. */
 
+/* A tile is four rows by BAND columns, which take half of the registers. REACH products are taken at a time, so that a
+ * band of them fits the first-level cache. The recursions split at multiples of SMALL rows. */
 enum { VECTORS = REGISTERS / 8, BAND = VECTORS * DOUBLES, REACH = 96, SMALL = 4 };
 
 INLINE Strided from(Strided a, Size i, Size k) { return (Strided){a.at + i * a.down + k * a.across, a.down, a.across}; }

@@ -52,7 +52,7 @@ KERNEL void polynomial(const double *coefficients, Size terms, const double *x, 
 #define WHOLE 0x1.8p52 /* adding it rounds to even, into the lowest bits */
 #define WHOLE_BITS 0x4338000000000000
 
-/* NaN stays NaN. */
+/* Clips to plus or minus `limit`. NaN stays NaN. */
 INLINE Doubles held_within(Doubles x, double limit) {
     const Longs beyond = (Doubles)((Longs)x & INT64_MAX) > limit;
     const Longs end = ((Longs)x & INT64_MIN) | (Longs)(limit - (Doubles){0});

@@ -1,4 +1,4 @@
-/* The Python face of the kernels. Every type, shape and index is checked here, so a kernel trusts its input. */
+/* The kernels' Python bindings. Every type, shape and index is checked here, so a kernel trusts its input. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 #include <stdlib.h>
@@ -9,7 +9,7 @@
 enum {
     INTERFACE = 17, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
-    LONG_CALL = 1 << 15, /* bytes of arguments, below which taking the GIL back costs more than the call */
+    LONG_CALL = 1 << 15, /* bytes of arguments, under which the GIL is kept; 512 KiB was slower, in journal/native-kernels.md */
 };
 
 static const Kernels *kernels = &portable_kernels;
@@ -284,8 +284,8 @@ FUNCTION(layer_products, "fur fkr duk!") {
     return DONE;
 }
 
-/* Whether a step is one that there is, and reads and writes only what there is. No program needs more registers
- * than it has steps. */
+/* Whether a step's operation is known, and all its indices are in range. No program needs more registers than it
+ * has steps. */
 static int step_fits(const Call *call, const Program *program, const int32_t step[6]) {
     const int32_t op = step[0], place = step[5];
     if (op < 0 || op >= OPS || place < 0 || step[1] < 0 || step[1] >= program->length) return 0;

@@ -1,5 +1,6 @@
 /* The twin of program.py: every step runs over one tile of rows, so that the registers stay in cache. */
 
+/* A slice is that tile. journal/merged-models.md compares its sizes. */
 enum { SLICE_VECTORS = 64, SLICE = SLICE_VECTORS * DOUBLES };
 enum { SLICES_PER_FLUSH = 2048 / SLICE }; /* 2048 terms under 2**51 fit in 63 bits */
 enum { SLICES_PER_GRAM = GRAM_ROWS / SLICE, MOST_TOGETHER = 10 };
@@ -20,7 +21,7 @@ typedef struct {
     int32_t op, place;
     Doubles *target;
     Operand a, b, c;
-    double run;   /* so far, of a run that crosses tiles */
+    double run;   /* the total so far of a run of rows that crosses tiles */
     int together; /* how many SUM_WHOLE steps from here on have the same b */
 } Step;
 
@@ -55,7 +56,7 @@ INLINE Raw raw(Doubles x) { return (Raw)x; }
         if (third.stride) WITH_FIRST_TWO(1, statement) else WITH_FIRST_TWO(0, statement)                      \
     }
 
-/* Written into the low bits of WHOLE, a number with no sign needs no conversion. */
+/* Written into the low bits of WHOLE, an unsigned integer becomes a double with no conversion instruction. */
 #define LOAD_WHOLE(source, offset, unpacked)                                                                  \
     if (count == SLICE) {                                                                                     \
         _Pragma("GCC unroll 8") for (int j = 0; j < SLICE_VECTORS; j++)                                       \

@@ -58,7 +58,7 @@ KERNEL void look_up(const int16_t *restrict table, Size size, const int16_t *res
     _Pragma("GCC unroll 4") for (Size i = 0; i < count; i++) found[i] = table[(uint16_t)codes[i] & mask];
 }
 
-enum { DECODED_AT_ONCE = 4096 }; /* rows, so that their numbers stay in the nearest cache */
+enum { DECODED_AT_ONCE = 4096 }; /* rows, so that their indices stay in the first-level cache */
 
 #if WIDTH == 64
 /* Where each 32 rows lie within 64 bytes, they are picked, and looked up in 64 entries at a time, by permutations. */

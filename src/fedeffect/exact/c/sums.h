@@ -52,14 +52,12 @@ INLINE void flush(int32_t *sums, Size rows, Size models, int64_t *total, Size st
         }
 }
 
-/* The coefficients of `count` features, those `wanted` or else all. */
-KERNEL Strip *strips_of(const int16_t *coefficients, Size features, Size models, const int32_t *wanted, Size count) {
-    Strip *strips = calloc((count / (2 * PAIRS) + 1) * models + 1, sizeof *strips);
+/* The coefficients, strip by strip. */
+KERNEL Strip *strips_of(const int16_t *coefficients, Size features, Size models) {
+    Strip *strips = calloc((features / (2 * PAIRS) + 1) * models + 1, sizeof *strips);
     for (Size m = 0; strips && m < models; m++)
-        for (Size f = 0; f < count; f++) {
-            const int16_t coefficient = coefficients[m * features + (wanted ? wanted[f] : f)];
-            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficient;
-        }
+        for (Size f = 0; f < features; f++)
+            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficients[m * features + f];
     return strips;
 }
 
@@ -72,7 +70,7 @@ KERNEL void predict_strips(const int8_t *block, Size features, Size rows, const 
 KERNEL Status predict(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
                       int64_t *total) {
     int32_t *sums = zeros(round_up(rows, WIDTH) * models * sizeof *sums);
-    Strip *strips = strips_of(coefficients, features, models, NULL, features);
+    Strip *strips = strips_of(coefficients, features, models);
     const Status status = sums && strips ? DONE : NO_MEMORY;
     for (Size f = 0; status == DONE && f < features; f += SAFE_TERMS) {
         const Strip *first = strips + f / (2 * PAIRS) * models;
@@ -141,7 +139,8 @@ INLINE uint64_t present_rows(const int8_t *feature, Size rows) {
     return present;
 }
 
-/* Most features are rules, so zeros are left out, and with two models a full feature's row is one addition. */
+/* Most features are rules, which are 0 or FULL_SCALE. So zeros are skipped, and with two models a row at FULL_SCALE
+ * takes one vector addition. */
 KERNEL Status histogram(const int16_t *codes, const int32_t *covariate, const int8_t *block, Size features,
                         Size rows, const int16_t *residuals, const int16_t *weights, Size models,
                         int64_t *total) {

@@ -40,7 +40,7 @@ KERNEL Status short_product(const int16_t *left, Size lefts, const double *right
 /* A lane of 32 bits can hold 256 products of two numbers within GRAM_LIMIT of zero. */
 enum { GRAM_LIMIT = 2048, GRAM_VECTORS = 64, GRAM_ROWS = GRAM_VECTORS * WIDTH / 2 };
 
-/* The spare vector keeps the stretches out of one another's places in the cache. */
+/* The spare vector keeps the stretches from falling on the same sets of the cache. */
 typedef struct {
     Shorts part[GRAM_VECTORS + 1];
 } Stretch;

@@ -1,7 +1,8 @@
-"""Natural gradient steps for a network, each on a fresh batch of rows.
+"""Natural gradient steps for the neural network, each on a fresh batch of rows.
 
-A layer's curvature is taken as the product of two small matrices, the moments A of its inputs and G of its
-errors, so its step is G⁻¹ ∇ A⁻¹. A hidden layer's step is then scaled to move its units by the learning rate.
+As in K-FAC (Martens and Grosse, 2015), a layer's curvature is taken as the Kronecker product of the moments A
+of its inputs and G of its errors, so its step is G⁻¹ ∇ A⁻¹. A hidden layer's step is then scaled to move its
+units by the learning rate.
 """
 
 import math
@@ -24,12 +25,15 @@ from fedeffect.exact.linalg import dot
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.maths import Floats, total
 
+# These are judgements, between quick learning and stability. journal/shared-network.md measures the trainer
+# as a whole, and does not compare their values.
 _RATE, _HEAD_RATE, _CURVE_RATE, _DECAY = 0.045, 0.015, 0.1, 0.002
+"""Learning rates for the hidden layers, the heads and the activations; and the weight decay."""
 _DAMPING, _HEAD_DAMPING, _ERROR_DAMPING = 0.1, 0.05, 0.5
 _ARM_SHARE = 0.25  # of the heads' rate, since effects vary less than risks do
-_REFRESH, _RECURVE = 32, 8  # steps between changes to the curvature, and to the curves
-_SETTLING, _SETTLING_RATE = 24, 0.12
-_WORST_ERROR = 8.0
+_REFRESH, _ACTIVATION_STEPS = 32, 8  # steps between updates of the curvature, and of the activations
+_SETTLING, _SETTLING_RATE = 24, 0.12  # steps in which only the heads are fitted to a new site, and their rate
+_WORST_ERROR = 8.0  # the limit on a continuous outcome's residual
 
 
 class Batch(NamedTuple):
@@ -53,14 +57,14 @@ class Trainer:
         self._changes = np.zeros(layout.size)
         self._layers = list(map(_Layer, activity.values, activity.sums, layout.parts(self._changes)))
         self._hidden = network.numbers[: sum(weights.size for weights in network.weights[:2])]
-        self._back = _WayBack(layout, activity)
+        self._back = _Backpropagation(layout, activity)
         self._moments = np.zeros((layout.signals, layout.signals))
         self._push_sizes = np.zeros(2)
         self._steps, self._dispersion = 0, 1.0
 
     def learn(self, batch: Batch, pace: float) -> None:
         """One step. `pace` falls from 1 to 0 over the whole of the training."""
-        self._judge(batch, self._network.forward(batch.inputs, self._activity))
+        self._head_errors(batch, self._network.forward(batch.inputs, self._activity))
         self._back.run()
         if self._steps < 3 or not self._steps % _REFRESH:
             self._refresh()
@@ -72,10 +76,10 @@ class Trainer:
             second.step_of_length(_RATE * pace)
         heads.step((_SETTLING_RATE if settling else _HEAD_RATE * max(pace, 0.1)) / BATCH_ROWS)
         self._network.numbers[:] += self._changes
-        if not self._steps % _RECURVE:
-            self._recurve(0.0 if settling else pace)
+        if not self._steps % _ACTIVATION_STEPS:
+            self._update_activations(0.0 if settling else pace)
 
-    def _judge(self, batch: Batch, heads: Singles) -> None:
+    def _head_errors(self, batch: Batch, heads: Singles) -> None:
         """Replaces the heads by their errors: minus the loss's slopes.
 
         A continuous outcome counts by its precision.
@@ -103,8 +107,8 @@ class Trainer:
                 layer.left = _inverse(layer.spread, _ERROR_DAMPING * float(total(variances)) / len(variances))
             layer.right = _inverse(self._moments[reads, reads], _HEAD_DAMPING if at == 2 else _DAMPING)
 
-    def _recurve(self, pace: float) -> None:
-        """Each mix takes a step of a set length, and leans to its larger part: pure curves learn faster."""
+    def _update_activations(self, pace: float) -> None:
+        """Steps each layer's mix of |z| and tanh, towards its larger part too: pure ones learn faster."""
         pushes = self._back.pushes() * SHAPE_SIZES
         self._push_sizes += (_squares(pushes) - self._push_sizes) * np.where(self._push_sizes, 0.1, 1.0)
         mixes = self._network.mixes / SHAPE_SIZES
@@ -113,8 +117,8 @@ class Trainer:
         self._network.mixes[:] = SHAPE_SIZES * mixes / np.sqrt(_squares(mixes) + 1e-12)[:, None]
 
 
-class _WayBack:
-    """Passes the heads' errors back through the layers, and sums how they push on each layer's curve."""
+class _Backpropagation:
+    """Passes the heads' errors back through the layers, and sums the gradients of each layer's mix."""
 
     def __init__(self, layout: Architecture, activity: Activations) -> None:
         _, second, heads, _ = layout.parts(np.arange(layout.size))
@@ -144,7 +148,7 @@ class _WayBack:
         self._pushes += self._latest
 
     def pushes(self) -> Floats:
-        """(layers, SHAPES), since the last call."""
+        """Minus the loss's gradient in each layer's mix, (layers, SHAPES), summed since the last call."""
         sums = np.array([total(pushes) for pushes in self._by_layer])
         self._pushes.fill(0)
         return sums
@@ -159,15 +163,16 @@ class _Layer:
         self.spread, self.left, self.right = np.zeros((units, units)), np.eye(units), np.eye(inputs)
 
     def step(self, rate: float) -> None:
-        self._aim()
+        self._direction()
         self._change *= rate
 
     def step_of_length(self, length: float) -> None:
-        """Scaled so that of late such steps have moved a unit by `length`, in the root mean square."""
-        self._size += (self._aim() / len(self._change) - self._size) * (0.1 if self._size else 1.0)
+        """A step scaled so that recent ones have moved a unit by `length`, in the root mean square."""
+        self._size += (self._direction() / len(self._change) - self._size) * (0.1 if self._size else 1.0)
         self._change *= length / math.sqrt(abs(self._size) + 1e-30)
 
-    def _aim(self) -> float:
+    def _direction(self) -> float:
+        """Writes the natural gradient to `change`, and gives its squared length in A's metric."""
         gradient = layers.products(self._errors, self._values)
         return linalg.two_sided(self.left, gradient, self.right, self._change)
 

@@ -23,7 +23,7 @@ from fedeffect.exact import layers
 from fedeffect.exact.layers import Singles
 from fedeffect.exact.message import Message
 
-_RUN_BATCHES = 16
+_RUN_BATCHES = 16  # read at a time; a judgement, between memory and the time spent in Python
 _READ_ROWS = _RUN_BATCHES * BATCH_ROWS
 
 
@@ -82,7 +82,7 @@ def take_turn(problem: NuisanceProblem, deep: Deep, cohort: Cohort, limits: Limi
 def _runs(
     sample: FitSample, reader: Reader, schedule: TrainingSchedule, problem: NuisanceProblem, limits: Limits
 ) -> Iterator[_Run]:
-    """Round and round the cohort, from where the last turn ended. A run is kept if it will come again."""
+    """Cycles through the cohort from where the last turn ended. A run that will come again is cached."""
     cohort, models = sample.cohort, list(sample.models)
     first, lap, kept = (
         schedule.done * schedule.rows // _READ_ROWS,

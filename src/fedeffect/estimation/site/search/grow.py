@@ -89,7 +89,7 @@ def stages(
 def _candidates(
     state: State, scope: Scope, earlier: Sequence[Term], mixed: bool, directions: int, stream: Stream
 ) -> tuple[State, list[Term]]:
-    """The scope's offers, and curves along new directions. Those take one thread, so the two run abreast."""
+    """The scope's offers, and curves along new directions. The two are found at once, on separate threads."""
     offers = partial(scope.offers, state, earlier, mixed=mixed)
     if directions <= 0:
         return offers()

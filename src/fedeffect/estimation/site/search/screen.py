@@ -179,7 +179,7 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
     def statistic(score: Floats, variance: Floats) -> Floats:
         return total(score * score, axis=0) / (rows * size[:, None] * variance + 5.0 * FULL_SCALE**4)
 
-    gains, at, first_step = [], 0, 1
+    gains, at, place = [], 0, 1
     shapes = zip(map(len, steps), map(len, families), strict=True)
     for (count, atoms), alike in groupby(shapes):  # the numbers' families together, and then the flags
         stack = len(list(alike))
@@ -191,9 +191,7 @@ def _gains(state: State, parents: Sequence[Term], families: Sequence[Sequence[At
             total(fits * shared, axis=1)[:, None],
             total(fits * shared[..., :1], axis=1)[:, None],
         )
-        summed = sums[:, :, first_step : (first_step := first_step + stack * count)].reshape(
-            *sums.shape[:2], stack, count
-        )
+        summed = sums[:, :, place : (place := place + stack * count)].reshape(*sums.shape[:2], stack, count)
         centred = (summed - sums[:, :, :1, None] * mean[:, :count] / FULL_SCALE).swapaxes(1, 2)
         score, slope = linalg.matmul(centred, fits), with_line / (with_line[:, :, :1] + 1)
         curved = statistic(score - score[..., :1] * slope, np.abs(variance - slope * with_line) + 1)
