@@ -10,7 +10,7 @@ from matplotlib.axes import Axes
 from fedeffect.console import charts, wording
 from fedeffect.console import series as compare
 from fedeffect.console.wording import Estimated
-from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.estimation.combining.estimate.types import BALANCE_LIMIT, Estimate
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 from fedeffect.wire.api import Series
@@ -85,7 +85,7 @@ class Plots:
     def balance(self, ax: Axes | None = None, *, most: int = 30) -> Axes:
         worst = charts.worst_balance(self._estimate.balance, most)
         ax = _rows([each.covariate for each in worst], ax)
-        ax.axvspan(-charts.BALANCE_LIMIT, charts.BALANCE_LIMIT, color=MAIN, alpha=0.1, linewidth=0)
+        ax.axvspan(-BALANCE_LIMIT, BALANCE_LIMIT, color=MAIN, alpha=0.1, linewidth=0)
         ax.plot(
             np.array([each.before for each in worst], float), range(len(worst)), "o", c=OWN, label="Before"
         )

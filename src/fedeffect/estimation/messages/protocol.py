@@ -4,11 +4,15 @@ from typing import Literal
 
 from msgspec import Struct
 
+SMALLEST_CELL = 11
+"""The "rule of 11" of health statistics: a site's default `min_cell`, and the least count that a result
+shows. Stored estimates are recomputed with it, so another value needs a new method."""
+
 
 class Limits(Struct, frozen=True, kw_only=True):
     """A hospital's disclosure limits, which its policy may change. See docs/hospital.md."""
 
-    min_cell: int = 11
+    min_cell: int = SMALLEST_CELL
     rows_per_entry: float = 3.0
     """The least rows behind each entry of a vector, and the least values behind each entry of a matrix."""
     mu: float = 1.0

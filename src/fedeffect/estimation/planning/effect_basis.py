@@ -23,6 +23,7 @@ from fedeffect.estimation.messages.score.basis_plan import (
     BasisTerm,
     Sinusoid,
 )
+from fedeffect.estimation.messages.site_sizes import median_patients_site
 from fedeffect.exact.random import Stream
 from fedeffect.study.model import Question
 
@@ -76,9 +77,7 @@ def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
 
     Every two modifiers need features of their own, or `predict` could not tell how they vary together.
     """
-    ranked = np.sort(sizes)
-    middle = int(ranked[np.searchsorted(np.cumsum(ranked), ranked.sum() / 2)]) if len(ranked) else 0
-    count = min(middle // _ROWS_PER_FOURIER, _MOST_FOURIER)
+    count = min(median_patients_site(sizes) // _ROWS_PER_FOURIER, _MOST_FOURIER)
     numbers = sum(term.kind == "number" for term in terms)
     flags = [term.source for term in terms if term.kind in ("level", "blank")]
     needed = len(flags) + sum(first != second for first, second in itertools.combinations(flags, 2))

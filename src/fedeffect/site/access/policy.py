@@ -10,7 +10,7 @@ from typing import Annotated, get_args
 import msgspec
 from msgspec import Meta
 
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.protocol import SMALLEST_CELL, Limits
 from fedeffect.identity.home import write_toml
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.roles import Role
@@ -32,7 +32,7 @@ class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 
 
 class Release(_Section, frozen=True):
-    min_cell: Positive = 11
+    min_cell: Positive = SMALLEST_CELL
     rows_per_entry: Annotated[float, Meta(gt=0)] = 3
     mu: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
     site_secret: bool = False

@@ -17,7 +17,7 @@ from fedeffect.estimation.combining.estimate.intervals import reach
 from fedeffect.estimation.combining.estimate.model_bias import may_hide_bias
 from fedeffect.estimation.combining.estimate.proxies import proxy_diagnostics
 from fedeffect.estimation.combining.estimate.tables import standardised_differences
-from fedeffect.estimation.combining.estimate.types import Diagnostic
+from fedeffect.estimation.combining.estimate.types import BALANCE_LIMIT, Diagnostic
 from fedeffect.estimation.combining.sums.types import SiteSums, Support
 from fedeffect.estimation.messages.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS
 from fedeffect.estimation.messages.request import ScoreRequest
@@ -27,8 +27,6 @@ from fedeffect.estimation.messages.score.summary import FURTHEST_MEAN
 from fedeffect.exact.maths import normal_quantile, total
 from fedeffect.study.spelling import some_of
 
-MOST_IMBALANCE = 0.1
-"""A standardised difference after weighting."""
 LEAST_EQUIPOISE = 0.2  # the share of patients with a preference score from 0.3 to 0.7
 MOST_WITHOUT_CHOICE = 0.05  # the share who are almost never, or almost always, treated
 MOST_OFF_SUPPORT = 0.01  # the share of a kind that one arm lacks altogether
@@ -93,18 +91,16 @@ def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
         return _unevaluated("balance")
     sizes, errors = np.abs(found[0][1]), found[1]
     sure = sizes - _critical(len(shown)) * errors
-    passes = not sure[shown].max() > MOST_IMBALANCE
+    passes = not sure[shown].max() > BALANCE_LIMIT
     worst = int(shown[(sizes if passes else sure)[shown].argmax()])
     name = balance_terms(request.encoding)[worst].name
     finding = f"After weighting, the arms differ by {sizes[worst]:.3f} standard deviations in {name}"
     if passes:
         within = (
-            "which is the most"
-            if sizes[worst] <= MOST_IMBALANCE
-            else "which is the most, and could be chance"
+            "which is the most" if sizes[worst] <= BALANCE_LIMIT else "which is the most, and could be chance"
         )
         return Diagnostic("balance", float(sizes[worst]), "pass", f"{finding}, {within}.")
-    sentence = f"{finding}. The limit is {MOST_IMBALANCE}: the estimate leans on the outcome model there."
+    sentence = f"{finding}. The limit is {BALANCE_LIMIT}: the estimate leans on the outcome model there."
     return Diagnostic("balance", float(sizes[worst]), "fail", sentence)
 
 

@@ -18,14 +18,14 @@ from fedeffect.estimation.combining.estimate.types import (
     SurvivalPoint,
 )
 from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.messages.protocol import SMALLEST_CELL
 from fedeffect.estimation.messages.score.moments import Effect
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, exp, log, logit, t_quantile, total
 
 CONTROL, TREATED = 0, 1
-SMALLEST_COUNT = 11  # the rule of 11, as in the sites' default smallest cell
 _SURE = 2.0
-"""A count must also exceed that by this many standard deviations of its noise, by judgement."""
+"""A count must exceed `SMALLEST_CELL` by this many standard deviations of its noise, by judgement."""
 
 
 def everyone(site: SiteSums) -> Effect:
@@ -45,7 +45,7 @@ def arms(network: Contributors) -> Arms:
 
 def least_shown(noise: float) -> float:
     """The smallest count that a result gives, where the noise in it has this variance."""
-    return SMALLEST_COUNT + _SURE * math.sqrt(noise)
+    return SMALLEST_CELL + _SURE * math.sqrt(noise)
 
 
 def shown_events(events: int, rows: int, noise: float) -> int | None:

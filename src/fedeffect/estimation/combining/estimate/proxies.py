@@ -4,15 +4,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedeffect.estimation.combining.estimate.types import Diagnostic
+from fedeffect.estimation.combining.estimate.types import BALANCE_LIMIT, Diagnostic
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.exact.maths import total
 
 STRONG = 100.0
 """From about this strength, a Wald interval for a ratio holds its level whatever the confounding. It is a
 judgement, well above the usual rule of 10 for a first-stage F."""
-
-MOST_IMBALANCE = 0.1  # the usual limit on a standardised difference, as for the covariates
 
 
 def proxy_diagnostics(sites: Sequence[SiteSums]) -> list[Diagnostic]:
@@ -40,7 +38,7 @@ def proxy_diagnostics(sites: Sequence[SiteSums]) -> list[Diagnostic]:
         f"After weighting, the arms' outcome proxies differ by {imbalance:.3f} SD more than chance explains."
     )
     unseen = " Either the treatment proxies miss a confounder, or the treatment affects an outcome proxy."
-    strong, balanced = strength >= STRONG, imbalance <= MOST_IMBALANCE
+    strong, balanced = strength >= STRONG, imbalance <= BALANCE_LIMIT
     return [
         Diagnostic("proxy_strength", strength, "pass" if strong else "fail", related + weak * (not strong)),
         Diagnostic(

@@ -20,6 +20,8 @@ from fedeffect.study.model import SiteChoice
 Status = Literal["included", "discordant", "absent", "declined", "not_estimable"]
 Verdict = Literal["pass", "fail", "not_evaluated"]
 
+BALANCE_LIMIT = 0.1
+"""The largest standardised difference after weighting that passes a balance check. It is OHDSI's limit."""
 _BLOCK_ROWS = 256
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from fedeffect.estimation.messages.cohort.encoding import Encoding
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.proximal.measures import Measures
+from fedeffect.estimation.messages.site_sizes import median_patients_site
 from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
 
@@ -66,10 +67,7 @@ def plan_kinds(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
     """
     if not question.proxies:
         return 0
-    ordered = np.sort([*sizes, 0])
-    rows = max(
-        int(ordered[np.searchsorted(np.cumsum(ordered), sum(sizes) / 2)]), median_high(ordered.tolist())
-    )
+    rows = max(median_patients_site(sizes), median_high([*sizes, 0]))
     room = rows / 4 * columns_used(question) / Limits().rows_per_entry
     for kinds in range(len(KINDS), 1, -1):
         layout = TermLayout(question, encoding, kinds)
