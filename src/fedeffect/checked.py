@@ -40,14 +40,14 @@ class Damaged(OSError):
 
 @dataclass(frozen=True)
 class Checksums:
-    """Of a file's first `size` bytes."""
+    """The checksums of a file's first `size` bytes, one for each block."""
 
     size: int
     blocks: bytes
 
     @classmethod
     def of(cls, path: Path) -> "Checksums":
-        """Of a plain file as it is now."""
+        """Computes them from a file that does not carry its own."""
         with _opened(path) as file:
             return cls.of_pieces(iter(partial(os.read, file, _PIECE_BYTES), b""))
 
@@ -65,7 +65,7 @@ class Checksums:
 
     @classmethod
     def stored_in(cls, path: Path) -> "Checksums":
-        """Those that `write` put at the end of a file."""
+        """Reads those that `write` put at the end of a file."""
         with _opened(path) as file:
             end = os.fstat(file).st_size - _SUM_BYTES - _SIZE_BYTES
             footer = os.pread(file, _SIZE_BYTES + _SUM_BYTES, max(end, 0))
@@ -78,9 +78,9 @@ class Checksums:
         raise Damaged(path)
 
     def read(self, path: Path, offset: int, length: int, into: Bytes | None = None, base: int = 0) -> Bytes:
-        """Bytes of the file that these are the checksums of. Whole blocks go `into` an array with no copy.
+        """Reads and verifies a range of the file. Whole blocks go `into` an array with no copy.
 
-        If they are of only a stretch of the file, `base` is where that begins.
+        If the checksums cover only a stretch of the file, `base` is where that begins.
         """
         if length <= 0:
             return np.empty(0, np.uint8)
@@ -100,7 +100,7 @@ class Checksums:
         return wanted
 
     def _footer(self, path: Path) -> bytes:
-        """It depends on the file's name, so that one sound file cannot pass for another."""
+        """The size, and a hash that covers the file's name, so that no file can pass for another."""
         seal = xxh3_64_digest(self.blocks, xxh3_64_intdigest(path.name.encode(), self.size))
         return self.size.to_bytes(_SIZE_BYTES, "little") + seal
 
@@ -127,7 +127,7 @@ class FixedWidthFile:
 
 
 def write(path: Path, pieces: Iterable[NDArray[Any] | bytes]) -> None:
-    """A file that carries its own checksums. It takes its name only when whole, and is not synced."""
+    """Writes a file that carries its own checksums. It takes its name only when whole, and is not synced."""
     unfinished = path.with_name(f"{UNFINISHED}{secrets.token_hex(8)}")
     try:
         with unfinished.open("xb") as file:
@@ -147,7 +147,7 @@ def write(path: Path, pieces: Iterable[NDArray[Any] | bytes]) -> None:
 
 
 def read(path: Path, offset: int = 0, length: int | None = None) -> Bytes:
-    """From a file that `write` made; by default, to its end."""
+    """Reads from a file that `write` made; by default, to its end."""
     sums = Checksums.stored_in(path)
     return sums.read(path, offset, sums.size - offset if length is None else length)
 

@@ -1,17 +1,17 @@
-"""A running node rides out a full disk. This makes one that is starting do the same."""
+"""Makes a node that starts on a full disk wait for room, as a running node does."""
 
-import errno
 import logging
 import signal
 import tempfile
 import time
 from collections.abc import Callable
 
+from fedeffect.disk import NO_ROOM
 from fedeffect.identity.home import Home
 
 log = logging.getLogger(__name__)
 
-PROBE_BYTES = 1 << 20
+PROBE_BYTES = 1 << 20  # by judgement, the least room that is worth starting in
 PROBE_EVERY_S = 1.0
 
 
@@ -40,5 +40,5 @@ def _is_full(home: Home) -> bool:
         with tempfile.TemporaryFile(dir=home.data) as probe:
             probe.write(bytes(PROBE_BYTES))
     except OSError as error:
-        return error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+        return error.errno in NO_ROOM
     return False

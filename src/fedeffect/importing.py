@@ -1,4 +1,4 @@
-"""Loading code takes half of a small run, so the command's own processes skip what they can of it."""
+"""Quicker imports for the command's own processes, since loading code takes half of a small run."""
 
 import gc
 import importlib
@@ -11,8 +11,8 @@ _TRUSTED_FILE = "SSL_CERT_FILE"
 def load(name: str) -> ModuleType:
     """Import a module. Not for a library's caller, who may rely on aiohttp's default authorities.
 
-    Imports make no garbage, so the collector rests. And aiohttp would parse every public authority's
-    certificate, though a network trusts only its own roots. Gains: journal/cold-path.md.
+    Imports make no garbage, so garbage collection is paused. The public authorities' certificates are
+    hidden, since aiohttp would parse them all and a network trusts only its own. See journal/cold-path.md.
     """
     trusted = os.environ.get(_TRUSTED_FILE)
     os.environ[_TRUSTED_FILE] = os.devnull

@@ -133,7 +133,7 @@ async def test_a_pause_that_has_ended_does_not_make_the_next_one_slower_to_notic
 
     dialler = await dial(napping, sound)
     await dialler.fetch(api.SITES)
-    napped, other = dialler._lines
+    napped, other = dialler._endpoints
     awake.set()
     while not napped._slowness_s:
         await asyncio.sleep(0.01)

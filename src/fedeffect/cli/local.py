@@ -82,7 +82,7 @@ def run_once(
     report: Path | None = None,
     ahead: HeadStart | None = None,
 ) -> Result:
-    with _passing_network(sites, steps, replicas, policy, ahead) as network:
+    with _temporary_network(sites, steps, replicas, policy, ahead) as network:
 
         def watch(status: Status) -> None:
             network.require_quorum_and_sites()
@@ -106,7 +106,7 @@ def _run_series(
     ahead: HeadStart | None,
 ) -> SeriesResult:
     parse_series(document := read_toml(study, StudyError))
-    with stoppable(), Steps() as steps, _passing_network(sites, steps, replicas, policy, ahead) as network:
+    with stoppable(), Steps() as steps, _temporary_network(sites, steps, replicas, policy, ahead) as network:
 
         def watch(series: Series) -> None:
             network.require_quorum_and_sites()
@@ -123,7 +123,7 @@ def _run_series(
 
 
 @contextmanager
-def _passing_network(
+def _temporary_network(
     sites: Path, steps: Steps, replicas: int | None, policy: Path | None, ahead: HeadStart | None
 ) -> Iterator[LocalNetwork]:
     with (

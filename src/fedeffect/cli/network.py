@@ -28,6 +28,7 @@ _role = click.argument("role", type=click.Choice(get_args(api.Role)))
 
 
 WAIT_S, LOOK_S = 60.0, 0.2
+"""How long `shrink` waits for the voters to change, and how often it asks. Both are judgements."""
 
 
 def _replica(text: str) -> Replica:
@@ -137,7 +138,7 @@ def remove(site: str, home: Path) -> None:
 
 
 def _change(authority: Path, home: Path, revise: Callable[[Network], dict[str, Replica]]) -> Network:
-    """The ledger first and the authority second, so a command that was cut short can be given again."""
+    """Changes the coordinators in the ledger and then in the authority, so it is safe to run again."""
     with Client(home) as client:
         before: Network = client.call(api.NETWORK)
         if not Authority(authority).is_that_of(Home(home)):

@@ -23,7 +23,7 @@ from fedeffect.wire.shown import Shown
 if TYPE_CHECKING:
     from fedeffect.estimation.combining.estimate.types import Estimate, Site
 
-MOST_SITES = 50
+MOST_SITES = 50  # listed in a terminal; by judgement, enough for a network of the usual size
 _STYLES = {
     "included": "green",
     "published": "green",
@@ -87,7 +87,7 @@ def _unpublished(result: Shown) -> Iterator[RenderableType]:
 
 
 def _counts(counts: Sequence[SiteCount]) -> Table:
-    """A column for each step at which some site loses rows, or too few to say."""
+    """A dry run's table, with a column for each step at which some site loses rows or hides the count."""
     lost = [{step["step"]: step["lost"] for step in site.attrition or ()} for site in counts]
     steps = list(dict.fromkeys(step for each in lost for step, rows in each.items() if rows != 0))
     rows: list[list[Cell]] = []
@@ -99,7 +99,7 @@ def _counts(counts: Sequence[SiteCount]) -> Table:
 
 
 def _laid_out(made: tables.TextTable | None) -> Iterator[RenderableType]:
-    """Where the terminal is too narrow for all the columns, they are given three at a time."""
+    """A table with its title and notes. In a narrow terminal its columns are given three at a time."""
     if made is None:
         return
 
@@ -167,7 +167,7 @@ def _subgroups(estimate: "Estimate", truths: Truths | None) -> Table:
 
 
 def _sites(estimate: "Estimate", truths: Truths | None) -> Iterator[RenderableType]:
-    """In a large network, a discordant site keeps its place before any other. Trouble is listed last."""
+    """The largest sites and the discordant ones, and then the reasons of all that were not included."""
     contributors = (site for site in estimate.sites if site.status in wording.CONTRIBUTED)
     ranked = sorted(contributors, key=lambda site: (site.status == "included", -(site.rows or 0)))
     listed = sorted(ranked[:MOST_SITES], key=lambda site: site.status != "included")

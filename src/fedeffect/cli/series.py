@@ -34,7 +34,7 @@ def names_series(id: str, version: int | None = None) -> bool:
 
 
 def finish_series(result: SeriesResult, as_json: bool) -> None:
-    """Print it, and exit with 1 if any of its studies failed or was never queued."""
+    """Print a series, and exit with 1 if any of its studies failed or was never queued."""
     if as_json:
         click.echo(result.json())
     else:

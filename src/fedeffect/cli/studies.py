@@ -19,7 +19,7 @@ from fedeffect.console.wording import count
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import State
 
-MOST_PENDING = 10
+MOST_PENDING = 10  # the oldest pending studies that `status` lists
 
 
 @click.command()

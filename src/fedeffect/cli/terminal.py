@@ -13,7 +13,7 @@ Cell = str | Text
 
 
 def console(*, stderr: bool = False) -> Console:
-    """A pipe has no width to keep to, and a number folded over two lines would defeat `grep`."""
+    """A console that is at least 120 columns wide in a pipe, since a folded number would defeat `grep`."""
     made = Console(stderr=stderr, markup=False, highlight=False, emoji=False)
     if not made.is_terminal:
         made.width = max(made.width, 120)
@@ -25,7 +25,7 @@ def text(content: str, style: str = "") -> Text:
 
 
 def table(headings: Sequence[str], rows: Iterable[Sequence[Cell]]) -> Table:
-    """A heading that starts with ">" sets its column to the right. That, or "<", keeps cells on one line."""
+    """A table. A heading's leading ">" or "<" aligns its column right or left, and stops it wrapping."""
     made = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False, header_style="bold")
     for heading in headings:
         whole = heading.startswith((">", "<"))

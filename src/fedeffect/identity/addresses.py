@@ -31,8 +31,9 @@ class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """`revision` counts the changes to `coordinators`, and `since` gives the one that set each address.
+    """A network's name and its coordinators.
 
+    `revision` counts the changes to `coordinators`, and `since` gives the revision that set each address.
     Those who are `leaving` may have to vote a little longer, so the other coordinators keep their addresses.
     """
 
@@ -70,7 +71,7 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return Network(self.name, tuple(coordinators), revision, since, leaving)
 
     def updated(self, later: "Network") -> "Network":
-        """An address that has not changed stays as it is here, since a member may reach it by a proxy."""
+        """Takes in a later revision. An unchanged address keeps its local form, which may be a proxy's."""
         own = {
             name: replica
             for name, replica in self.by_name.items()

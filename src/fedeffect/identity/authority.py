@@ -50,7 +50,7 @@ class Authority:
         return self._grant(pki.member_certificate(request_pem, self._root(root), self._key(root), days, host))
 
     def regrant(self, coordinator: str) -> Grant | None:
-        """Its last key certified for its present address, or None if it has never been enrolled."""
+        """A grant for a coordinator's last key at its present address, or None if it was never enrolled."""
         held = [each for each in self.issued() if each.identity == pki.Identity("coordinator", coordinator)]
         if not held:
             return None

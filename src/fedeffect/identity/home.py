@@ -38,7 +38,7 @@ class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     members_root: str
     network: Network
     revoked: tuple[str, ...] = ()
-    """For a coordinator, which may be a new machine that is about to restore an older backup."""
+    """The revoked serial numbers, for a coordinator: it may be about to restore a backup that lacks them."""
 
 
 @dataclass(frozen=True)
@@ -58,7 +58,7 @@ class Home:
         return {serial for path in self.path.glob("record/revoked/*.json") for serial in _read_serials(path)}
 
     def keep_revoked(self, serials: Collection[str]) -> None:
-        """Each call has its own file, so none can undo another."""
+        """Records revocations. Each call writes its own file, so none can undo another."""
         content = msgspec.json.encode(sorted(serials))
         (folder := self.path / "record" / "revoked").mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file(folder / f"{hashlib.sha256(content).hexdigest()[:16]}.json", content)

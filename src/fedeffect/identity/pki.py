@@ -17,8 +17,8 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedeffect.wire.api import Role
 
-MEMBER_DAYS = 397
-ROOT_DAYS = 20 * 365
+MEMBER_DAYS = 397  # a year and a month to renew in, as is usual for TLS certificates
+ROOT_DAYS = 20 * 365  # long, since a new root means enrolling everybody again
 BACKDATE = dt.timedelta(days=2)  # a machine whose clock is behind must still accept a new certificate
 MAX_NAME_BYTES = 64  # X.509's limit on a common name
 
@@ -97,7 +97,7 @@ def member_certificate(request_pem: str, root_pem: str, root_key: Key, days: flo
 
 
 def moved_certificate(certificate_pem: str, root_pem: str, root_key: Key, host: str) -> str:
-    """For the same key, and until the same date."""
+    """A coordinator's certificate for a new host, with the same key and the same expiry."""
     old = x509.load_pem_x509_certificate(certificate_pem.encode())
     days = (old.not_valid_after_utc - dt.datetime.now(dt.UTC)) / dt.timedelta(days=1)
     return _certify(old, root_pem, root_key, days, host)

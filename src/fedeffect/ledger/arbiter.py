@@ -1,4 +1,7 @@
-"""What picks a key's value, and how a replica gets a new one when its own has failed."""
+"""The arbiter, which settles a race for one key, and the supervisor that replaces a failed one.
+
+The times here are judgements, which trade a quick repair against needless new epochs.
+"""
 
 import asyncio
 from collections.abc import Callable
@@ -10,7 +13,9 @@ from fedeffect.ledger.tasks import log
 from fedeffect.ledger.term import Term
 
 LASTING_S = 30.0
+"""An arbiter that has worked for this long resets the back-off."""
 FIRST_REST_S, LONGEST_REST_S = 0.25, 300.0
+"""The bounds of the exponential back-off after an arbiter fails."""
 REHEARSE_EVERY_S = 3.0
 
 
@@ -21,7 +26,7 @@ class Arbiter(Protocol):
         """Takes part in the epoch, and calls `working` once it does. Raises `Unavailable` if that ends."""
 
     async def rehearse(self) -> None:
-        """Raises `Unavailable` unless it could take part in a new epoch. It disturbs no other replica."""
+        """Makes a trial start, which disturbs no other replica. Raises `Unavailable` if that fails."""
 
     async def decide(self, term: Term, record: Record) -> Record: ...
 
@@ -46,7 +51,7 @@ class SoleArbiter:
 
 
 class SoleOr:
-    """This arbiter, but for epochs with one voter, which need none."""
+    """Uses the given arbiter in an epoch with several voters, and `SoleArbiter` in an epoch with one."""
 
     def __init__(self, arbiter: Arbiter) -> None:
         self._many, self._sole = arbiter, SoleArbiter()
@@ -65,9 +70,10 @@ class SoleOr:
 
 
 class Supervisor:
-    """A new arbiter needs a new epoch, which delays everyone. Until then the others' arbiters decide for us.
+    """Runs this replica's arbiter, and decides when to leave the epoch after it has failed.
 
-    So the replica stays in its epoch until a rehearsal succeeds, and longer each time that its arbiter fails.
+    A new arbiter needs a new epoch, which delays everyone, and until then the other replicas' arbiters can
+    decide for this one. So the replica backs off, and leaves only once a trial start succeeds.
     """
 
     def __init__(self, arbiter: Arbiter) -> None:

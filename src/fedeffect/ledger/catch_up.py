@@ -1,4 +1,4 @@
-"""Brings a sealed store to an epoch's first records, with their files, before it may count."""
+"""Copies an epoch's initial records and their files into a sealed store, so that its replica may vote."""
 
 from collections.abc import Callable, Collection, Sequence
 
@@ -12,17 +12,17 @@ from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.tasks import pages
 from fedeffect.ledger.term import fetch
 
-BUCKETS_A_PAGE = 16
+BUCKETS_A_PAGE = 16  # by judgement: fewer round trips, against the size of each reply
 
 
 class BucketHashes(Request[bytes], frozen=True):
-    """Sixteen bytes for each bucket, so that catching up costs what differs and not what is stored."""
+    """Asks for each bucket's 16-byte hash, so that only the buckets that differ need be compared."""
 
     nonce: str
 
 
 class Index(Request[dict[str, bytes]], frozen=True):
-    """The key and fingerprint of each record in these buckets."""
+    """Asks for the key and fingerprint of each record in these buckets."""
 
     bulky = True
     nonce: str
@@ -30,7 +30,8 @@ class Index(Request[dict[str, bytes]], frozen=True):
 
 
 class CatchUp:
-    """One attempt. The donors are the epoch's sources, or any one member that has installed it."""
+    """One attempt to catch up. It copies from the `donors`: the epoch's sources, or any one member that has
+    installed the epoch."""
 
     def __init__(
         self, epoch: Epoch, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies
@@ -43,11 +44,11 @@ class CatchUp:
         self._lost: list[str] = []
         self.installing = False
 
-    async def run(self, headway: Callable[[], None]) -> None:
+    async def run(self, note_progress: Callable[[], None]) -> None:
         await self._copies.spare()
         theirs = await self._mesh.ask_all(self._donors, BucketHashes(self._nonce))
         ours = await self._disk(self._store.first_sums, self._nonce)
-        headway()
+        note_progress()
         for buckets in pages(_differing(ours, theirs.values()), BUCKETS_A_PAGE):
             await self._copy_buckets(buckets)
         await self._copy_files([d for d in self._copies.wanted if self._store.rows.pinned(d)])
@@ -78,7 +79,7 @@ class CatchUp:
         await self._copy_files([d for r in needing for d in r.needs(released=RELEASE + r.key in want)])
 
     async def _copy_files(self, digests: Sequence[str]) -> None:
-        """A file that every donor denies has been released or destroyed. Waiting would not bring it back."""
+        """Skips a file that no donor has: it was released or destroyed, so waiting would not help."""
         for batch in pages([*dict.fromkeys(digests)], BATCH):
             for digest, denied_by in (await self._copies.secure(batch, self._donors)).items():
                 if not denied_by.issuperset(self._donors):

@@ -1,6 +1,7 @@
 """Calls between two replicas, many at once over one WebSocket.
 
-An HTTP request for each costs several times the processor time (journal/coordinator-speed.md).
+An HTTP request for each call made a large network slow to join (journal/coordinator-speed.md).
+The limits and times here are judgements.
 """
 
 import asyncio
@@ -22,10 +23,12 @@ T = TypeVar("T")
 
 MAX_MESSAGE_BYTES = 32 << 20
 SILENCE_S = 2.0
-"""After a long cut TCP may not resend for a minute, but a new connection works. So a silent one goes."""
+"""A connection that has been silent for this long is dropped. After a long partition TCP may not resend for a
+minute, but a new connection works."""
 CONNECT_S = 3.0
 RECONNECT_S = 0.05
-"""A refusal stands for this long. Otherwise every read would dial a coordinator that is down."""
+"""A refused connection is not tried again for this long. Otherwise every read would dial a coordinator that
+is down (journal/reads-and-stalls.md)."""
 
 Outcome = Literal["done", "full", "unavailable"]
 _decode_call = msgpack.Decoder(tuple[int, str, Raw]).decode
@@ -113,7 +116,7 @@ class Channel:
                 if not reply.done():
                     reply.set_result(("unavailable", Raw(msgpack.encode("the connection was lost"))))
             with suppress(TimeoutError):
-                async with asyncio.timeout(0):  # a peer that is gone would never return the farewell
+                async with asyncio.timeout(0):  # a peer that is gone would never answer the close frame
                     await connection.socket.close()
 
 

@@ -16,10 +16,10 @@ class Peer(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Credentials(Struct, frozen=True):
-    """PEM files, since etcd reads them too.
+    """Paths of a replica's TLS credentials. They are PEM files, since etcd reads them too.
 
-    Whoever holds a certificate from `authority` can write to the ledger, so it must sign replicas
-    only. The certificate is used as a client's and as a server's, and names the replica's host.
+    Whoever holds a certificate from `authority` can write to the ledger, so it must sign replicas only. The
+    certificate is used as a client's and as a server's, and names the replica's host.
     """
 
     certificate: Path
@@ -33,10 +33,10 @@ class LedgerConfig(Struct, frozen=True, kw_only=True):
     folder: Path
     name: str = "embedded"
     network: str = "unnamed"
-    """Names a ledger that has no name yet, for good. No two networks may share one."""
+    """The permanent name that a ledger takes at its first start. No two networks may share one."""
     peers: tuple[Peer, ...] = ()
     leaving: tuple[str, ...] = ()
-    """Those of the peers that should not vote. The ledger goes by steps from its voters to the rest."""
+    """The peers that should stop voting. The ledger removes them one epoch at a time."""
     veterans: tuple[str, ...] = ()
     """Peers that are known to have voted, whatever this replica's disk says."""
     credentials: Credentials | None = None

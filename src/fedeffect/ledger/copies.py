@@ -1,4 +1,8 @@
-"""Keeps this replica's copies of files: fetches those it needs, repairs damage, and drops the rest."""
+"""Keeps this replica's copies of files: fetches those it needs, repairs damage, and drops the rest.
+
+The sizes and times here are judgements, which trade prompt repair against load on the disk and the event
+loop.
+"""
 
 import asyncio
 from collections.abc import AsyncIterable, Callable, Collection, Iterable, Sequence
@@ -16,9 +20,12 @@ PAGE = 32
 BATCH = 256
 """Files that are fetched as one piece of work."""
 POLL_S, PATIENCE_S = 0.05, 0.25
-"""A copy from a replica that is not heard is given up after this: sooner than the transport would."""
+"""A download from a replica whose heartbeats have stopped is given up after `PATIENCE_S`, which is sooner
+than the transport would time out."""
 RECENT_FILES = 1000
+"""About this many of the latest records' files are checked and synced at each start."""
 SURVEY_PAGE, SURVEY_FIRST_S = 2000, 0.2
+"""Digests read in one query, and how long a start waits for the scan of all files."""
 RETRY_S = 2.0
 SCRUB_PAUSE_S = 30.0
 SCRUB_REST = 30
@@ -43,10 +50,9 @@ class Copies:
         self._mesh, self.files, self._rows, self._heard = mesh, files, rows, heard
         self.wanted: dict[str, None] = {}
         """Files that our records name, and that we may lack or may not have synced."""
-        self._loose: set[str] = set()
-        """Files here that may be unneeded."""
-        self._doomed: set[str] = set()
-        """Files that were unneeded at the last collection, and that nothing has named since."""
+        self._maybe_unneeded: set[str] = set()
+        self._marked: set[str] = set()
+        """Files that the last collection marked for deletion, and that nothing has named since."""
         self._holds: dict[Hold, asyncio.Task[None]] = {}
         self._downloads: dict[str, asyncio.Task[Denials]] = {}
         self._deleting = asyncio.Lock()
@@ -57,14 +63,15 @@ class Copies:
     async def add(self, content: bytes | AsyncIterable[bytes]) -> str:
         self.files.check_room()
         digest = await self.files.put(content)
-        self._loose.add(digest)
+        self._maybe_unneeded.add(digest)
         await self.spare([digest])
         if not self.files.has(digest):
             raise Unavailable("the file was collected as it arrived; send it again")
         return digest
 
     async def download(self, digests: Collection[str], likely: Sequence[str] = ()) -> Denials:
-        """Fetches those that are not here. Only what a replica says after this call began counts."""
+        """Fetches the files that are not here, asking the `likely` replicas first. A denial counts only if it
+        was given after this call began."""
         if earlier := self._downloads_of(digests):
             await asyncio.wait(earlier)
         lacking = await self.files.lacking(digests)
@@ -81,7 +88,7 @@ class Copies:
         return [*dict.fromkeys(self._downloads[digest] for digest in digests if digest in self._downloads)]
 
     async def _download(self, digests: Sequence[str], likely: Sequence[str]) -> Denials:
-        """Asks one replica after another, and does not wait for one that has stopped being prompt."""
+        """Asks one replica after another, and does not wait for one whose heartbeat is overdue."""
         mesh, clock = self._mesh, asyncio.get_running_loop().time
         missing: Denials = {digest: {mesh.name} for digest in digests}
         unasked = [name for name in dict.fromkeys((*likely, *self._heard())) if name != mesh.name]
@@ -111,12 +118,12 @@ class Copies:
         finally:
             for copy in copies:
                 copy.cancel()
-            self._loose.update(digests)
+            self._maybe_unneeded.update(digests)
             for digest in digests:
                 del self._downloads[digest]
 
     async def demand(self, digests: Collection[str], likely: Sequence[str] = ()) -> None:
-        """Downloads files. Only a majority can say that no record names one."""
+        """Downloads files, or raises. A file is `MissingFile` only if a majority of voters lack it."""
         denials = await self.download(digests, likely)
         voters, majority = set(self._mesh.voters), self._mesh.majority
         if lost := [digest for digest, names in denials.items() if len(names & voters) >= majority]:
@@ -129,7 +136,7 @@ class Copies:
             await self.demand(digests)
 
     async def secure(self, digests: Collection[str], likely: Sequence[str] = ()) -> Denials:
-        """Puts these files durably on our disk, but for those that cannot be got."""
+        """Makes these files durable on our disk, and returns those that could not be got."""
         denials: Denials = {}
         while unsound := await self.files.secure(digests):
             denials |= await self.download(unsound, likely)
@@ -156,7 +163,7 @@ class Copies:
 
     async def spare(self, digests: Iterable[str] | None = None) -> None:
         """Takes files (or all of them) off the next collection, and waits out one that has begun."""
-        self._doomed.difference_update(self._doomed.copy() if digests is None else digests)
+        self._marked.difference_update(self._marked.copy() if digests is None else digests)
         async with self._deleting:
             pass
 
@@ -171,27 +178,32 @@ class Copies:
             if task.done() and not task.cancelled() and not task.exception()
         }
         for record in records:
-            self._doomed.difference_update(record.needs())
+            self._marked.difference_update(record.needs())
             if (record.key, record.needs()) not in secured:
                 self.wanted.update(dict.fromkeys(record.needs()))
             if record.key.startswith(RELEASE) and (freed := self._rows.record(record.key[1:])):
-                self._loose.update(freed.working_files)
+                self._maybe_unneeded.update(freed.working_files)
         self._holds = {h: task for h, task in self._holds.items() if self._rows.position_of(h.key) is None}
         if self.wanted:
             self._replenish.start()
 
     async def collect(self, term: Term, keep: Collection[str]) -> int:
-        """The read in between proves that the release which doomed a file is durable."""
+        """Deletes the files that were marked last time, and marks those that are unneeded now.
+
+        The majority read in between proves that the release which freed a file is durable.
+        """
         async with self._deleting:
-            due = self._doomed.copy()
+            due = self._marked.copy()
         await term.settle()
         async with self._deleting:
             term.check()
             kept = {*keep, *(digest for hold in self._holds for digest in hold.digests)}
-            victims = sorted((due & self._doomed) - kept)
-            self._loose = {digest for digest in self._loose if not self._rows.pinned(digest)}
-            self._loose.difference_update(victims)
-            self._doomed = self._loose - kept
+            victims = sorted((due & self._marked) - kept)
+            self._maybe_unneeded = {
+                digest for digest in self._maybe_unneeded if not self._rows.pinned(digest)
+            }
+            self._maybe_unneeded.difference_update(victims)
+            self._marked = self._maybe_unneeded - kept
             await self.files.remove(victims)
         return len(victims)
 
@@ -211,7 +223,8 @@ class Copies:
                     await self._replenish()
 
     async def take_stock(self) -> None:
-        """Notes what the last run may have left unsynced or missing. Years of files are not waited for."""
+        """Notes which files the last run may have left unsynced or missing. A long scan goes on in the
+        background."""
         with suppress(StoreDamaged):  # the replica will say so
             self.wanted.update(dict.fromkeys(self._rows.latest_pins(RECENT_FILES)))
 
@@ -230,7 +243,7 @@ class Copies:
             unnamed.difference_update(pinned)
             after = pinned[-1]
             await asyncio.sleep(0)
-        self._loose.update(unnamed)
+        self._maybe_unneeded.update(unnamed)
         return needed
 
     async def scrub_forever(self) -> None:

@@ -28,7 +28,8 @@ class Epoch(Struct, frozen=True):
     """The members whose sealed stores together hold the epoch's first records. Empty until it is agreed."""
     timeline: Timeline = ()
     voters: tuple[str, ...] = ()
-    """Members or not. Until it is agreed, empty unless it is to change them."""
+    """The replicas that vote, whether or not they are members. A proposal leaves it empty unless it changes
+    them."""
 
     @property
     def majority(self) -> int:
@@ -40,7 +41,7 @@ class Epoch(Struct, frozen=True):
 
 
 class Standing(Struct, frozen=True):
-    """What a replica's store can vouch for."""
+    """The state of a replica's store, from which a new epoch's sources are chosen."""
 
     ticket: str
     sealed: int
@@ -57,13 +58,13 @@ class Standing(Struct, frozen=True):
 
 
 class Heartbeat(Struct, frozen=True):
-    """What a replica tells the others, several times a second. Only progress rests on it."""
+    """What a replica tells the others, several times a second. Liveness depends on it, but not safety."""
 
     standing: Standing
     epoch: Epoch | None
     """The agreed epoch that it is taking part in."""
     able: bool
-    """It has installed `epoch`, or is making headway towards that."""
+    """It has installed `epoch`, or is making progress towards that."""
     alive: bool
     """It hears a majority who are `able` in `epoch`."""
     busy: bool
@@ -84,9 +85,11 @@ def majority(replicas: int) -> int:
 def sources(witnesses: Mapping[str, Standing], veterans: Collection[str]) -> tuple[str, ...]:
     """As `sources_among`, for witnesses that may disagree on who votes.
 
-    The latest stores among the voters that those stores name will do. So will one that is ahead of all those
-    voters, such as a voter's on its way out: its epoch has had no majority, so it holds all that came before.
-    `veterans` are known to have voted. Without that, a disk from when there was one voter would serve alone.
+    The latest stores among the voters that those stores name will do. So will a store that is ahead of all
+    those voters, such as that of a voter being removed: its epoch has had no majority, so it holds all
+    earlier records.
+
+    `veterans` are known to have voted. Without them, an old disk from a time of one voter would serve alone.
     """
     latest = {
         voters: sources_among({name: w for name, w in witnesses.items() if name in voters}, len(voters))
@@ -121,9 +124,10 @@ def sources_among(witnesses: Mapping[str, Standing], replicas: int) -> tuple[str
 
 
 def _credible(witnesses: Mapping[str, Standing], replicas: int) -> dict[str, Standing]:
-    """A replica cannot tell that its own disk is old, or from another history.
+    """The witnesses whose stores may serve as sources.
 
-    So either a majority has proved itself in this run, or all are present and at most a minority is damaged.
+    A replica cannot tell that its own disk is old, or from another history. So either a majority must be
+    trusted, or all must be present, of which at most a minority is assumed to be damaged.
     """
     if has_trusted_majority(witnesses.values(), replicas):
         return {name: witness for name, witness in witnesses.items() if witness.trusted}
@@ -139,7 +143,7 @@ def _credible(witnesses: Mapping[str, Standing], replicas: int) -> dict[str, Sta
 
 
 def _on_the_agreed_timeline(stores: Mapping[str, Standing], replicas: int) -> dict[str, Standing]:
-    """A majority must be on it or lead to it. A timeline that another such one has left is over."""
+    """The stores on the latest timeline that a majority are on, or on an ancestor of."""
     lines = [store.timeline for store in stores.values()]
     backed = {line for line in lines if sum(leads_to(other, line) for other in lines) >= majority(replicas)}
     last = {line for line in backed if not any(leads_to(line, other) for other in backed - {line})}
@@ -172,17 +176,17 @@ def next_voters(epoch: Epoch, heartbeats: Mapping[str, Heartbeat]) -> tuple[str,
     if len(wishes) != 1 or (wanted := set(min(wishes))) == voters or not wanted - voters <= ready:
         return ()
     following = voters ^ {min(wanted - voters or voters - wanted, key=lambda name: (name in ready, name))}
-    is_manned = all(len(each & ready) >= majority(len(each)) for each in (voters, following))
-    return tuple(sorted(following)) if is_manned else ()
+    has_majorities = all(len(each & ready) >= majority(len(each)) for each in (voters, following))
+    return tuple(sorted(following)) if has_majorities else ()
 
 
 def is_foreign(standing: Standing, epoch: Epoch) -> bool:
-    """Another network's own data folder may be its only copy, so catching up must not overwrite it."""
+    """Whether the store is another network's. It may be the only copy, so it must not be overwritten."""
     return standing.installed > 0 and not standing.restored and standing.timeline[:1] != epoch.timeline[:1]
 
 
 def next_number(sealed: int, rank: int, replicas: int) -> int:
-    """Each replica has its own numbers, so of two rival proposals the higher can still win everyone."""
+    """The number for a proposal. No two replicas share one, so the higher of two rivals can still win."""
     return (sealed // replicas + 1) * replicas + rank
 
 

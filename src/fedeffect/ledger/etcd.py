@@ -19,23 +19,27 @@ from fedeffect.ledger.seams import Request
 from fedeffect.ledger.term import Term
 
 HEDGES_S = (0.07,) * 10 + (0.3,) * 3
-"""How long each attempt is left alone: briefly for as long as two elections take, and then longer."""
+"""The wait before each further hedged attempt: short for as long as two elections take, and then longer
+(journal/reads-and-stalls.md)."""
 TURN_S, START_S = 0.15, 0.5
+"""How long to wait for each member that should start earlier, and the extra wait once one is known to be
+starting. journal/ledger-arbiters.md compares ways to order the starts."""
 PROBE_S, POLL_S = 1.0, 0.05
 PROBES_TO_START, PROBES_TO_HANG = 15, 5
-"""Probes are counted, not timed, so a machine that was paused as a whole keeps its etcd."""
+"""The failed probes after which a starting or a running etcd is given up, by judgement. They are counted, not
+timed, so a machine that was paused as a whole keeps its etcd."""
 _PROBE = Record("", b"")
 
 
 class Decide(Request[Record], frozen=True):
-    """Put this to your etcd member, since mine may be cut off from its leader."""
+    """Asks a peer to propose the record to its etcd member, since ours may be cut off from the leader."""
 
     nonce: str
     record: Record
 
 
 class Started(Request[bool], frozen=True):
-    """Does your etcd member of this epoch answer its peers yet?"""
+    """Asks whether the peer's etcd member of this epoch answers other members yet."""
 
     nonce: str
 
@@ -66,7 +70,7 @@ class EtcdArbiter:
                 await self._await_decision(member, PROBES_TO_START, term)
                 working()
                 while True:
-                    await self._outlive(member, PROBE_S)
+                    await self._sleep_unless_exited(member, PROBE_S)
                     await self._await_decision(member, PROBES_TO_HANG, term)
             finally:
                 self._member = None
@@ -97,19 +101,20 @@ class EtcdArbiter:
         while (left_s := until - clock()) > 0:
             with suppress(Unavailable):
                 return await member.create(_PROBE, left_s) == _PROBE
-            await self._outlive(member, POLL_S)
+            await self._sleep_unless_exited(member, POLL_S)
         return False
 
-    async def _outlive(self, member: EtcdMember, seconds: float) -> None:
+    async def _sleep_unless_exited(self, member: EtcdMember, seconds: float) -> None:
         for _ in range(round(seconds / POLL_S)):
             await asyncio.sleep(POLL_S)
             if (code := member.process.poll()) is not None:
                 raise Unavailable(f"its etcd exited with {code}; see {self._launcher.log}")
 
     async def _await_turn(self, term: Term) -> None:
-        """A starting member asks the others about itself, in the order of their addresses.
+        """Waits until an etcd member with an earlier address has started.
 
-        Two that start together each wait a second for the other's answer. So the first goes first.
+        A starting member queries the others in the order of their addresses. Two that start together would
+        each wait a second for the other's answer.
         """
         urls, clock = self._peer_urls(term.members), asyncio.get_running_loop().time
         earlier = [name for name in term.members if urls[name] < urls[self._mesh.name]]
@@ -132,7 +137,7 @@ class EtcdArbiter:
         )
 
     async def decide(self, term: Term, record: Record) -> Record:
-        """A request sent as etcd's leader dies hangs for seconds, so others follow it at intervals."""
+        """Hedges its request, since one that is sent as etcd's leader dies hangs for seconds."""
         attempts: list[asyncio.Task[Record]] = []
         try:
             for turn, hedge_s in enumerate(HEDGES_S):

@@ -23,11 +23,13 @@ from fedeffect.ledger.network import address, tls_context
 from fedeffect.ledger.record import Record
 
 OLDEST = (3, 4, 16)
+"""The oldest release of etcd that is tested."""
 ASK_S = 10.0
 ELECTION_MS, TRIPS_AN_ELECTION, BEATS_AN_ELECTION = (150, 1000), 4, 6
-"""Writes stop for one to two election timeouts when etcd's leader does (journal/coordinator-speed.md)."""
+"""The election timeout is four round trips, within these bounds, and spans six heartbeats. Writes stop for
+one to two timeouts when etcd's leader dies (journal/coordinator-speed.md)."""
 QUOTA_BYTES = 256 << 20
-"""A cluster that fills this is replaced, like one that fails."""
+"""A cluster that fills this is replaced, like one that fails. The size is a judgement."""
 _NEEDED = f"replicated coordinators need etcd {'.'.join(map(str, OLDEST))} or later on the PATH"
 _PR_SET_PDEATHSIG = 1
 _ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
@@ -81,7 +83,8 @@ class EtcdMember:
         return False
 
     async def create(self, record: Record, timeout_s: float) -> Record:
-        """Create if absent. Having a put, the whole transaction goes through etcd's log, reads too."""
+        """Creates the record if its key is absent, and returns the key's record. The transaction has a put,
+        so all of it goes through etcd's log, the read too."""
         key = b64encode(f"{self.cluster}/{record.key}".encode()).decode()
         transaction = {
             "compare": [{"key": key, "target": "CREATE", "create_revision": 0}],
@@ -122,7 +125,7 @@ class Launcher:
         self._turn = asyncio.Lock()
 
     async def check_program(self) -> None:
-        """It may have been removed, upgraded or put back since the replica started."""
+        """Checks the etcd program again, since it may have been removed or upgraded while the replica ran."""
         try:
             self._skip_address_check = await asyncio.to_thread(
                 lambda: flag_to_skip_address_check(checked_etcd())

@@ -1,10 +1,12 @@
-"""Content-addressed files in a folder."""
+"""Content-addressed files in a folder.
+
+The sizes here are judgements, which trade memory against hand-offs to the file threads.
+"""
 
 # Making a Path costs as much as the system call, and each summary needs several.
 # ruff: noqa: PTH108, PTH104, PTH110, PTH116, PTH123, PTH202, PTH208
 
 import asyncio
-import errno
 import hashlib
 import importlib
 import os
@@ -24,7 +26,7 @@ from typing import TypeVar
 
 from cachetools import LRUCache
 
-from fedeffect.disk import sync_path
+from fedeffect.disk import NO_ROOM, sync_path
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
@@ -34,14 +36,15 @@ S = TypeVar("S")
 T = TypeVar("T")
 
 THREADS, PAGE, LEAST_TOGETHER = 8, 32, 4
+"""The file threads, the files in one hand-off to a thread, and the fewest that are worth a native call."""
 RESERVE_BYTES, ROOM_HOLDS_S = 8 << 20, 0.02
+"""New files are refused with less free space than this. A passed check is cached for this long."""
 WRITE_BYTES = 1 << 20
 SMALL_BYTES, FRESH_BYTES = 256 << 10, 24 << 20
 """A small upload stays in memory for a while, since the other replicas are about to ask for it."""
-_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 _native: ModuleType | None = None
-"""Takes a page of small files in one call. From Python each system call hands the interpreter over, which
+"""Reads or writes a page of small files in one call. From Python each system call releases the GIL, which
 stalls the event loop for longer than the call takes (journal/own-slowness.md)."""
 with suppress(ImportError):  # installed without a compiler
     _native = importlib.import_module("fedeffect.ledger._pages")
@@ -66,7 +69,7 @@ def make_shelves(folder: Path) -> None:
 
 
 class _Draft:
-    """A file on its way in. It gets its name only once it is whole."""
+    """A file being written. It is renamed to its digest only once it is whole."""
 
     def __init__(self, path: str) -> None:
         self.path, self.hash = path, hashlib.sha256()
@@ -76,7 +79,7 @@ class _Draft:
         self.write(content)
 
     def write(self, content: bytes | bytearray) -> None:
-        """With the fewest system calls, since the thread waits for the interpreter after each."""
+        """Appends with the fewest system calls, since the thread must win the GIL back after each."""
         descriptor, rest = (
             os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666),
             memoryview(content),
@@ -96,7 +99,7 @@ class FileFolder:
     """Implements `Files`. Its own threads keep a slow disk away from the event loop and from other work.
 
     Most files are summaries that no record will ever name, so none is synced until it is to be `secure`.
-    Small ones are written many to a trip, since a trip to a thread costs more than their bytes do.
+    Small ones are written in batches, since a hand-off to a thread costs more than their bytes do.
     """
 
     def __init__(self, folder: Path) -> None:
@@ -124,7 +127,7 @@ class FileFolder:
             return await asyncio.get_running_loop().run_in_executor(threads, work, *arguments)
         except OSError as error:
             self._room_until = 0.0
-            kind = DiskFull if error.errno in _NO_ROOM else Unavailable
+            kind = DiskFull if error.errno in NO_ROOM else Unavailable
             raise kind(f"a coordinator's disk failed: {error.strerror}") from error
 
     async def _run_pages(self, work: Callable[[Sequence[S]], list[str]], items: Sequence[S]) -> list[str]:
@@ -216,7 +219,7 @@ class FileFolder:
         return self._shelve(draft, rest, draft.hash.hexdigest())
 
     def _shelve(self, draft: _Draft, rest: bytes | bytearray, digest: str) -> str:
-        """A sound file of that name stays, since it may have been synced and this one has not."""
+        """Finishes the draft and names it. A sound file of that name is kept instead, as it may be synced."""
         try:
             draft.write(rest)
             while not self._name(draft, digest):
@@ -242,7 +245,7 @@ class FileFolder:
 
         unsound = await self._run_pages(partial(self._unsound, sync=True), list(digests))
         await self._run_pages(sync_shelves, sorted({digest[0] for digest in {*digests} - {*unsound}}))
-        self._disowned(list(digests))
+        self._evicted(list(digests))
         return unsound
 
     async def remove(self, digests: Collection[str]) -> None:
@@ -250,7 +253,7 @@ class FileFolder:
             for digest in digests:
                 self.path(digest).unlink(missing_ok=True)
 
-        self._disowned(list(digests))
+        self._evicted(list(digests))
         await self._run(unlink)
 
     # Reading
@@ -265,7 +268,7 @@ class FileFolder:
         return await self._run(lambda: [d for d in unknown if not os.path.exists(self._place(d))], reads=True)
 
     async def unsound(self, digests: Collection[str]) -> list[str]:
-        return self._disowned(await self._run_pages(self._unsound, list(digests)))
+        return self._evicted(await self._run_pages(self._unsound, list(digests)))
 
     def _unsound(self, page: Sequence[str], *, sync: bool = False) -> list[str]:
         if _native is not None and len(page) >= LEAST_TOGETHER:
@@ -274,8 +277,8 @@ class FileFolder:
             page = [d for d, content in found if content is None or hashlib.sha256(content).hexdigest() != d]
         return [digest for digest in page if not self._is_sound(digest, sync=sync)]
 
-    def _disowned(self, digests: list[str]) -> list[str]:
-        """From now on only the disk speaks for these."""
+    def _evicted(self, digests: list[str]) -> list[str]:
+        """Drops these files from the memory cache, so that later reads see the disk."""
         for digest in digests:
             self._fresh.pop(digest, None)
         return digests
@@ -289,7 +292,7 @@ class FileFolder:
         return await self._run(self._read, digest, reads=True)
 
     async def read_small(self, digests: Collection[str]) -> dict[str, bytes | None]:
-        """As `read`, in at most one trip to a thread. Larger files are left out."""
+        """As `read`, in at most one hand-off to a thread. Larger files are left out."""
 
         def is_small(digest: str) -> bool:
             try:
@@ -309,7 +312,7 @@ class FileFolder:
     def _read(self, digest: str) -> bytes | None:
         with suppress(FileNotFoundError), open(self._place(digest), "rb", buffering=0) as file:
             content = file.readall()
-            if self._judge(digest, hashlib.sha256(content).hexdigest(), file):
+            if self._matches(digest, hashlib.sha256(content).hexdigest(), file):
                 return content
         return None
 
@@ -318,13 +321,13 @@ class FileFolder:
             total = hashlib.sha256()
             while chunk := file.read(SMALL_BYTES):
                 total.update(chunk)
-            if (is_sound := self._judge(digest, total.hexdigest(), file)) and sync:
+            if (is_sound := self._matches(digest, total.hexdigest(), file)) and sync:
                 os.fsync(file.fileno())
             return is_sound
         return False
 
-    def _judge(self, digest: str, found: str, file: FileIO) -> bool:
-        """Deletes a file that fails, unless a sound copy took its place while we looked."""
+    def _matches(self, digest: str, found: str, file: FileIO) -> bool:
+        """Whether the hash is right. If not, deletes the file, unless a sound copy has just replaced it."""
         if found != digest:
             with self._naming:
                 if os.path.samestat(os.stat(self._place(digest)), os.fstat(file.fileno())):

@@ -24,12 +24,13 @@ from fedeffect.ledger.tasks import log
 
 RECORDS, FILES, SUSPECT = "records.db", "files", "suspect"
 INSPECTED_FIRST = 50_000
-"""A store of this many records is inspected in a third of a second (journal/coordinator-speed.md)."""
+"""A store of up to this many records is inspected before it serves, and a larger one while it serves. The
+limit is a judgement; journal/coordinator-speed.md has the reason for one."""
 
 
 @contextmanager
 def locked(folder: Path) -> Iterator[None]:
-    """Two runs on one disk would count as two witnesses."""
+    """Locks the data folder, since two runs on one disk would count as two witnesses."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor = os.open(folder, os.O_RDONLY)
     try:
@@ -43,8 +44,8 @@ def locked(folder: Path) -> Iterator[None]:
 
 
 @contextmanager
-def _store(folder: Path, *, in_a_hurry: bool = False) -> Iterator[Store]:
-    """In a hurry, a large store is inspected while it serves, unless it is already under suspicion."""
+def _store(folder: Path, *, to_serve: bool = False) -> Iterator[Store]:
+    """Opens the store. With `to_serve`, a large one is inspected in the background, unless it is suspect."""
     with ExitStack() as stack:
         writer, reader = (
             stack.enter_context(closing(sqlite3.connect(folder / RECORDS, check_same_thread=False)))
@@ -64,11 +65,11 @@ def _store(folder: Path, *, in_a_hurry: bool = False) -> Iterator[Store]:
         for synced in (folder, folder.absolute().parent):
             sync_path(synced)
         store = Store(writer, reader, secrets.token_hex(12))
-        later = in_a_hurry and store.rows.position() > INSPECTED_FIRST and not (folder / SUSPECT).exists()
+        later = to_serve and store.rows.position() > INSPECTED_FIRST and not (folder / SUSPECT).exists()
         if not later:
             inspect(reader)
             (folder / SUSPECT).unlink(missing_ok=True)
-        if in_a_hurry:
+        if to_serve:
             stack.enter_context(closing(Inspector(folder / RECORDS, store.rows, 0 if later else EVERY_S)))
         yield store
 
@@ -86,7 +87,7 @@ def open_store(folder: Path, *, replicated: bool) -> Iterator[Store]:
     """A damaged store is put aside, and its replica carries on as one with an empty disk."""
     with ExitStack() as stack:
         try:
-            store = stack.enter_context(_store(folder, in_a_hurry=True))
+            store = stack.enter_context(_store(folder, to_serve=True))
         except (StoreDamaged, sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if not is_damage(error):
                 raise LedgerError(f"the records in {folder} cannot be opened: {error}") from error
@@ -97,7 +98,7 @@ def open_store(folder: Path, *, replicated: bool) -> Iterator[Store]:
             aside.mkdir()
             for path in sorted(folder.glob(f"{RECORDS}*")):  # the log, moved first, would roll it back
                 path.rename(aside / path.name)
-            store = stack.enter_context(_store(folder, in_a_hurry=True))
+            store = stack.enter_context(_store(folder, to_serve=True))
         if not (replicated or store.installed):
             raise LedgerError(f"{folder} holds no ledger; put the data folder back, or restore a backup")
         yield store

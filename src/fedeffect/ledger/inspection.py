@@ -13,8 +13,10 @@ from fedeffect.ledger.rows import Queries, StoreDamaged
 from fedeffect.ledger.tasks import log
 
 EVERY_S, RETRY_S = 6 * 3600.0, 600.0
-FOUND_DAMAGE, NICENESS = 3, 10
-_PASSING = (
+"""The time between inspections, and after one that could not run. Both are judgements."""
+FOUND_DAMAGE = 3  # the inspecting process's exit code
+NICENESS = 10
+_TRANSIENT = (
     sqlite3.SQLITE_FULL,
     sqlite3.SQLITE_IOERR,
     sqlite3.SQLITE_BUSY,
@@ -24,7 +26,7 @@ _PASSING = (
 
 
 def is_damage(error: Exception) -> bool:
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in _PASSING
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in _TRANSIENT
 
 
 def sum_records(db: sqlite3.Connection) -> list[int]:
@@ -71,7 +73,7 @@ def main() -> None:
 class Inspector:
     """Inspects a running store, and stops its replica if it is damaged.
 
-    It uses another process, since a thread would take the interpreter from the event loop at every row.
+    It uses another process, since a thread would take the GIL from the event loop at every row.
     """
 
     def __init__(self, records: Path, rows: Queries, first_s: float) -> None:

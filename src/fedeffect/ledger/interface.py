@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Protocol
 if TYPE_CHECKING:
     from fedeffect.ledger.mesh import Mesh
 
+# Generous bounds on one record, by judgement, so that it always fits in a message between replicas.
 MAX_KEY_BYTES = 512
 MAX_VALUE_BYTES = 512 * 1024
 MAX_FILES = 8192
@@ -18,7 +19,7 @@ class LedgerError(Exception):
 
 
 class Unavailable(Exception):
-    """Not now. A write that raises this may still take effect, and repeating it is safe."""
+    """A temporary failure. A write that raises this may still take effect, and repeating it is safe."""
 
 
 class DiskFull(Unavailable):
@@ -35,7 +36,8 @@ class MissingFile(Exception):
 
 @dataclass(frozen=True)
 class ReplicaStatus:
-    """One replica's opinion, for health checks and for sharing out work. Never rest safety on it."""
+    """One replica's view of the network, for health checks and for sharing out work. It may be stale, so
+    safety must never depend on it."""
 
     name: str
     replicas: tuple[str, ...]

@@ -1,4 +1,7 @@
-"""Watches the other replicas, agrees on new epochs with them, and takes this replica into each."""
+"""Watches the other replicas, agrees on new epochs with them, and takes this replica into each.
+
+The times here are judgements, which trade a short outage against needless epochs. Safety depends on none.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -13,7 +16,9 @@ from fedeffect.ledger.store import Store
 from fedeffect.ledger.tasks import log
 
 BEAT_S = 0.1
+"""The time between heartbeats."""
 SILENCE_S = 1.0
+"""A replica that takes longer than this to answer a heartbeat counts as down."""
 TURN_S = 0.25
 """Replicas that want a new epoch take turns this far apart, so that they seldom compete."""
 READMIT_S = 3.0
@@ -27,9 +32,10 @@ class Greet(Request[Heartbeat], frozen=True):
 
 
 class Seal(Request[Standing], frozen=True):
-    """To change the voters, a majority must come `straight_from` one epoch that they have installed.
+    """Asks a member to seal the epoch: to refuse all earlier ones, durably.
 
-    Then no rival change, begun from the same voters, can have been agreed in between.
+    To change the voters, a majority must come `straight_from` one epoch that they have installed. Then no
+    rival change, begun from the same voters, can have been agreed in between.
     """
 
     epoch: Epoch
@@ -37,7 +43,7 @@ class Seal(Request[Standing], frozen=True):
 
 
 class Begin(Request[None], frozen=True):
-    """The epoch is agreed. Heartbeats say so too; this is only quicker."""
+    """Announces that the epoch is agreed. Heartbeats say so too, but later."""
 
     epoch: Epoch
 
@@ -145,12 +151,13 @@ class Membership:
             await asyncio.sleep(BEAT_S)
 
     def _in_doubt(self) -> bool:
-        """An admission can wait to see if a member has just hung: etcd takes seconds to start beside one."""
+        """Whether a member's heartbeat is overdue. A new epoch then waits, since etcd takes seconds to start
+        beside a member that has hung."""
         late = (name for name, at in self._expected_by.items() if at < self._clock())
         return self.alive() and any(name in self.heard for name in late)
 
     def _turn(self, heartbeats: dict[str, Heartbeat]) -> float:
-        """Another's proposal gets a few round trips to finish. After that it is taken to be stuck."""
+        """How long to wait before proposing. Another replica's proposal first gets a few round trips."""
         idle = [name for name, heartbeat in heartbeats.items() if not heartbeat.busy]
         idle.sort(key=lambda name: (not heartbeats[name].alive, not heartbeats[name].standing.trusted, name))
         wait_s = TURN_S * (idle.index(self._mesh.name) + 0.6 * (len(heartbeats) > 1))
@@ -179,7 +186,7 @@ class Membership:
         return bool(rules.sources(witnesses, self._mesh.veterans))
 
     async def _find_witnesses(self, request: Seal) -> dict[str, Standing]:
-        """Each new seal starts another second round, so a witness that hangs after sealing is passed over."""
+        """Collects seals. Each starts a new confirming round, so a witness that hangs is passed over."""
         sealed: dict[str, Standing] = {}
 
         async def seal(name: str) -> dict[str, Standing]:
@@ -192,14 +199,14 @@ class Membership:
         return witnesses
 
     async def _confirm(self, request: Seal, sealed: dict[str, Standing]) -> dict[str, Standing]:
-        """Those that answer again were all sealed at one moment: none had lost its seal with its disk."""
+        """Asks again. Those that answer were all sealed at one moment: none had lost its disk meanwhile."""
         mesh = self._mesh
         return await mesh.gather(sealed, lambda name: mesh.ask(name, request, SILENCE_S), self._enough)
 
     # Taking part
 
     async def _seal(self, request: Seal) -> Standing:
-        """Shielded, since the store's fence must never move without our part in the old epoch ending."""
+        """Shielded from cancellation, since sealing a new epoch must always end our part in the old one."""
         if request.epoch.nonce == self._store.nonce:
             return self._store.standing()
         return await asyncio.shield(self._mesh.tasks.spawn(self._move_fence(request)))

@@ -15,6 +15,7 @@ T = TypeVar("T")
 Q = TypeVar("Q", bound=Request[Any])
 
 CALL_S = 2.0
+"""A call's timeout, by judgement: far above a round trip and an fsync, but short enough to retry."""
 
 
 class Mesh:
@@ -46,7 +47,7 @@ class Mesh:
 
     @property
     def veterans(self) -> list[str]:
-        """Those that voted before this run, and should still."""
+        """The replicas that voted before this run, and are still wanted as voters."""
         return [name for name in self.wanted if name in self._veterans]
 
     def change(self, *, voters: Collection[str] = (), wanted: Collection[str] = ()) -> None:
@@ -86,7 +87,7 @@ class Mesh:
         return self._handlers[name]
 
     def is_prompt(self, name: str, slack_s: float = 0.0) -> bool:
-        """A guess, which a pause overturns within a beat or two. It only decides whom to ask first."""
+        """Whether the replica's next heartbeat is not yet overdue. It only decides whom to ask first."""
         return name == self.name or asyncio.get_running_loop().time() < self.due_at[name] + slack_s
 
     def has_prompt_majority(self, slack_s: float) -> bool:

@@ -1,4 +1,7 @@
-"""The replicas' own port, over mutual TLS: calls on WebSockets, and files by HTTP."""
+"""The replicas' own port, over mutual TLS: calls on WebSockets, and files by HTTP.
+
+The sizes and times here are judgements, which trade throughput against the memory that connections hold.
+"""
 
 import asyncio
 import hashlib
@@ -26,6 +29,7 @@ T = TypeVar("T")
 
 PROTOCOL = 3
 STREAM_BYTES = 4 << 20
+"""A larger file is sent from the disk as a stream, and a smaller one from memory."""
 CONNECTIONS, STREAMS = 64, 16
 STALL_S = 3.0
 SMALL_FILES, PAGES_AT_ONCE = 32, 4
@@ -47,7 +51,8 @@ def address(host: str, port: int) -> str:
 
 
 def _prefix(config: LedgerConfig, name: str) -> str:
-    """Replicas that disagree on the arbiter, or reach the wrong one, must not count each other."""
+    """The start of a replica's paths. It depends on the replica's name and its kind of arbiter, so replicas
+    that disagree on either cannot count each other."""
     terms = msgpack.encode([name, config.arbiter])
     return f"/ledger/{PROTOCOL}/{hashlib.sha256(terms).hexdigest()[:16]}"
 

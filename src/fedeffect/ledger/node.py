@@ -23,7 +23,7 @@ from fedeffect.wire.dropped import overlook_dropped_connections
 
 
 def _own_address(config: LedgerConfig) -> Peer | None:
-    """None for the embedded replica."""
+    """This replica's entry among the peers, or None if it runs alone."""
     if len(config.peers) <= 1:
         return None
     by_name = {peer.name: peer for peer in config.peers}
@@ -37,7 +37,8 @@ def _own_address(config: LedgerConfig) -> Peer | None:
 
 
 def _origin(store: Store, config: LedgerConfig) -> Origin:
-    """A first start names the network. A replica that has no peers, and had none, may take any name."""
+    """The store's origin at this start. A first start names the network, and a replica that has always been
+    alone may take any name."""
     origin = store.origin
     if store.installed and not origin.timeline:
         origin = replace(origin, timeline=(config.network,))
@@ -67,7 +68,7 @@ class LedgerNode(Replica):
         self._is_listening = False
 
     async def redirect(self, config: LedgerConfig) -> None:
-        """Its own address stays as it was at the start. It listens there once it has a peer."""
+        """Takes new peers and addresses. Its own address is fixed; it listens there once it has a peer."""
         if (own := _own_address(config)) and not self._is_listening:
             await self._stack.enter_async_context(listen(config, own, self.mesh, self._files))
             self._is_listening = True

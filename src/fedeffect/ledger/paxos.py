@@ -14,8 +14,8 @@ from fedeffect.ledger.term import Term
 
 Ballot = tuple[int, str]
 
-ATTEMPTS = 8
-TIDY_EVERY = 256
+ATTEMPTS = 8  # ballots for one key, with random back-off, by judgement
+TIDY_EVERY = 256  # new keys between sweeps of the votes on keys that are stored, by judgement
 
 
 class Vote(Struct, frozen=True):
@@ -26,7 +26,7 @@ class Vote(Struct, frozen=True):
 
 
 class PaxosRequest(Request[Vote], frozen=True):
-    """Prepare if there is no record; otherwise accept."""
+    """Paxos's prepare message if `record` is None, and otherwise its accept message."""
 
     nonce: str
     key: str

@@ -9,6 +9,8 @@ from msgspec import Struct, msgpack
 from fedeffect.ledger.interface import MAX_FILES, MAX_KEY_BYTES, MAX_VALUE_BYTES
 
 BUCKETS = 1024
+"""Records are grouped by a hash of their key, and stores compare a hash for each group. It is part of the
+stored format."""
 
 RELEASE = "\x01"
 """`RELEASE + key` is the record that frees `key`'s working files. It sorts before every user's key."""

@@ -1,4 +1,7 @@
-"""One replica of the ledger. It touches the outside only through the seams."""
+"""One replica of the ledger. All its I/O goes through the interfaces in `seams`, so it can be simulated.
+
+The times and limits here are judgements, which trade riding out a short fault against failing over soon.
+"""
 
 import asyncio
 from collections.abc import AsyncIterable, Awaitable, Callable, Collection, Mapping
@@ -26,10 +29,12 @@ T = TypeVar("T")
 GRACE_S = 1.0
 """Callers wait through a change of epoch. Once service has stopped for this long, they are refused."""
 PATIENCE_S = 4.0
+"""The longest that one call is retried."""
 RETRY_S = 0.02
 EXAMINE_S = 1.0
 DECISIONS_AT_ONCE = 8
-"""The arbiter repeats a request that is late. With no limit, a thousand at once would all be late."""
+"""The arbiter repeats a request that is late. With no limit, a thousand at once would all be late
+(journal/coordinator-speed.md)."""
 FOREIGN = "this data folder is another network's; move it away, and start the coordinator again"
 
 
@@ -98,14 +103,14 @@ class Replica:
         def caught_up() -> list[str]:
             return [name for name, heartbeat in membership.heard.items() if heartbeat.caught_up_in(epoch)]
 
-        def headway() -> None:
+        def note_progress() -> None:
             if membership.epoch is epoch:
                 membership.able = True
 
         self.store.check_sealed(epoch.nonce)
         donors = [self.mesh.random.choice(caught_up())] if caught_up() else epoch.sources
         work = CatchUp(epoch, donors, self.mesh, self.store, self._disk, self.copies)
-        attempt = self.mesh.tasks.spawn(work.run(headway))
+        attempt = self.mesh.tasks.spawn(work.run(note_progress))
         try:
             while not (await asyncio.wait([attempt], timeout=BEAT_S))[0]:
                 if work.installing:
@@ -121,7 +126,7 @@ class Replica:
             return False
         finally:
             attempt.cancel()
-        headway()
+        note_progress()
         return True
 
     def _current(self, nonce: str | None = None) -> Term:

@@ -49,7 +49,7 @@ class Queries:
         self.db = db
         self.damaged = False
         self.resting_at: int | None = None
-        """The last position, unless a write is under way. Most reads ask what is new, and nothing is."""
+        """The last position, cached, or None during a write. Most reads ask what is new, and nothing is."""
 
     def select(self, query: str, *arguments: object) -> list[Any]:
         try:

@@ -1,4 +1,4 @@
-"""All that the protocol knows of the outside. Production and the simulator each supply these."""
+"""The protocol's interfaces to the network and the disks. Production and the simulator each supply them."""
 
 from collections.abc import AsyncIterable, Callable, Collection, Sequence
 from pathlib import Path
@@ -16,7 +16,7 @@ class Request(Struct, Generic[T], frozen=True):
     """A message to another replica, whose reply has type `T`. It may be lost, late or repeated."""
 
     bulky: ClassVar[bool] = False
-    """It or its reply may be megabytes, so it must not travel in front of the others."""
+    """It or its reply may be megabytes, so it uses a separate connection and holds up no small call."""
     instant: ClassVar[bool] = False
     """Its answer waits for nothing, so it needs no task of its own."""
 
@@ -34,7 +34,7 @@ class Disk(Protocol):
         """Runs a method of the store. Such calls run one at a time, in order."""
 
     async def examine(self) -> None:
-        """Finds out whether the store is `gone`, though nothing is being written."""
+        """Checks that the store's files are still in place, even while nothing is being written."""
 
 
 class Files(Protocol):

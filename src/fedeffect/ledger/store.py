@@ -25,7 +25,7 @@ class Origin(Struct, frozen=True):
 
 
 class Store:
-    """The methods that write, or read the first records of an epoch, run through the `Disk` seam.
+    """A replica's SQLite store. Methods that write, or read an epoch's first records, run through `Disk`.
 
     That makes each atomic with its check of the fence. Others read through `rows` on the event loop and
     check the fence afterwards, so that no reader waits behind an fsync.
@@ -35,7 +35,7 @@ class Store:
         self._db, self._own, self.rows = writer, Queries(writer), Queries(reader)
         self.ticket = ticket
         self.presumed: tuple[str, ...] = ()
-        """The voters by this replica's settings."""
+        """The voters according to this replica's settings, for a store that names none."""
         ((self.sealed, self.installed, checksum, origin),) = self._own.select("select * from mark")
         self.trusted = False
         self.gone = False
@@ -126,13 +126,14 @@ class Store:
         return self.standing()
 
     def first_sums(self, nonce: str) -> bytes:
-        """Describes the sealed store or, once it is installed, the epoch's first records."""
+        """Each bucket's hash: of the sealed store or, once it is installed, of the epoch's first records."""
         self.check_sealed(nonce)
         sums = self._base_sums if self.installed == self.sealed else self._sums
         return b"".join(total.to_bytes(16) for total in sums)
 
     def first_index(self, nonce: str, buckets: Sequence[int]) -> dict[str, bytes]:
-        """A store that has lost a record must not pass for the latest, so the index must match the sums."""
+        """The keys and fingerprints behind `first_sums`. They are checked against those hashes, so that a
+        store that has lost a record cannot spread the loss."""
         self.check_sealed(nonce)
         is_installed = self.installed == self.sealed
         index = self._own.index(buckets, self.base if is_installed else self._own.position())
@@ -152,7 +153,7 @@ class Store:
         return [r for bucket in buckets for r in self._own.records("from staged where bucket = ?", bucket)]
 
     def install(self, nonce: str, origin: Origin, drop: Sequence[str], add: Sequence[bytes]) -> None:
-        """Replaces the records with the epoch's first ones, at one stroke."""
+        """Replaces the records with the epoch's first ones, in one transaction."""
         self.check_sealed(nonce)
         if self.installed == self.sealed:
             return

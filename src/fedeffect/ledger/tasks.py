@@ -62,7 +62,7 @@ class SharedRun(Generic[T]):
         return self._next
 
     async def __call__(self) -> T:
-        """As a shielded wait for the run, but the result comes a pass of the event loop sooner."""
+        """Waits for the next run. It is like `asyncio.shield`, but a pass of the event loop quicker."""
         self.start()
         self._callers.append(outcome := asyncio.get_running_loop().create_future())
         return await outcome

@@ -1,4 +1,7 @@
-"""A replica's work within one installed epoch: majority writes, and learning what is durable."""
+"""A replica's work within one installed epoch: majority writes, and learning what is durable.
+
+The sizes and times here are judgements, with no recorded tuning.
+"""
 
 import asyncio
 from collections import defaultdict, deque
@@ -18,19 +21,22 @@ T = TypeVar("T")
 
 TAIL_PAGE = 1000
 INSIST_S, GONE_S = 0.03, 1.0
+"""The wait before asking a member again, and how overdue a heartbeat must be for its member to count as down.
+"""
 SURVEYS_AT_ONCE = 4
-"""So a read seldom waits for an earlier one's round trip, yet a thousand reads share a few."""
+"""Majority reads in flight. With several, a read seldom waits for an earlier one's round trip, and a thousand
+reads still share a few."""
 
 
 class Put(Request[None], frozen=True):
-    """Store these decided records durably."""
+    """Asks a member to store these decided records durably."""
 
     nonce: str
     records: tuple[Record, ...]
 
 
 class Tail(Request[list[tuple[int, str]]], frozen=True):
-    """The positions and keys of the next records that you stored in this epoch."""
+    """Asks for the positions and keys of the records that a member stored after a position, in this epoch."""
 
     instant = True
     nonce: str
@@ -38,7 +44,7 @@ class Tail(Request[list[tuple[int, str]]], frozen=True):
 
 
 class Fetch(Request[list[Record]], frozen=True):
-    """The records of the first few of these keys."""
+    """Asks for the records of as many of these keys, in order, as fit in one reply."""
 
     bulky = True
     nonce: str
@@ -164,7 +170,11 @@ class Term:
         self._pulls[name].start()
 
     async def _settle(self) -> int:
-        """Any acknowledged record is on one of a majority. Any that we show must first be on a majority."""
+        """Copies a majority's new records, and writes back any that may not be on a majority yet.
+
+        Every majority has a holder of each acknowledged record. And a record must be on a majority before a
+        reader sees it, or a later reader might not.
+        """
         await self.quorum(lambda name: self._pulls[name]())
         fresh = self.store.rows.after(self._settled)
         self.check()

@@ -16,6 +16,7 @@ from fedeffect.ledger.store import Store
 T = TypeVar("T")
 
 BALLAST_BYTES, SLICE_BYTES = 8 << 20, 512 << 10
+"""The reserved space, and how much of it is freed at a time. Both are judgements."""
 ROOM_FOR_BALLAST_BYTES = 3 * BALLAST_BYTES
 
 
@@ -39,10 +40,10 @@ class Volume:
         return await asyncio.wrap_future(self._thread.submit(self._run, work, arguments))
 
     async def examine(self) -> None:
-        await self(self._tend)
+        await self(self._maintain)
 
     def _run(self, work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
-        """SQLite goes on committing to a file that has been deleted, so each result waits for a check."""
+        """Runs the work, then checks that the store is in place: SQLite would commit to a deleted file."""
         while True:
             try:
                 result = work(*arguments)
@@ -72,7 +73,7 @@ class Volume:
             with suppress(OSError):
                 self._ballast.with_name(SUSPECT).touch()
 
-    def _tend(self) -> None:
+    def _maintain(self) -> None:
         self._note_damage()
         with suppress(OSError), self._ballast.open("ab") as file:
             if file.tell() < BALLAST_BYTES and shutil.disk_usage(self._ballast).free > ROOM_FOR_BALLAST_BYTES:

@@ -30,7 +30,7 @@ class HeadStart:
     ended: int  # a pipe that the reader holds open
 
     def hand_over(self, snapshots: Path) -> None:
-        """In the site's own process, before it starts."""
+        """In the site's process, before it starts: waits for the reader, and takes over its snapshot."""
         os.read(self.ended, 1)
         if (self.home / _FOLDER).exists():
             snapshots.parent.mkdir(mode=0o700, exist_ok=True)
@@ -39,7 +39,10 @@ class HeadStart:
 
 @contextmanager
 def head_start(sites: Path) -> Iterator[HeadStart | None]:
-    """With a scratch home for the network. This forks, so call it from the main thread, before any other."""
+    """Makes the network's scratch home, and starts reading the largest table into it.
+
+    This forks, so call it from the main thread, before any other thread starts.
+    """
     sources = {}
     with suppress(TableError):  # the network's start reports it, once the study has been checked
         sources = find_sources(sites.absolute())

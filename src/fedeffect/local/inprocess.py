@@ -56,7 +56,8 @@ def run_study(
     threads: int = 1,
     mapper: Mapper = map,
 ) -> Run:
-    """`absent` gives the table sizes of sites that never answer; `late` sites answer only the Score round.
+    """Runs every round. `absent` gives the table sizes of sites that never answer, and `late` sites answer
+    only the Score round.
 
     With an executor's `map` as the mapper, sites answer in parallel.
     """
@@ -107,11 +108,11 @@ def standing_of(table: Table, question: Question, limits: Limits, workspace: Wor
 
 
 def _carry_on() -> None:
-    """A checkpoint that can be sent to another process."""
+    """A checkpoint that does nothing. Unlike a lambda, it can be pickled for another process."""
 
 
 def _asked(step: Step, tables: Mapping[str, Table]) -> list[str]:
-    """Largest first, so that a pool ends evenly."""
+    """The sites that a step asks, largest first, so that a pool's workers end together."""
     return sorted(tables if step.asked is None else step.asked, key=lambda site: -tables[site].rows)
 
 

@@ -26,7 +26,7 @@ from fedeffect.sources.source import Source
 from fedeffect.wire.api import Role
 
 NAME = "local"
-RENEW_WITHIN_S = 90 * 86_400
+RENEW_WITHIN_S = 90 * 86_400  # of expiry; by judgement, longer than a local network is left running
 
 
 class LayoutError(ValueError):

@@ -24,6 +24,7 @@ from fedeffect.sources.source import find_sources
 from fedeffect.study.spelling import some_of
 
 SITES_PER_CORE = 8
+"""How many sites may be starting at once for each core. Like the times below, it is a judgement."""
 FORMING_S = 120.0
 """How long coordinators may stay silent at the start. Sites have no limit, as a table may be large."""
 _ASK_EVERY_S, _LOOK_EVERY_S = 0.2, 0.01
@@ -68,7 +69,10 @@ def local_network(
     grace_s: float = GRACE_S,
     ahead: HeadStart | None = None,
 ) -> Iterator[LocalNetwork]:
-    """A network that is ready for a study. This forks, so call it from the main thread, before any other."""
+    """Starts a network, and yields it once it is ready for a study.
+
+    This forks, so call it from the main thread, before any other thread starts.
+    """
     sources = find_sources(sites.absolute())
     home = home.absolute()
     with ExitStack() as stack:
@@ -103,7 +107,7 @@ def _after(ahead: HeadStart, site: NodeProcess) -> NodeProcess:
 
 @contextmanager
 def _only_one_in(home: Path) -> Iterator[None]:
-    """The nodes inherit the lock, so it lasts until the last of them has gone."""
+    """Locks the home. The nodes inherit the lock, so it lasts until the last of them has gone."""
     home.mkdir(parents=True, exist_ok=True)
     with (home / ".up.lock").open("w") as lock:
         for _ in range(100):  # nodes take a moment to follow an `up` that was killed
@@ -117,7 +121,7 @@ def _only_one_in(home: Path) -> Iterator[None]:
 
 
 def prepare_to_fork(role: str, *, reads_tables: bool = True) -> None:
-    """One role at a time, so that coordinators and their workers start while the sites' code loads."""
+    """Imports one role's code, so that coordinators can start while the sites' code loads."""
     importing.load(f"fedeffect.{role}.node")
     if role == "site" and reads_tables:
         importing.load("fedeffect.site.tables.ingest")
@@ -134,7 +138,7 @@ def _cores() -> int:
 def _start(
     nodes: Sequence[NodeProcess], processes: Processes, steps: Steps, ahead: HeadStart | None
 ) -> Iterator[dict[str, object]]:
-    """Deployed coordinators have their own cores. Here a crowd of sites would starve them, so it yields."""
+    """Forks the nodes. Where sites outnumber cores they are niced, or they would starve the coordinators."""
     crowding = 2 * len(nodes) / _cores()  # a site has two busy threads
     niceness = min(19, max(0, round(math.log(crowding, 1.25))))  # each step divides a share by 1.25
     replicas = sum(node.role == "coordinator" for node in nodes)
@@ -181,7 +185,7 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
 
 
 def _await_news(logs: Sequence[Path]) -> None:
-    """Asking takes cores from the sites. So ask often only once one has read its table, and logs it."""
+    """Waits before the next poll, which takes CPU from the sites. A site's fresh log line ends the wait."""
     due_at = time.monotonic() + _ASK_EVERY_S * bool(logs)
     time.sleep(_LOOK_EVERY_S)
     while time.monotonic() < due_at and not any(map(_is_fresh, logs)):

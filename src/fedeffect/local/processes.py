@@ -19,6 +19,7 @@ from typing import NoReturn
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 GRACE_S = 8.0
+"""How long a node has between SIGTERM and SIGKILL, by judgement."""
 
 _CAUSE = "Error: "
 _BAD_INPUT = 2
@@ -63,7 +64,7 @@ class Death:
 
 
 class Processes:
-    """The nodes that we started and have not yet seen end. Use it from the main thread, before any other."""
+    """The nodes that we started and have not yet seen end. It forks, so use it before any thread starts."""
 
     def __init__(self) -> None:
         self.running: dict[int, NodeProcess] = {}
@@ -90,7 +91,7 @@ class Processes:
     def reap(self) -> list[Death]:
         """The nodes that have ended since the last call. Their process ids are free from here on."""
         deaths = []
-        # Look, forget, and only then free the id: after Ctrl-C in between, we must not signal a stranger.
+        # Look, forget, and only then free the id: after Ctrl-C in between, we must not signal a reused id.
         while self.running and (ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
             node = self.running.pop(ended.si_pid, None)
             _, status = os.waitpid(ended.si_pid, 0)

@@ -1,10 +1,10 @@
 """The faults that a site waits out, and the one word that the network is told of each."""
 
-import errno
 import sqlite3
 
 import msgspec
 
+from fedeffect.disk import NO_ROOM
 from fedeffect.site.access.policy import PolicyError
 from fedeffect.sources.source import TableError
 from fedeffect.wire import api
@@ -12,16 +12,16 @@ from fedeffect.wire.dial import Unreachable
 from fedeffect.wire.endpoint import Rejected
 
 PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
-"""A full disk, or a table that is out of reach or half copied. However long it lasts, it is no refusal."""
+"""Faults that a site waits out and never turns into a refusal: a full disk, or a table that is out of reach
+or half copied."""
 
 TROUBLE = (Unreachable, Rejected, PolicyError, msgspec.DecodeError, *PASSING_FAULTS)
-"""Anything else is a bug, and stops the node."""
-
-_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+"""The errors after which the node tries again. Any other is a bug, and stops it."""
 
 
 def trouble_of(error: BaseException) -> api.Trouble | None:
-    """None for a fault of the network's. A table cannot be copied to a full disk, so that comes first."""
+    """The kind of trouble to report, or None for a network fault. A full disk is tested for first, since it
+    also makes a table fail to load."""
     if _is_full(error):
         return "disk_full"
     if isinstance(error, PolicyError):
@@ -33,7 +33,7 @@ def trouble_of(error: BaseException) -> api.Trouble | None:
 
 def _is_full(error: BaseException | None) -> bool:
     return error is not None and (
-        getattr(error, "errno", None) in _FULL
+        getattr(error, "errno", None) in NO_ROOM
         or getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
         or _is_full(error.__context__)
     )

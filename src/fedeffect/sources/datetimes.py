@@ -77,6 +77,7 @@ def from_text(texts: Any, order: str | None) -> Any:
 
 
 def dates_among(texts: Iterable[str]) -> Any:
+    """Those of the texts that are ISO dates, as timestamps."""
     dates = []
     for text in texts:
         if re.match(r"\d{4}-", text):
@@ -86,6 +87,7 @@ def dates_among(texts: Iterable[str]) -> Any:
 
 
 def as_text(cells: Any) -> Any:
-    """For a column listed under `text` or `codes`. Many tools store a date as its midnight."""
+    """Timestamps as text, for a column under `text` or `codes`. Many tools store a date as its midnight, so
+    that time is dropped."""
     written = from_typed(cells).cast(pa.string())
     return pc.replace_substring_regex(written, r"( 00:00:00(\.0+)?|\.0+)$", "")

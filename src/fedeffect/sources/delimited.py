@@ -17,7 +17,7 @@ from fedeffect.sources.source import Source, TableError
 from fedeffect.study.table import fold
 
 _SEPARATORS = ",;\t|"
-_SAMPLE_LINES = 200
+_SAMPLE_LINES = 200  # read to find the separator and the header; by judgement, more than any title takes
 _latest_options: deque[Any] = deque(maxlen=1)
 """Keeps the row handler alive. If Arrow's own thread frees it while Python is exiting, the process aborts."""
 
@@ -54,7 +54,7 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
             options,
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
         ):
-            if (row := _swallower(batch, separator)) is not None:
+            if (row := _row_with_open_quote(batch, separator)) is not None:
                 raise _open_quote(path, f"in row {rows + row + 1}")
             rows += len(batch)
             yield batch.rename_columns(header)
@@ -75,11 +75,11 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
 
 
 def _bytes(path: Path) -> Any:
-    """Arrow itself would know only a lower-case suffix."""
+    """The file's bytes, decompressed. Arrow itself would recognise only a lower-case suffix."""
     return pa.input_stream(path, compression="gzip" if path.suffix.lower() == ".gz" else None)
 
 
-def _swallower(batch: Any, separator: str) -> int | None:
+def _row_with_open_quote(batch: Any, separator: str) -> int | None:
     """The position of a row in which one cell holds whole further rows.
 
     Arrow lets a stray quote run on to the next quote or the end of the file, with no error. Such a cell
@@ -117,7 +117,7 @@ def _first_lines(path: Path, source: Source) -> list[str]:
 
 
 def _usual_width(lines: list[str], separator: str) -> tuple[int, int]:
-    """And how many rows have it."""
+    """The commonest number of cells in a row with this separator, and how many rows have it."""
     widths = Counter(len(row) for row in csv.reader(lines, delimiter=separator) if "".join(row).strip())
     return max(widths.items(), key=lambda entry: entry[::-1], default=(0, 0))
 
@@ -125,7 +125,7 @@ def _usual_width(lines: list[str], separator: str) -> tuple[int, int]:
 def _find_header(
     path: Path, lines: list[str], separator: str, skip_lines: int | None
 ) -> tuple[int, list[str]]:
-    """The header and the line that it ends on. It is the first row that names most of the columns."""
+    """The line on which the header ends, and the header: the first row that names most of the columns."""
     start = skip_lines or 0
     rows = list(csv.reader(lines[start:], delimiter=separator))
     width = max((sum(bool(cell.strip()) for cell in row) for row in rows), default=0)

@@ -1,4 +1,4 @@
-"""A source's files, and whether they have changed. Asking that of files does not load Arrow."""
+"""A source's files, and whether they have changed. Only a PostgreSQL source loads Arrow for this."""
 
 import datetime
 from pathlib import Path

@@ -11,10 +11,13 @@ from numpy.typing import NDArray
 from fedeffect.sources import datetimes
 
 _NUMBER = r"^([-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|[-+]?inf(inity)?|true|false)$"
-_DRESSED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$€£ ]*$"
+_FORMATTED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$€£ ]*$"
+"""A number with thousands separators, a currency sign, a percent sign or the like."""
 _WITH_UNIT = r"^[-<> ]*\d+(\.\d+ ?|[ ])[\pL°][\pL\pN/^.%]*$"
 _PADDED, _LETTERED = r"^0\d", r"^[a-z]\d"
 _MOST_CODES = 20
+"""A column with more distinct numbers than this is a measurement, and not a set of codes. It is a judgement.
+"""
 
 
 def _to_numbers(cells: Any, decimal: str) -> Any:
@@ -28,7 +31,7 @@ def _to_numbers(cells: Any, decimal: str) -> Any:
 
 
 def _with_points(cells: Any, decimal: str) -> Any:
-    """Beside decimal commas a point may mark thousands, so it is made into something that is no number."""
+    """Turns decimal commas into points. A point may then mark thousands, so it is made unreadable."""
     return cells if decimal == "." else pc.replace_substring(pc.replace_substring(cells, ".", "'"), ",", ".")
 
 
@@ -41,7 +44,7 @@ def _any(cells: Any, pattern: str) -> bool:
 
 
 def _note_some(distinct: set[str], cells: Any) -> None:
-    """Enough to tell whether there are more than codes would be."""
+    """Collects distinct values, but only until there are more than `_MOST_CODES`."""
     if len(distinct) <= _MOST_CODES:
         distinct.update(pc.unique(cells)[: _MOST_CODES + 1].to_pylist())
 
@@ -57,7 +60,7 @@ class TypeTally:
     scaled: bool
     """The settings say that it is a measurement, so leading zeros do not make codes of it."""
     numbers: int = 0
-    dressed: int = 0
+    formatted: int = 0
     words: int = 0
     dates: int = 0
     unread_dates: bool = False
@@ -90,9 +93,9 @@ class TypeTally:
         self.dates += _rows(dated, counts)
         if dated.false_count:
             others = pc.and_not(others, dated)
-            dressed = _rows(pc.and_(others, pc.match_substring_regex(cells, _DRESSED_NUMBER)), counts)
-            self.dressed += dressed
-            self.words += _rows(others, counts) - dressed
+            formatted = _rows(pc.and_(others, pc.match_substring_regex(cells, _FORMATTED_NUMBER)), counts)
+            self.formatted += formatted
+            self.words += _rows(others, counts) - formatted
             self.coded |= self.typed and _any(cells, _LETTERED)
             if len(cells) > _MOST_CODES:  # a few, such as doses, serve as categories
                 with_unit = pc.match_substring_regex(cells, _WITH_UNIT)
@@ -114,13 +117,13 @@ class TypeTally:
 
     @property
     def is_text(self) -> bool:
-        if self.dressed or self.words or self.unread_dates or (self.numbers and self.dates):
+        if self.formatted or self.words or self.unread_dates or (self.numbers and self.dates):
             return True
         return self.coded or (self.typed and not self.scaled and self.numbers > 0)
 
     def doubt(self) -> str | None:
         """Why the column is not clearly one thing. Read as text, it would hide a typo."""
-        if self.dates > self.numbers + self.dressed + self.words:
+        if self.dates > self.numbers + self.formatted + self.words:
             return self._doubt_of_dates()
         if len(self.distinct_quantities) > _MOST_CODES and 2 * self.quantities > self.words:
             return "has numbers written with their units. Write plain numbers, or list it under `text`"
@@ -129,19 +132,19 @@ class TypeTally:
             if many_numbers and not self.coded:
                 return "holds numbers that are saved as text. Save them as numbers, or list it under `text`"
             return None
-        if self.dressed and not self.words:
+        if self.formatted and not self.words:
             return (
                 'has numbers written with commas, spaces or signs. Set `decimal = ","` for decimal commas, '
                 "write plain numbers, or list it under `text`"
             )
-        if (self.words or self.dates) and (many_numbers or self.dressed > self.words):
+        if (self.words or self.dates) and (many_numbers or self.formatted > self.words):
             return (
                 "mixes numbers with text. List what means blank under `missing`, or the column under `text`"
             )
         return None
 
     def _doubt_of_dates(self) -> str | None:
-        if self.numbers or self.dressed or self.words:
+        if self.numbers or self.formatted or self.words:
             return "mixes dates with text. List what means blank under `missing`, or the column under `text`"
         if self.unread_dates or len(self.types) > 1:
             return (

@@ -21,7 +21,8 @@ from fedeffect.study.table import fold, to_precision
 
 _SAVED_INDEXES = ("", "__index_level_0__", "unnamed: 0")
 AS_IDENTIFIER = "\0"
-"""Leads the name of a column that is read as an identifier. Only `patient_id` is never read as values too."""
+"""Prefixes the name of a column that is read as an identifier. Except for `patient_id`, such a column is also
+read as ordinary values, under its plain name."""
 
 _CODE = r"-?\d+(\.\d+)?"
 
@@ -80,7 +81,7 @@ class MappedSource:
         )
 
     def _blank_rows(self, part: RowRange, positions: Mapping[str, int]) -> NDArray[np.intp]:
-        """Those with no value at all. The first column usually shows that there are none."""
+        """The rows with no value at all. The first column usually shows that there are none."""
         suspects = None
         for name, position in positions.items():
             found = [np.zeros(0, np.intp)]
@@ -165,7 +166,7 @@ class MappedSource:
         return (self._blanked(read) if is_number(read.type) else read).take(coded.indices)
 
     def _identifiers(self, cells: Any) -> Any:
-        """Patient 999 is a patient, even where 999 means blank."""
+        """A column as identifiers. Numeric codes for blanks do not apply: 999 may be a patient's number."""
         if isinstance(cells.type, pa.BaseExtensionType):
             cells = cells.storage
         if pa.types.is_integer(cells.type):
@@ -189,7 +190,7 @@ class MappedSource:
         return pc.if_else(is_code, None, numbers) if is_code.any() else numbers
 
     def _blanked_moments(self, cells: Any) -> Any:
-        """So is a date such as 9999-12-31."""
+        """A date under `missing`, such as 9999-12-31, is a blank in a column of dates too."""
         if cells.type != datetimes.DATE or not len(self._blank_dates):
             return cells
         return pc.if_else(pc.is_in(cells, self._blank_dates), None, cells)

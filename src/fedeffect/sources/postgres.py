@@ -27,7 +27,7 @@ _AS_GIVEN = ("bool", "int2", "int4", "int8", "float4", "float8", "time", "interv
 
 
 def read_batches(source: Source, may_identify: Callable[[str], bool]) -> Iterator[Any]:
-    """At least one. The server converts each type that the driver would misread or not know."""
+    """The rows, in at least one batch. The server casts each type that the driver would misread."""
     with _cursor(source) as cursor:
         cursor.execute(f"SELECT * FROM {_rows(source)} LIMIT 0")
         names = cursor.fetch_arrow_table().schema.names
@@ -46,7 +46,7 @@ def read_batches(source: Source, may_identify: Callable[[str], bool]) -> Iterato
 
 
 def checksum(source: Source) -> object:
-    """Of the query's rows, in any order, and of its columns' names."""
+    """A checksum of the query's rows, in any order, with its columns' names."""
     with _cursor(source) as cursor:
         cursor.execute(f"SELECT * FROM {_rows(source)} LIMIT 0")
         names = cursor.fetch_arrow_table().schema.names

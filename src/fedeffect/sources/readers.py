@@ -1,4 +1,8 @@
-"""Streams each kind of source as Arrow arrays, through that format's own library."""
+"""Streams each kind of source as Arrow arrays, through that format's own library.
+
+Larger pieces spread each one's fixed cost, and take more memory. journal/reading-tables.md measured
+`_PART_BYTES`; the other sizes are judgements.
+"""
 
 import itertools
 import threading
@@ -34,7 +38,7 @@ class RowRange(Protocol):
 
 
 def read_parts(source: Source) -> Iterator[RowRange]:
-    """At least one part, so that an empty table still has its columns."""
+    """The source's rows, in at least one part, so that an empty table still has its columns."""
     if source.postgres is not None:
         return _gathered(postgres.read_batches(source, partial(_may_identify, source)))
     path = existing(source)
@@ -83,7 +87,7 @@ class _Batches:
 
 
 def _gathered(batches: Iterable[Any]) -> Iterator[RowRange]:
-    """Each piece of a column has a fixed cost, which a wide table's short batches would pay too often."""
+    """Joins batches into parts. A wide table's batches are short, and each has a fixed cost a column."""
     waiting, size = [], 0
     for batch in batches:
         waiting.append(batch)
@@ -123,7 +127,7 @@ class _ParquetFile:
             yield from _joined(batch.column(batch.schema.names.index(name)) for batch in batches)
 
     def _reader(self) -> Any:
-        """A reader serves one thread. By default it would hold about the whole file in memory."""
+        """This thread's reader. With Arrow's defaults it would hold about the whole file in memory."""
         if not hasattr(self._threads, "reader"):
             self._threads.reader = pq.ParquetFile(
                 self._file,
@@ -149,14 +153,14 @@ def _joined(pieces: Iterable[Any]) -> Iterator[Any]:
 
 
 def _as_one(pieces: list[Any]) -> list[Any]:
-    """Each row group has its own dictionary, and together they could overflow narrow indices."""
+    """Concatenates dictionary arrays, unless their indices are narrow enough to overflow when merged."""
     return (
         [pa.concat_arrays(pieces)] if len(pieces) > 1 and pieces[0].type.index_type == pa.int32() else pieces
     )
 
 
 def _delta_encoded(metadata: Any, names: set[str]) -> set[str]:
-    """Arrow cannot read such text straight into a dictionary."""
+    """The named columns that are delta-encoded, which Arrow cannot read straight into a dictionary."""
     places = [at for at in range(metadata.num_columns) if metadata.schema.column(at).path in names]
     groups = map(metadata.row_group, range(metadata.num_row_groups))
     chunks = (group.column(at) for group in groups for at in places)

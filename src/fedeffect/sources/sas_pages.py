@@ -12,7 +12,7 @@ from typing import Any, BinaryIO
 import numpy as np
 from numpy.typing import NDArray
 
-_SHIFTED = 0x33
+_SHIFTED = 0x33  # a header byte that marks 64-bit words, or four bytes of padding
 _SUBHEADERS, _PLAIN_ROWS = 0x0000, 0x0100  # types of page
 _CUT_OFF, _COMPRESSED_ROW = 1, 4  # types of subheader
 _UNKNOWN = -1
@@ -20,7 +20,7 @@ _UNKNOWN = -1
 
 class SasPages:
     def __init__(self, file: BinaryIO, rows: int) -> None:
-        """For a file whose header the library has accepted, and in which it finds so many rows."""
+        """Indexes a file whose header the library has accepted. `rows` is the library's count."""
         self._file, lead = file.fileno(), file.read(256)
         self._order, self._word = "<" if lead[37] else ">", "Q" if lead[32] == _SHIFTED else "I"
         at, sizes = 196 + 4 * (lead[35] == _SHIFTED), struct.Struct(f"{self._order}II{self._word}")
@@ -37,7 +37,7 @@ class SasPages:
         return os.pread(self._file, self.size, self._start + page * self.size)
 
     def around(self, start: int, stop: int) -> tuple[io.RawIOBase, int]:
-        """A file that has those rows, and the place of the first in it."""
+        """A smaller file that holds the rows from `start` to `stop`, and the position of the first in it."""
         is_counted, ends = self._rows != _UNKNOWN, self._rows.clip(0).cumsum()
         before = is_counted & (ends + self._uncounted <= start)
         kept = np.flatnonzero(~before & ~(is_counted & (ends - self._rows >= stop)))

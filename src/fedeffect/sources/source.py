@@ -38,9 +38,9 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     text: tuple[str, ...] = ()
 
     columns: dict[str, str] = field(default_factory=dict)
-    """The network's name for a column, to the hospital's."""
+    """Maps the network's name for a column to the hospital's."""
     codes: dict[str, dict[str, str | float]] = field(default_factory=dict)
-    """For each column, the hospital's code to the network's."""
+    """For each column, maps the hospital's codes to the network's."""
     scale: dict[str, float] = field(default_factory=dict)
     """For each column, the factor that converts it to the network's units."""
 
@@ -54,7 +54,7 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
 
 
 def optional(module: str, extra: str) -> ModuleType:
-    """A library that only some sources need."""
+    """Imports a library that only some sources need, or names the extra that installs it."""
     try:
         return importlib.import_module(module)
     except ImportError:

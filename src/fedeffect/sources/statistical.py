@@ -15,7 +15,8 @@ from fedeffect.sources.source import Source, TableError, optional
 _READERS = {".sas7bdat": "read_sas7bdat", ".xpt": "read_xport", ".dta": "read_dta"}
 _OLDEST_PYREADSTAT = (1, 3, 6)
 """Earlier releases read the rows that SAS has marked as deleted."""
-_BATCH_CELLS = 750_000  # cells arrive as Python objects, which take ten times the memory of Arrow's
+# Batches are small, by judgement: cells arrive as Python objects, which take far more memory than Arrow's.
+_BATCH_CELLS = 750_000
 _MAX_BATCH_ROWS = 65_536
 _RECORD_BYTES = 80
 _HEADER = b"HEADER RECORD*******"
@@ -60,7 +61,7 @@ def _paged(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[st
 
 
 def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
-    """The library reaches an offset by reading up to it. So each batch is handed over as a file of its own.
+    """Reads a SAS transport file. The library cannot seek, so each batch is handed over as its own file.
 
     A transport file is a header and then rows of one width, all in records of 80 bytes.
     """

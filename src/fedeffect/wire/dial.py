@@ -2,6 +2,8 @@
 
 When a call's coordinator fails or falls silent, the same call is made on the next one too. Every call
 is idempotent; the first answer wins, and its coordinator is used from then on.
+
+Constants that name no source are judgements, which trade quick failover against extra load.
 """
 
 import asyncio
@@ -31,15 +33,17 @@ Due = Callable[[], float] | None
 
 RETRY_AFTER_S = 0.1
 SECOND_OPINION_S = (0.12, 1.0)
-"""A person's call that has had no word also goes to one other coordinator: after the first of these and
-twice what calls usually take, or the second at most. That is sooner than a ping could tell, and a
-coordinator with a slow disk still answers pings (journal/reads-and-stalls.md).
-Sites' calls do not: a thousand of them, doubled, would turn a busy spell into an overload."""
+"""A person's call that has no answer yet is hedged: it also goes to one other coordinator. That happens after
+the first of these times plus twice the usual latency, and after the second at the latest. It is sooner than a
+ping could tell, and a coordinator with a slow disk still answers pings (journal/reads-and-stalls.md). Sites'
+calls are not hedged: a thousand of them, doubled, would turn a busy spell into an overload."""
 SITE_FIRST_BEAT_S = 3.5
-"""Until a coordinator says otherwise: a thousand sites may be starting together."""
+"""A site's ping interval until a coordinator gives one. It is long, since a thousand sites may be starting
+together (journal/coordinator-routing.md)."""
 WAITING_BEAT_S = 0.55
 """Hundreds of people may be waiting for their studies, so those calls ping more rarely."""
 LARGE_BODY_BYTES = 64 << 10
+"""An upload of more than this is not restarted on a new connection when a ping goes unanswered."""
 BEAR_WITH_S = 30.0
 """A caller leaves a coordinator that says it is slow, but no more often than this: it may reach no other."""
 HOMING_S = 10.0
@@ -73,27 +77,27 @@ class Dialler:
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=IDLE_S)
         self._session = aiohttp.ClientSession(connector=connector)
         self._opened: dict[str, Endpoint] = {}
-        self._open_lines(self._first_beat_s)
+        self._open_endpoints(self._first_beat_s)
         return self
 
     def _dial(self, network: Network) -> None:
         self._network, self._urls = network, [replica.url for replica in network.coordinators]
         random.shuffle(self._urls)  # so that a dead coordinator's callers spread over the others
 
-    def _open_lines(self, beat_s: float) -> None:
+    def _open_endpoints(self, beat_s: float) -> None:
         self._opened = {url: Endpoint(url, self._session, beat_s) for url in self._urls} | self._opened
-        self._lines, self._preferred = [self._opened[url] for url in self._urls], 0
+        self._endpoints, self._preferred = [self._opened[url] for url in self._urls], 0
 
-    async def _learn_addresses(self, line: Endpoint) -> None:
-        """If this fails, a later call tries again. A home that cannot be written is told in every run."""
+    async def _learn_addresses(self, endpoint: Endpoint) -> None:
+        """Fetches the coordinators' new addresses. A home that cannot store them fetches them in each run."""
         self._is_learning = True
         try:
             with suppress(Failed, Rejected, TimeoutError):
                 async with asyncio.timeout(SECOND_OPINION_S[1]):
-                    answer = await line.request("GET", NETWORK.path, aiohttp.ClientResponse.read)
+                    answer = await endpoint.request("GET", NETWORK.path, aiohttp.ClientResponse.read)
                 later = msgspec.json.decode(answer, type=Network)
                 self._dial(self._network.updated(later))
-                self._open_lines(line.beat_s)
+                self._open_endpoints(endpoint.beat_s)
                 with suppress(OSError, HomeError):
                     await asyncio.to_thread(self._home.learn, later)
         finally:
@@ -105,8 +109,8 @@ class Dialler:
         if self._homing is not None:
             self._homing.cancel()
             await asyncio.wait([self._homing])
-        for line in self._opened.values():
-            await line.close()
+        for endpoint in self._opened.values():
+            await endpoint.close()
         await self._session.close()
 
     async def call(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> Any:
@@ -172,37 +176,41 @@ class Dialler:
             "params": {name: value for name, value in (query or {}).items() if value is not None},
         }
         race = _Race(
-            lambda line: line.request(method, path, read, **options),
+            lambda endpoint: endpoint.request(method, path, read, **options),
             is_large=len(options["data"] or b"") > LARGE_BODY_BYTES,
             ping_every_s=WAITING_BEAT_S if _wait_s(query) else 0.0,
         )
-        lines, first = self._lines, self._preferred
+        endpoints, first = self._endpoints, self._preferred
         try:
-            winner, answer = await race.run(lines, first, self._patience_s, due_at)
+            winner, answer = await race.run(endpoints, first, self._patience_s, due_at)
         finally:
             await race.stop()
-        if lines is self._lines:
-            self._prefer(lines.index(winner), first)
-        for line in self._lines:
-            line.beat_s = winner.beat_s
+        if endpoints is self._endpoints:
+            self._prefer(endpoints.index(winner), first)
+        for endpoint in self._endpoints:
+            endpoint.beat_s = winner.beat_s
         if winner.revision > self._network.revision and not (self._is_learning or answer.exception()):
             await self._learn_addresses(winner)
         return answer.result()
 
     def _prefer(self, winner: int, first: int) -> None:
-        """A call that was already with a coordinator does not bring the next ones back to it."""
+        """Chooses the coordinator for later calls. A call that began before a failover does not undo it."""
         time = asyncio.get_running_loop().time()
         if winner != first:
             self._preferred = winner
-        elif winner == self._preferred and self._lines[winner].is_slow and time > self._left_at + BEAR_WITH_S:
-            self._preferred, self._left_at = (winner + 1) % len(self._lines), time
+        elif (
+            winner == self._preferred
+            and self._endpoints[winner].is_slow
+            and time > self._left_at + BEAR_WITH_S
+        ):
+            self._preferred, self._left_at = (winner + 1) % len(self._endpoints), time
         if self._is_site and self._preferred and (self._homing is None or self._homing.done()):
             self._homing = asyncio.create_task(self._go_home())
 
     async def _go_home(self) -> None:
-        """No call waits for this. Only a prompt answer counts, so a struggling coordinator is left alone."""
+        """Returns to the site's first coordinator if that answers a ping promptly. No call waits for this."""
         await asyncio.sleep(HOMING_S * random.uniform(0.5, 1.5))
-        home, clock = self._lines[0], asyncio.get_running_loop().time
+        home, clock = self._endpoints[0], asyncio.get_running_loop().time
         began = clock()
         with suppress(Failed, Rejected):
             await home.request("GET", PING.path, aiohttp.ClientResponse.read)
@@ -215,7 +223,7 @@ def _wait_s(query: Query) -> float:
 
 
 class _Race(Generic[T]):
-    """One call, with at most one attempt on each line."""
+    """One call, with at most one attempt running on each coordinator."""
 
     def __init__(
         self, attempt: Callable[[Endpoint], Coroutine[Any, Any, T]], *, is_large: bool, ping_every_s: float
@@ -225,14 +233,14 @@ class _Race(Generic[T]):
         self._causes: dict[str, str] = {}
 
     async def run(
-        self, lines: list[Endpoint], index: int, patience_s: float, due_at: Due
+        self, endpoints: list[Endpoint], index: int, patience_s: float, due_at: Due
     ) -> tuple[Endpoint, "asyncio.Task[T]"]:
-        """The first attempt to be answered, with a yes or a no."""
+        """The first attempt that a coordinator answers, whether it accepts the call or rejects it."""
         clock = asyncio.get_running_loop().time
         began, rest_s = clock(), RETRY_AFTER_S
         while True:
-            line = lines[index]
-            await self._try(line, due_at)
+            endpoint = endpoints[index]
+            await self._try(endpoint, due_at)
             due_at = None
             for finished, (task, _) in list(self._running.items()):
                 if task.done():
@@ -240,13 +248,13 @@ class _Race(Generic[T]):
                         return finished, task
                     self._causes[finished.url] = str(error)
                     del self._running[finished]
-            index = (index + 1) % len(lines)
-            if len(self._causes) == len(lines):
+            index = (index + 1) % len(endpoints)
+            if len(self._causes) == len(endpoints):
                 if clock() > max([began, *(working.answered_at for working in self._running)]) + patience_s:
                     details = "; ".join(f"{url}: {cause}" for url, cause in sorted(self._causes.items()))
                     raise Unreachable(f"no majority of coordinators answers ({details})")
                 await asyncio.sleep(rest_s * random.uniform(0.5, 1.5))
-                rest_s = min(1.5 * rest_s, max(line.beat_s, WAITING_BEAT_S) / 2)
+                rest_s = min(1.5 * rest_s, max(endpoint.beat_s, WAITING_BEAT_S) / 2)
 
     async def stop(self) -> None:
         tasks = [task for task, _ in self._running.values()]
@@ -254,15 +262,15 @@ class _Race(Generic[T]):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def _try(self, line: Endpoint, due_at: Due) -> None:
-        """Returns when any attempt ends, this line falls silent, or its answer is overdue."""
-        task, cuts = self._running.get(line, (None, line.cuts))
-        if task is not None and line.cuts > cuts and not self._is_large and task.cancel():
+    async def _try(self, endpoint: Endpoint, due_at: Due) -> None:
+        """Returns when any attempt ends, this coordinator falls silent, or its answer is overdue."""
+        task, cuts = self._running.get(endpoint, (None, endpoint.cuts))
+        if task is not None and endpoint.cuts > cuts and not self._is_large and task.cancel():
             task = None  # after a long cut TCP may not resend for a minute, but a new connection works
         if task is None:
-            self._running[line] = asyncio.create_task(self._attempt(line)), line.cuts
+            self._running[endpoint] = asyncio.create_task(self._attempt(endpoint)), endpoint.cuts
         suspicious = "no answer" in self._causes.values()
-        watch = asyncio.create_task(line.until_silent(suspicious=suspicious, every_s=self._ping_every_s))
+        watch = asyncio.create_task(endpoint.until_silent(suspicious=suspicious, every_s=self._ping_every_s))
         try:
             clock, events = asyncio.get_running_loop().time, [watch, *(t for t, _ in self._running.values())]
             while not any(event.done() for event in events):
@@ -272,4 +280,4 @@ class _Race(Generic[T]):
         finally:
             watch.cancel()
         if watch.done():
-            self._causes.setdefault(line.url, "no answer")
+            self._causes.setdefault(endpoint.url, "no answer")

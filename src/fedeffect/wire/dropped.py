@@ -1,4 +1,4 @@
-"""A TLS connection that is dropped in the middle of a message is no error of ours."""
+"""Keeps TLS connections that are dropped in mid-message out of the error log."""
 
 import asyncio
 import logging

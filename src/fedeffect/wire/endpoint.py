@@ -5,6 +5,8 @@ both short enough to hide that and long enough for a large upload. So a slow cal
 
 Failing over costs a handshake, so a thousand impatient sites can keep a coordinator down. Coordinators
 therefore tell sites their `beat`: how long to wait before a ping, and for its answer.
+
+journal/coordinator-routing.md has the overload behind these rules. The constants' values are judgements.
 """
 
 import asyncio
@@ -27,8 +29,11 @@ SILENT_S = 60.0
 IDLE_S = 55.0
 """A caller drops an idle connection a little before the coordinator would."""
 SLOWEST_PING_S, LAST_LOOK_S = 5.0, 0.02
+"""The most that earlier slow pings extend the wait for one, and the time left for reading what has arrived
+before a deadline counts as missed."""
 SLOW_LINK_BYTES_S, LINK_QUEUE_BYTES = 5e6, 2e6
-"""A ping may queue behind this caller's own uploads, and that is no reason to send them twice."""
+"""A ping may queue behind this caller's own uploads, so it gets the time that a link of this speed would take
+to send them, up to this many bytes."""
 CONNECT_S = (10.0, 80.0)
 """The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
 queue of handshakes would only ever reach those whose callers had already left."""
@@ -85,7 +90,7 @@ class Endpoint:
             self._sending_bytes -= size
 
     async def until_silent(self, *, suspicious: bool, every_s: float = 0.0) -> None:
-        """Returns when a ping is late or fails. A line that has just answered any call needs none."""
+        """Returns when a ping is late or fails. A recent answer to any call makes a ping needless."""
         wait_s = 0.0 if suspicious else max(self.beat_s, every_s)
         while True:
             with suppress(TimeoutError):
@@ -104,7 +109,7 @@ class Endpoint:
             await asyncio.wait([self._ping])
 
     async def _send_ping(self) -> None:
-        """A late ping is left to finish, as dropping its connection would add a handshake to an overload.
+        """Pings. A late ping is left to finish, as a new connection would add a handshake to an overload.
 
         It also makes the next one wait longer, until any quick answer shows that the link is not slow.
         """
@@ -123,7 +128,8 @@ class Endpoint:
             self._silent.clear()
 
     async def _sound_alarm(self, after_s: float) -> None:
-        """In two steps, so that a caller which was held up itself first reads what has arrived meanwhile."""
+        """Marks the coordinator as silent after this long with no answer. It sleeps in two steps, so that a
+        caller which was itself held up first reads what has arrived."""
         heard_at = self._clock()
         while (left_s := heard_at + after_s - self._clock()) > LAST_LOOK_S:
             await asyncio.sleep(left_s - LAST_LOOK_S)
@@ -133,7 +139,7 @@ class Endpoint:
 
 
 def _cause(error: Exception) -> str:
-    """In a reader's words. Only a fault of certificates keeps the library's, which say what to mend."""
+    """Why a call failed, in plain words. TLS errors keep the library's text, which says what to mend."""
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
         reason = getattr(error.certificate_error, "verify_message", None) or error.certificate_error
         return f"certificate verify failed: {reason}"

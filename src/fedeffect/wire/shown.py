@@ -20,7 +20,7 @@ class NotPublished(ValueError):
 
 
 class Publication(Wire, frozen=True):
-    """What the network says of an estimate. None of it is under the digest."""
+    """What a coordinator adds to an estimate when it publishes it. The digest covers none of this."""
 
     version: int
     digest: str
@@ -30,7 +30,7 @@ class Publication(Wire, frozen=True):
 
 @dataclass(frozen=True)
 class Shown:
-    """Each part is decoded on first use: at 1,000 sites an estimate is megabytes long."""
+    """A study's JSON. Each part is decoded on first use: at 1,000 sites an estimate is megabytes long."""
 
     json: bytes = field(repr=False)
 
@@ -65,7 +65,7 @@ class Shown:
 
     @cached_property
     def totals(self) -> "Totals | None":
-        """Of a finished dry run. One of release 0.2.0 or earlier has none."""
+        """A finished dry run's totals. One stored by release 0.2.0 or earlier has none."""
         if self.status.totals is None:
             return None
         from fedeffect.estimation.combining.estimate.types import Totals
