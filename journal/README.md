@@ -25,6 +25,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [training-steps](training-steps.md) | Where does the time go in a step of the neural network's training? |
 | [cold-path](cold-path.md) | Where does the time go between a file and its first study? |
 | [listed-columns](listed-columns.md) | What is the least work between a file and its first round? |
+| [small-runs](small-runs.md) | When does a second thread help a short pass? |
 
 ## The statistics
 
@@ -71,6 +72,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [one-patient](one-patient.md) | How are an extreme cost, a blank and a rare pair of traits hidden without bias? |
 | [noise](noise.md) | How does keyed noise hide one patient in every number of a summary? |
 | [privacy-budget](privacy-budget.md) | How is a campaign against one patient told from a busy week? |
+| [budget-disguises](budget-disguises.md) | Which disguised campaigns did the budget miss, and which still pass it? |
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 
 ## Coordinators
