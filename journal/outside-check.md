@@ -270,3 +270,32 @@ disk was damaged: 10 versions of 446 had a wrong summary, and 3 lacked the site.
   That pause is left out of the figures for one coordinator.
 - **A partition took 3.1 s to apply,** and I had logged when it was ordered. `the_cut_off_do_not_answer` reported two reads, 1.6 and 1.8 s after the order. With
   the time at which it was confirmed, the record passes.
+
+## Series, chosen sites and changing coordinators
+
+The check had never met a series, a derived column, a choice of sites, a dry run, a held study, a site too small to count, a trained network or a
+change of coordinators. Five checks, four clients and three kinds of fault were added, and the earlier clients ask what they did before.
+
+- **A series' studies are posed as ordinary ones,** so all the earlier checks apply to each. One that had every site is repeated alone afterwards, with the keys that the
+  series set. That tests the claim that a study file gives the same digest as the series.
+- **A partly queued series lasts only milliseconds** unless its coordinator dies just then. So a third client reads the series while two coordinators queue it, and saw nearly all of them
+  partly queued. The record cannot tell how many were cut short by a crash.
+- **Each change of coordinators is undone,** so that the last sweep can ask the same ones as the first readers. A removed coordinator runs on for some seconds with its pinned reader, and rejoins under its old name.
+- **A tiny budget for every analyst would have left no study with every site.** So one site has it for one analyst, and trusts the rest.
+
+| Found | How | Outcome |
+|---|---|---|
+| A queued study named a site that it excludes in `waiting_for` | `waits_only_for_its_sites`, in each of the first three runs | The product's fault. Mended |
+| An absent site counted at 55 rows, and held 61 | `coverage_is_honoured`, once in 234 versions | The check's fault: the site had one arm, and had given its count in a refusal. That count is rounded down, so such a site does overstate the share covered, by up to 10 rows |
+| Two absent sites did not widen `whole_network` | `absences_are_marked`, once in 553 versions | The check's fault: they had nobody in the cohort, and their registrations said so. It asks for widening wherever an absent site truly has a patient |
+| Empty subgroups diluted the privacy budget's charge | By reading: the charge was divided among the subgroups declared, and the noise among those released | The product's fault. A campaign that is held after 39 studies was held after 159 with six empty subgroups, and not in 200 with 18, though the noise on the real two was the same |
+
+Both corrected checks were run again on the same records; no run was repeated. Constant or blank covariates do not dilute the charge for Table 1 in that way, as its noise grows with them.
+
+These runs came before the release's own, which [the manual](../docs/promises.md#results) has. Each ran on one machine with `--hosts`.
+
+| Options | Coordinators | Seconds | Faults on coordinators | Versions | Reached | Checks failed, of 37 |
+|---|---|---|---|---|---|---|
+| Only growing, moving, shrinking, old disks and power cuts | 3 | 288 | 18 | 234 | 22 series, 9 held studies | The first two above |
+| Every kind | 5 | 397 | 31 | 474 | 23 series, 22 held studies | The first above |
+| `--scenario layers --scale 30 --repeats`, at `b7d131e` | 3 | 212 | 16 | 56 | 32 studies trained a network; 6 series | None |

@@ -202,9 +202,9 @@ def absences_are_marked(record: Record, truth: list[Counts]) -> Iterator[str]:
         if not _spans(content.whole_network or {}, content.effect or {}):
             yield f"{version} has the range {content.whole_network}, which does not span {content.effect}"
         headline = {end: (content.effect or {}).get(end) for end in ("low", "high")}
-        if (version.sites("absent") and content.whole_network == headline) or (
-            not missing and content.whole_network != headline
-        ):
+        unseen = sum(truth[version.posed.question].cohort.get(name, 0) for name in version.sites("absent"))
+        is_widened = content.whole_network != headline
+        if (unseen and not is_widened) or (not missing and is_widened):
             yield f"{version} has the range {content.whole_network}, without {sorted(missing)}"
 
 

@@ -379,6 +379,13 @@ def test_an_absent_site_that_refused_an_earlier_round_counts_at_the_rounded_size
     assert "coverage_is_honoured" not in failed(both(rounded, add(refusal))(sound()))
 
 
+@pytest.mark.parametrize("rows", [0, 1])
+def test_an_absent_site_widens_the_range_unless_it_truly_has_nobody(rows):
+    record = Record.of(change("early", whole_network=HEADLINE)(sound()).values())
+    truth = [Counts(ROWS | {"small": rows}, TRUTH[0].subgroups)]
+    assert len(verdict.violations(record, truth)["absences_are_marked"]) == rows
+
+
 def test_a_twin_may_differ_only_if_it_says_that_a_site_missed_planning():
     differs = everywhere("twin", digest="other")
     excused = both(differs, everywhere("twin", missed_planning=("small",)))
