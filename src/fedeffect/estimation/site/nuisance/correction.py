@@ -12,7 +12,7 @@ from fedeffect.estimation.site.nuisance.bends import fit_bends
 from fedeffect.estimation.site.nuisance.constant import or_constant
 from fedeffect.estimation.site.nuisance.fit_sample import FitSample
 from fedeffect.estimation.site.nuisance.fourier_offset import Offset
-from fedeffect.estimation.site.nuisance.likelihood import Likelihood
+from fedeffect.estimation.site.nuisance.likelihood import CALIBRATION_ROWS, Likelihood
 from fedeffect.estimation.site.nuisance.merging import with_merged
 from fedeffect.estimation.site.nuisance.newton import Descent, Fit, fit
 from fedeffect.estimation.site.nuisance.predictor import Predictor
@@ -20,7 +20,6 @@ from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.search import local
 from fedeffect.exact.message import Message
 
-_CALIBRATION_ROWS = 16384  # on which a start is chosen; a judgement, between time and noise
 # A small site cannot spare half its rows, so it takes ten folds, each within one of the network's two or
 # five. journal/nuisance-fit.md measures the gain. The limits on rows and terms are judgements, which bound
 # the cost.
@@ -64,7 +63,7 @@ def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Desce
     versions = [design.spread(candidate[fold]) for candidate in design.candidates]
     nothing = np.zeros((len(design.models), len(design.terms)))
     start = likelihood.calibrate(
-        [*versions, *(first / 2 for first in versions[:1]), nothing], _CALIBRATION_ROWS
+        [*versions, *(first / 2 for first in versions[:1]), nothing], CALIBRATION_ROWS
     )
     borrows = [bool(row[1:].any()) for row in start]
     priors = [

@@ -6,7 +6,7 @@ direction.
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.draft import Draft, PartSize
+from fedeffect.estimation.disclosure.draft import Draft, PartSize, fits
 from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures
 from fedeffect.estimation.messages.nuisance.linear import Linear
@@ -15,14 +15,13 @@ from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
 from fedeffect.estimation.messages.nuisance.terms import Map
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.nuisance.fit_sample import FitBlock, FitSample
-from fedeffect.estimation.site.nuisance.likelihood import Likelihood
+from fedeffect.estimation.site.nuisance.likelihood import CALIBRATION_ROWS, Likelihood
 from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.nuisance.small_cells import WITHHELD, view, without_rare_levels
 from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
-_CALIBRATION_ROWS = 16_384  # for the intercepts; a judgement, between time and noise
 _CURVATURE_ROWS = 200_000  # nearly as good as 800,000, at half the cost: journal/quick-planning.md
 
 
@@ -37,7 +36,7 @@ def answer(design: Design, fourier: FourierFeatures, cohort: Cohort, limits: Lim
     part = PartSize(
         "Fourier features", fourier.whole.shape[-1], min(int(sample.known.min()) for sample in samples)
     )
-    if part.entries * limits.rows_per_entry > part.behind:
+    if not fits([part], limits):
         return Draft(Message(arrays=arrays))
     samples = without_rare_levels(samples, problem.covariates, limits.min_cell)
     allowed = view(samples, design.columns, design.terms[:width], limits.min_cell)
@@ -49,7 +48,7 @@ def answer(design: Design, fourier: FourierFeatures, cohort: Cohort, limits: Lim
     def fill(fold: int) -> Floats:
         likelihood = Likelihood(samples[fold], models, head)
         start = likelihood.calibrate(
-            [design.spread(design.candidates[0, fold])[guides, :width]], _CALIBRATION_ROWS
+            [design.spread(design.candidates[0, fold])[guides, :width]], CALIBRATION_ROWS
         )
         change = fourier.change[fold] * np.r_[allowed.stand_in != WITHHELD, np.ones(fourier.law.free)]
         along = (
@@ -69,7 +68,7 @@ def _rows_for_curvature(
     cohort: Cohort, problem: NuisanceProblem, fourier: FourierFeatures, limits: Limits
 ) -> int:
     """Enough that each of two folds has twice the rows with known labels that the release limits ask for."""
-    known = FitSample(cohort, problem.guides, _CALIBRATION_ROWS).known.min() / _CALIBRATION_ROWS
+    known = FitSample(cohort, problem.guides, CALIBRATION_ROWS).known.min() / CALIBRATION_ROWS
     return int(max(_CURVATURE_ROWS, 4 * fourier.whole.shape[-1] * limits.rows_per_entry / max(known, 1e-3)))
 
 

@@ -18,7 +18,7 @@ from fedeffect.exact.rows import Shorts
 _EDGE, _LEAST_CHANCE, _USUAL_SLOPE = 1e-6, 0.005, 0.1
 """Judgements: floors on a chance, in log odds and in weights, and the p (1 - p) under which events count as
 rare."""
-_UNIT, _LARGEST = 2048, 15.0  # values are clipped, and summed in 16 bits: 15 x 2048 < 2**15
+VALUE_UNIT, LARGEST_VALUE = 2048, 15.0  # values are clipped, and summed in 16 bits: 15 x 2048 < 2**15
 
 
 @dataclass(frozen=True)
@@ -63,14 +63,14 @@ def linearise(models: Sequence[Model], means: Mapping[str, Floats], rows: ModelR
 
 def projections(fmap: Map, codes: Shorts, values: Floats, weight: Floats) -> tuple[Floats, Floats]:
     """The features' Gram matrix, and their sums against each row of `values`, under weights of at most 1."""
-    whole = np.rint(values.clip(-_LARGEST, _LARGEST) * (weight * _UNIT)).astype(np.int16)
+    whole = np.rint(values.clip(-LARGEST_VALUE, LARGEST_VALUE) * (weight * VALUE_UNIT)).astype(np.int16)
     gram, sums = Gram(len(fmap)), np.zeros((len(values), len(fmap)), np.int64)
     for start in range(0, len(weight), BLOCK_ROWS):
         members = np.arange(start, min(start + BLOCK_ROWS, len(weight)))
         features = fmap.features(take(codes, members))
         gram.add(features, weight[members])
         sums += accumulate(features, whole[:, members])
-    return gram.matrix(1.0, len(weight)), sums / (_UNIT * FULL_SCALE)
+    return gram.matrix(1.0, len(weight)), sums / (VALUE_UNIT * FULL_SCALE)
 
 
 def log_odds(chance: Floats) -> Floats:

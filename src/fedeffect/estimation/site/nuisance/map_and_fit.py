@@ -26,7 +26,7 @@ from fedeffect.estimation.messages.nuisance.terms import MapCapacity, pack
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.nuisance import fourier_gradient as fourier
 from fedeffect.estimation.site.nuisance.fit_sample import FitSample
-from fedeffect.estimation.site.nuisance.likelihood import Likelihood
+from fedeffect.estimation.site.nuisance.likelihood import CALIBRATION_ROWS, Likelihood
 from fedeffect.estimation.site.nuisance.neural_turn import take_turn
 from fedeffect.estimation.site.nuisance.newton import Fit, curvature_rows, fit
 from fedeffect.estimation.site.nuisance.rows import Cohort
@@ -48,7 +48,7 @@ Arrays = dict[str, NDArray[Any]]
 
 # These sizes are judgements, between time and noise.
 _LEAST_ROWS = 8  # behind any sum, however lax the policy
-_CALIBRATION_ROWS, _COUNTED_ROWS = 16384, 8192  # for the intercepts, and counted at a time
+_COUNTED_ROWS = 8192  # counted at a time
 _WEIGHED_ROWS = 65536  # for the weights' sums, by which an intercept is profiled out
 
 
@@ -155,7 +155,7 @@ def _expand(
     sample = likelihoods[0].sample
     steps, refreshes = (3, 1) if sample.stop < sample.cohort.rows else (4, 2)  # a rough fit need not converge
     for likelihood in likelihoods:
-        start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], _CALIBRATION_ROWS)
+        start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], CALIBRATION_ROWS)
         priors, like = [design.prior] * len(sent), fits[0].descents if fits else ()
         fits.append(
             fit(likelihood, used, priors, start, borrowed=False, steps=steps, refreshes=refreshes, like=like)
@@ -202,7 +202,7 @@ def _gradient(
     def fill(fold: int) -> Floats:
         likelihood, row = likelihoods[fold], arrays["score"][fold]
         coefficients = design.spread(design.candidates[0, fold])[sent, : design.width]
-        found = likelihood.evaluate(likelihood.calibrate([coefficients], _CALIBRATION_ROWS))
+        found = likelihood.evaluate(likelihood.calibrate([coefficients], CALIBRATION_ROWS))
         weights = likelihood.weight_sums(found.predictors, _WEIGHED_ROWS)
         arrays["loss"][fold, sent] = np.maximum(found.loss, 0) * ~likelihood.logistic
         for m, score, weight in zip(sent, found.score, weights, strict=True):

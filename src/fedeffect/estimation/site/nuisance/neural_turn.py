@@ -8,7 +8,7 @@ from itertools import count
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.disclosure.draft import Draft, PartSize
+from fedeffect.estimation.disclosure.draft import Draft, PartSize, fits
 from fedeffect.estimation.messages.nuisance.neural_features import Deep, Reader, TrainingSchedule
 from fedeffect.estimation.messages.nuisance.neural_network import BATCH_ROWS, NeuralNetwork
 from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
@@ -72,7 +72,7 @@ def take_turn(problem: NuisanceProblem, deep: Deep, cohort: Cohort, limits: Limi
     # A patient's repeated rows count as the independent rows that they are worth, or a network trained on a
     # few thousand patients would learn them by heart. See journal/misread-sources.md.
     part = PartSize("network", len(deep.weights), int((known * sample.shares).min()))
-    if part.entries * limits.rows_per_entry > part.behind:
+    if not fits([part], limits):
         return blank
     return Draft(
         Message(arrays={"weights": network.pack()}), {"inputs": overall.cells, "arms": by_arm.cells}, (part,)

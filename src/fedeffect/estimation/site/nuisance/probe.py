@@ -14,7 +14,12 @@ from fedeffect.estimation.messages.score.bias_evidence import MOST_PROBE_ROWS, P
 from fedeffect.estimation.site.blocks import each_block
 from fedeffect.estimation.site.nuisance.fit_sample import BLOCK_ROWS
 from fedeffect.estimation.site.nuisance.likelihood import Gram
-from fedeffect.estimation.site.nuisance.linearisation import Linearisation, linearise
+from fedeffect.estimation.site.nuisance.linearisation import (
+    LARGEST_VALUE,
+    VALUE_UNIT,
+    Linearisation,
+    linearise,
+)
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.nuisance.rows import Cohort, ModelRows
 from fedeffect.estimation.site.nuisance.variants import Variants
@@ -28,7 +33,6 @@ _LEAST_ROWS = 75_000
 """With fewer, the features would be too many for the events. Rows count by `Linearisation.worth`."""
 _GROUP_ROWS = 16_384
 _RIDGE = 3e-5  # as a share of the constant's curvature
-_UNIT, _LARGEST = 2048, 15.0  # of residuals and weights, which are summed in 16 bits
 
 
 def measured_bias(
@@ -52,14 +56,14 @@ def measured_bias(
     def sum_group(start: int, end: int) -> tuple[int, NDArray[np.int64]]:
         rows = cohort.read(start, end)
         seen = _linearised(predictor, rows)
-        values = np.array([seen.residual, seen.weight * seen.slope]).clip(-_LARGEST, _LARGEST)
-        whole = np.rint(values * _UNIT).astype(np.int16)
+        values = np.array([seen.residual, seen.weight * seen.slope]).clip(-LARGEST_VALUE, LARGEST_VALUE)
+        whole = np.rint(values * VALUE_UNIT).astype(np.int16)
         return int(np.count_nonzero(seen.known)), variants.fmap.accumulate(variants.codes(rows, seen), whole)
 
     # A patient's rows are adjacent, so next to none are paired with their own.
     spans = [(start, min(start + _GROUP_ROWS, stop)) for start in range(0, stop, _GROUP_ROWS)]
     counts, sums = map(np.array, zip(*each_block(sum_group, spans, cohort.workspace), strict=True))
-    scores, weights = sums.swapaxes(0, 1) / (_UNIT * FULL_SCALE)
+    scores, weights = sums.swapaxes(0, 1) / (VALUE_UNIT * FULL_SCALE)
     others = (total(scores, 0) - scores) / np.maximum(counts.sum() - counts, 1)[:, None]
     return float(total(linalg.dot(linalg.solve_factored(factor, others.T).T, weights))) / stop
 
