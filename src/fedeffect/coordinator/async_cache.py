@@ -9,7 +9,8 @@ from cachetools import LRUCache
 T = TypeVar("T")
 
 MOST_VALUES = 1024
-"""A small value's upkeep outweighs it, so a limit on size alone would let memory grow for years."""
+"""A small value's overhead exceeds its size, so a limit on bytes alone would let memory grow for years
+(journal/own-slowness.md)."""
 
 
 class AsyncCache(Generic[T]):

@@ -13,7 +13,8 @@ from fedeffect.coordinator.waiting import Throttle
 from fedeffect.ledger import Ledger
 
 SITES_A_PASS = 8
-"""Each call takes about half a millisecond (journal/coordinator-speed.md)."""
+"""Sites' calls let through in one pass of the event loop, so that readers and peers still get their turns
+(journal/coordinator-speed.md). The number is a judgement."""
 
 
 @dataclass(frozen=True)

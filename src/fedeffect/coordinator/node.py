@@ -38,9 +38,10 @@ from fedeffect.logs import log_as_json
 
 log = logging.getLogger(__name__)
 
-MAX_WORKERS = 7
+MAX_WORKERS = 7  # by default: the cores of an 8-core machine, less one for the event loop
 DRAIN_S = 0.1
-"""Held polls never end by themselves, and any call that is cut off is simply made again."""
+"""How long a stop waits for calls in hand. It is short, since long polls would not end, and any call that is
+cut off is made again."""
 
 
 def serve(path: Path) -> None:
@@ -59,7 +60,7 @@ def serve(path: Path) -> None:
 
 
 def _keep_pauses_short() -> None:
-    """Every reader waits while the collector walks the heap, or while a thread holds the interpreter.
+    """Every reader waits while the collector walks the heap, or while a thread holds the GIL.
 
     So young objects are walked often and few at a time (journal/reads-and-stalls.md).
     """

@@ -1,4 +1,4 @@
-"""A whole coordinator, short of its sockets and processes. The simulator runs this class as it is."""
+"""A whole coordinator, without its sockets and processes. The simulator runs this class as it is."""
 
 import asyncio
 from collections.abc import Callable

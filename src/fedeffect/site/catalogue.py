@@ -24,9 +24,10 @@ from fedeffect.study.table import Labels, Table, spans
 from fedeffect.wire import api
 
 MOST_LEVELS = 32
-"""Text with more values than this, or with only one, is not a category that a study would misspell."""
+"""Text with more values than this, or with only one, is not a category that a study would misspell. This and
+the longest value that is named are judgements."""
 LONGEST_LEVEL = 64
-_THREADED_ROWS = 1_000_000  # with fewer, two threads only queue for the interpreter: journal/small-runs.md
+_THREADED_ROWS = 1_000_000  # with fewer, two threads only queue for the GIL: journal/small-runs.md
 
 _Kept = tuple[dict[str, Offer], dict[str, ColumnProfile], Pairs]
 
@@ -34,7 +35,8 @@ _Kept = tuple[dict[str, Offer], dict[str, ColumnProfile], Pairs]
 def registration(
     table: Table, allowed: Sequence[str], selecting: Sequence[str], limits: Limits, workspace: Workspace
 ) -> api.Registration:
-    """Of the `allowed` columns, with pairs for those `selecting`. A large table's is kept for a restart."""
+    """The table's registration: a profile of the `allowed` columns, and pair counts for the `selecting` ones,
+    which cohorts may use. A large table's is cached for a restart."""
     table_cache, found = TableCache.of(table, workspace), None
     if path := table_cache and table_cache.path("registration", [api.PROTOCOL, allowed, selecting, limits]):
         with suppress(checked.Damaged, msgspec.DecodeError):

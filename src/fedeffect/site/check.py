@@ -24,7 +24,8 @@ from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Labels, Table, spans
 
 SAMPLE_ROWS = 200_000
-"""Any prefix of a table is a uniform sample of it."""
+"""The rows that are checked, by judgement. A snapshot is in hash order, so its first rows are a random
+sample."""
 
 _CODES_FOR_MISSING = (-9999, -999, -99, 99, 999, 9999, 99999)
 

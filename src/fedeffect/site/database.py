@@ -32,7 +32,7 @@ CREATE TABLE IF NOT EXISTS caught_up (one INTEGER PRIMARY KEY, study TEXT, log_b
 CREATE TABLE IF NOT EXISTS spending (
     key TEXT PRIMARY KEY, analyst TEXT NOT NULL, at REAL NOT NULL, question TEXT NOT NULL,
     spent REAL NOT NULL)"""
-"""Missing from a file that release 0.1.0 or 0.2.0 made. Those hold other tables, which nothing reads."""
+"""Tables that a file made by release 0.1.0 or 0.2.0 lacks. Such a file has others, which nothing reads."""
 
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 

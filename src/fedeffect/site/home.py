@@ -14,7 +14,7 @@ from fedeffect.site.access.policy import Policy, read_policy, write_policy
 from fedeffect.sources.source import Source
 from fedeffect.study.strict import read_settings
 
-_SAVING_S = 1.0
+_SAVING_S = 1.0  # by judgement, longer than an editor takes to save a file
 
 
 class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -25,7 +25,7 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
 
 
 class RecordLost(Exception):
-    """A file of the record was damaged, removed or replaced under a running node."""
+    """The release log or the database was damaged, removed or replaced under a running node."""
 
 
 class SiteHome(Home):
@@ -86,7 +86,7 @@ class SiteHome(Home):
         return read_policy(self.policy_file)
 
     def policy_is_fresh(self) -> bool:
-        """A file that is being saved reads as empty for a moment, and an empty policy denies everything."""
+        """Whether the policy file has just changed. One being saved reads as empty, and so denies all."""
         return abs(time.time() - self.policy_file.stat().st_mtime) < _SAVING_S
 
     def configure(self, source: Source, policy: Policy) -> None:
@@ -106,7 +106,7 @@ class SiteHome(Home):
         )
 
     def pin_secret(self) -> bytes:
-        """For `release.site_secret`. Kept with the keys, so that it outlives `data`."""
+        """The secret for `release.site_secret`. It is kept with the keys, so that it outlives `data`."""
         path = self.keys / "pin-secret"
         if not path.exists():
             write_file(path, secrets.token_bytes(32))

@@ -1,4 +1,7 @@
-"""The running site: it registers, polls for tasks for its worker, and tidies up after them."""
+"""The running site: it registers, polls for tasks for its worker, and tidies up after them.
+
+The times here are judgements, which trade noticing a change soon against idle work.
+"""
 
 import asyncio
 import signal
@@ -35,7 +38,7 @@ TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
 BREAK_S = 20.0
-"""A poll is answered well within this, unless the site or the network was out."""
+"""A gap between answered polls that counts as a break in contact. A poll is held for half of this at most."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
 
 
@@ -88,12 +91,13 @@ class SiteNode:
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
         self._is_behind = asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
-        self._distress: Envelope | None = None
+        self._disk_full_poll: Envelope | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
 
     def _first_offer(self) -> api.Registration | None:
-        """A fault in the table stops a new site. One that has run before waits for a table that is away."""
+        """The first registration. A bad table stops a new site; one that has run waits for a
+        missing table."""
         try:
             return self._responder.registration(self._home.policy())
         except PASSING_FAULTS as error:
@@ -146,8 +150,8 @@ class SiteNode:
             asked_at = time.monotonic()
             work: api.Work = await self._tell(self._next_poll())
         except PASSING_FAULTS:
-            if self._distress and not self._home.withdrawn_file.exists():
-                await self._link.send(self._distress)
+            if self._disk_full_poll and not self._home.withdrawn_file.exists():
+                await self._link.send(self._disk_full_poll)
             raise
         self._take(work, asked_at)
         await self._look_for_decisions()
@@ -167,11 +171,13 @@ class SiteNode:
         self._told = offer
         self._events.log("registered")
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
-        distress = api.Poll(protocol=api.PROTOCOL, trouble="disk_full")
-        self._distress = self._distress or await asyncio.to_thread(self._gate.release, distress, self._policy)
+        poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full")
+        self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(
+            self._gate.release, poll, self._policy
+        )
 
     async def _declare(self) -> None:
-        """A study is planned from the standing profiles, so a new table is registered first."""
+        """Registers a table that has changed, since a study is planned from the standing profiles."""
         if self._responder.table_is_new:
             self._offer = await self._worker.call(lambda: self._responder.registration(self._policy))
         await self._register()
@@ -205,7 +211,7 @@ class SiteNode:
                 "trouble" if ahead else "recovered", doing="polling", cause=AHEAD if ahead else None
             )
             self._ahead = ahead
-        heard_before, self._heard_at = self._heard_at, time.time()  # the other clock stops with the machine
+        heard_before, self._heard_at = self._heard_at, time.time()  # monotonic time stops in a suspend
         if self._heard_at > heard_before + BREAK_S:
             self._catch_up.contact_broke()
         if not (ahead or self._catch_up.done.is_set()):

@@ -16,7 +16,7 @@ async def until(reached):
 
 
 async def test_the_lag_grows_while_connections_wait_to_be_accepted_and_then_falls(monkeypatch):
-    monkeypatch.setattr(acceptor, "KNOCK_EVERY_S", 0.01)
+    monkeypatch.setattr(acceptor, "PROBE_EVERY_S", 0.01)
     accepting = acceptor.ConnectionAcceptor(asyncio.Protocol, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
     accept, free = accepting._accept, asyncio.Event()
 

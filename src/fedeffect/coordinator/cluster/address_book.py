@@ -3,7 +3,7 @@
     network/AUTHORITY/N   a record: the list's Nth revision
     record/voters/NAME    a file in the home: this coordinator has voted, whatever an old data folder says
 
-The list only says who should vote, and where they are. The ledger gets there by steps of its own.
+The list only says who should vote, and where they are. The ledger changes its voters one at a time.
 """
 
 import asyncio
@@ -71,7 +71,7 @@ class AddressBook:
                 await asyncio.sleep(RETRY_S)
 
     async def try_latest(self) -> None:
-        """A home that cannot be written must not silence this coordinator. `run` logs the cause."""
+        """As `latest`, but ignores a home that cannot be written, which `run` logs."""
         with suppress(*_LOCAL_FAULTS):
             await self.latest()
 
@@ -113,7 +113,8 @@ class AddressBook:
             await asyncio.to_thread(ledger.checked_etcd)
 
     async def _is_running(self, name: str) -> bool:
-        """Asked afresh, since the command may come a moment after the stop."""
+        """Asks the coordinator afresh, since the operator's command may come a moment after it
+        was stopped."""
         try:
             await self._ledger.mesh.ask(name, Greet(), SILENCE_S)
         except ledger.Unavailable:
@@ -125,7 +126,7 @@ class AddressBook:
         return msgspec.json.decode(value, type=Network)
 
     async def _adopt(self, later: Network) -> None:
-        """The home comes first, so that whatever this run goes on to do, the next one can."""
+        """Takes a later list. The home is written first, so that a restart knows every address in use."""
         async with self._turn:
             network = await asyncio.to_thread(self._home.learn, later)
             await self._ledger.redirect(ledger_config(self._home, self._settings))

@@ -2,6 +2,8 @@
 
 Each one long-polls every other, and passes on all that it has heard. So a site needs to reach only
 one coordinator, and two coordinators that cannot talk still learn through a third.
+
+The times and sizes here are judgements, which trade fresh news against the number of messages.
 """
 
 import asyncio
@@ -19,12 +21,14 @@ from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, Request, Unavailable
 
 BEAT_S = 0.25
+"""The longest that a peer's long poll is held."""
 GONE_S = 1.0
+"""A peer that has sent no news for this long counts as down."""
 NEWS_S, CLAIM_S = 4.0, 10.0
-"""A file that takes longer goes on copying, and the site's next try finds it there."""
+"""Timeouts of the two calls. A file that takes longer goes on copying, and the site's next try finds it."""
 CLAIMS_AT_ONCE, CLAIM_BYTES = 256, 2 << 20
 GATHER_S = 0.01
-"""News waits this long for company, so that a thousand answers do not make a thousand messages."""
+"""News is batched for this long, so that a thousand answers do not make a thousand messages."""
 
 
 class News(msgspec.Struct, frozen=True):
@@ -40,7 +44,7 @@ class News(msgspec.Struct, frozen=True):
 
 
 class Ask(Request[News], frozen=True):
-    """`run` and the positions are from the last news. They mean nothing to a later run of its sender."""
+    """A long poll for news. `run` and the positions are the last news's; a restarted peer ignores them."""
 
     run: str = ""
     position: int = 0
@@ -49,7 +53,8 @@ class Ask(Request[News], frozen=True):
 
 
 class Claim(Request[list[bool]], frozen=True):
-    """May these answers have their keys? `holder` has their summaries, and sends the small ones along."""
+    """Asks a peer to accept each answer as its site's only one in its round. `holder` has the summaries, and
+    sends the small ones along."""
 
     bulky = True
     holder: str
@@ -186,7 +191,7 @@ class Gossip:
         ]
 
     async def agree(self, entry: AnswerEntry) -> bool:
-        """Whether a majority lets this answer have its key."""
+        """Whether a majority accepts this answer as its site's only one in the round."""
         agreed = self._answer_store.claim(entry, now())
         if not agreed or not self.others:
             return agreed
@@ -221,7 +226,7 @@ class Gossip:
                     ballot.count(vote)
 
     def _next_batch(self, outbox: deque[_Ballot]) -> tuple[list[_Ballot], list[bytes]]:
-        """A peer that has fallen behind skips what was decided without it."""
+        """The next claims to send. For a peer that has fallen behind, those already decided are skipped."""
         ballots: list[_Ballot] = []
         summaries, size = [], 0
         while outbox and len(ballots) < CLAIMS_AT_ONCE and size < CLAIM_BYTES:

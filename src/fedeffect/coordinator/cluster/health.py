@@ -1,4 +1,4 @@
-"""How each coordinator is: what ails it, how quick its disk is, and what its calendar says."""
+"""Each coordinator's health: its faults, its disk's speed, and its wall clock."""
 
 from collections.abc import Callable, Collection
 from statistics import median_low
@@ -10,8 +10,9 @@ from fedeffect.identity.pki import BACKDATE
 from fedeffect.ledger import Ledger
 
 SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
-"""A disk is slow if a write takes this long, and this many times as long as on another coordinator."""
-FRESH_S = 2.0
+"""A disk is slow if a write takes this long, and this many times as long as on another coordinator. Both are
+judgements; journal/coordinator-scale.md measures the rule's gain."""
+FRESH_S = 2.0  # an older report means no answer; by judgement, several of gossip's beats
 
 
 class HealthReport(msgspec.Struct, frozen=True, array_like=True):
@@ -46,7 +47,7 @@ class HealthMonitor:
         self._failures[name] = cause
 
     def calendar(self) -> float:
-        """Unix time by most coordinators, so that one wrong clock expires no certificate and no study."""
+        """The median of the coordinators' wall clocks, so that one wrong clock expires nothing early."""
         theirs = (r.calendar + now() - at for name, (at, r) in self._reports.items() if name != self._name)
         return median_low([self._calendar(), *theirs])
 
@@ -57,7 +58,7 @@ class HealthMonitor:
         return {name: reason for name, reason in reasons.items() if reason}
 
     def lagging(self, alive: Collection[str]) -> set[str]:
-        """Those who should leave sites and studies to the others. They are never all of them."""
+        """The coordinators with a faulty or slow disk, which should shed work. It is never all of them."""
         reports = {name: report for name, (_, report) in self._reports.items() if name in alive}
         if not (sound := {name: report.write_s for name, report in reports.items() if not report.is_faulty}):
             return set()

@@ -22,8 +22,8 @@ from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
 
-SAVE_EVERY_S, RETRY_S = 0.5, 5.0
-SERIALS_A_RECORD = 1000
+SAVE_EVERY_S, RETRY_S = 0.5, 5.0  # judgements
+SERIALS_A_RECORD = 1000  # the most that an `api.Revocation` holds
 
 
 def ledger_folder(home: Home) -> Path:
@@ -31,7 +31,7 @@ def ledger_folder(home: Home) -> Path:
 
 
 def network_name(home: Home) -> str:
-    """The authority's root tells networks apart, since staging and production often share every name."""
+    """A hash of the authority's root, since staging and production often share every other name."""
     root = ssl.PEM_cert_to_DER_cert((home.keys / "coordinators.pem").read_text())
     return hashlib.sha256(root).hexdigest()[:16]
 
@@ -65,7 +65,7 @@ def _networks(home: Home) -> Path:
 
 
 class HomeRecord:
-    """From its making on, the coordinator refuses what its home lists, whatever the ledger says."""
+    """Keeps the home's revocations and the ledger's in step. The home's apply from the very start."""
 
     def __init__(self, home: Home, components: Components) -> None:
         self._home, self._ledger, self._ledger_cache = home, components.ledger, components.ledger_cache

@@ -12,7 +12,7 @@ from fedeffect.study.model import Question
 
 @dataclass(frozen=True)
 class EncodedStep:
-    """A step, encoded."""
+    """The planner's next step, with its request and memo as bytes."""
 
     step: str
     request: bytes
@@ -44,7 +44,7 @@ class Compute(Protocol):
         """For a dry run: the fields of each site's `SiteCount`, and the network's totals."""
 
     async def summary_bytes(self, round: Round, site: str) -> int:
-        """The most that the site may send."""
+        """The size of the largest summary that the site may send."""
 
     async def inspect(self, round: Round, site: str, summary: str) -> int | None:
         """Raises `BadSummary`, or returns the site's cohort size if this round tells it."""

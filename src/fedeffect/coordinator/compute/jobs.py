@@ -22,7 +22,7 @@ from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message, sha256
 from fedeffect.study.model import Question
 
-NICENESS = 5
+NICENESS = 5  # by judgement: the event loop comes first, but workers are not starved
 Paths = Mapping[str, Path]
 
 
@@ -84,7 +84,7 @@ def _read(path: Path) -> Message:
 
 
 def _checked(path: Path) -> bytes:
-    """A file is named by its hash. Fresh damage is a fault of this disk, and must not become a result."""
+    """A file's content, checked against the hash that names it, so that damage never becomes a result."""
     content = path.read_bytes()
     if not path.name.startswith(sha256(content)):
         raise OSError(f"{path} is damaged")

@@ -18,11 +18,12 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 AFTER_DEATH_S = 2.0
-"""So that a job which exhausts memory is not started again several times a second."""
+"""A pause after a worker dies, by judgement, so that a job which exhausts memory is not retried at once."""
 LOOK_S, IDLE_LOOKS = 0.25, 8
 """A job is all computing, so a worker that uses no processor time over this many looks has hung.
 
 Looks are counted, and not seconds, so that a pause of the whole machine is not taken for a hang.
+See journal/restores-and-sickness.md.
 """
 
 
@@ -51,7 +52,7 @@ class _Worker:
         return result.result()
 
     def end(self) -> None:
-        """Jobs have no effect until a stage is written, so nothing is lost."""
+        """Kills the process. Jobs have no effect until a stage is written, so nothing is lost."""
         self._process.kill()
         self._executor.shutdown(wait=False, cancel_futures=True)
 
@@ -69,7 +70,7 @@ _forked: list[_Worker] = []
 
 
 def fork_first_worker() -> None:
-    """For `ProcessPool.warm`. It has no code to load, as a spawned one has.
+    """Forks a worker for `ProcessPool.warm`. Unlike a spawned one, it need not import the code again.
 
     Call it before any work has begun.
     """
@@ -86,7 +87,7 @@ class ProcessPool:
         self._jobs: set[asyncio.Task[Any]] = set()
         self._workers: set[_Worker] = set()
         self.deaths = 0
-        """Since a job last succeeded."""
+        """The workers that have died since a job last succeeded."""
 
     def warm(self) -> None:
         self._idle.append(self._start(_forked.pop() if _forked else None))

@@ -1,4 +1,7 @@
-"""Runs the statistics in worker processes, so that no reader waits for a planner or a combiner."""
+"""Runs the statistics in worker processes, so that no reader waits for a planner or a combiner.
+
+The caches' sizes and the other limits are judgements, which trade memory against repeated work.
+"""
 
 import asyncio
 import logging
@@ -25,7 +28,7 @@ PLAN_CACHE_BYTES = 16 << 20
 ESTIMATE_CACHE_BYTES = 8 << 20
 SIZES_CACHED = 10_000
 DEATHS_IN_A_ROW = 5
-"""A coordinator with no other to take its studies over then fails them, rather than try for ever."""
+"""After this many workers' deaths, a lone coordinator fails the study, rather than try for ever."""
 QUICK_CHECK_BYTES = 64 << 10
 """A summary this small is checked in about a millisecond, and a trip to a thread would cost as much."""
 
@@ -47,8 +50,8 @@ class Workers:
     async def first(
         self, question: Question, registered: RegisteredSites | None = None, dry_run: bool = False
     ) -> EncodedStep:
-        """In a thread, as it only frames the question, and a submission waits for it."""
-        async with self._framing:  # threads would only share the interpreter, and repeat each other's work
+        """Runs in a thread and not a worker, since it is quick and a submission waits for it."""
+        async with self._framing:  # threads would only share the GIL, and repeat each other's work
             return await asyncio.to_thread(jobs.first, question, registered, dry_run)
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> EncodedStep:
@@ -89,7 +92,7 @@ class Workers:
         return await self._sizes.get(round.request, size)
 
     async def inspect(self, round: Round, site: str, summary: str) -> int | None:
-        """In this process: it is quick, and an upload must not queue behind a planner."""
+        """Runs in this process, since it is quick, and an upload must not queue behind a planner."""
         request, content = await self._request(round), await self._ledger.read_file(summary)
         if len(content) <= QUICK_CHECK_BYTES:
             return _inspect(round, request, site, content)
@@ -123,5 +126,5 @@ def _inspect(round: Round, request: Message, site: str, content: bytes) -> int |
         return cohort_rows(summary) if round.counts_cohorts else None
     except (BadSummary, MemoryError):
         raise
-    except Exception as error:  # the bytes are a stranger's, so whatever they trip is their fault
+    except Exception as error:  # the bytes are untrusted, so any error that they cause is a bad summary
         raise BadSummary(str(error) or type(error).__name__) from error

@@ -1,4 +1,4 @@
-"""Saying no to a caller."""
+"""The error for a call that is refused."""
 
 
 class Denied(Exception):

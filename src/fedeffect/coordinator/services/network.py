@@ -46,7 +46,7 @@ class NetworkService:
         )
 
     def ping(self) -> None:
-        """Callers ping when a call is late. If the others have just fallen silent, that is why."""
+        """Raises unless this coordinator is ready and hears a majority, so that its callers move on."""
         components = self._components
         if not components.gossip.ready:
             raise Unavailable(components.ledger.status().waiting_for or "this coordinator is starting")
@@ -87,7 +87,7 @@ class NetworkService:
         await self._components.ledger.create(f"{CERTIFICATES}{site}/{serial}", b"")
 
     def _revoked_sites(self, view: View) -> set[str]:
-        """Those that have used no other certificates than revoked ones."""
+        """The sites all of whose known certificates are revoked."""
         revoked = self._ledger_cache.roster.revoked
         used = [key.split("/")[1:] for key in view.keys(CERTIFICATES)] if revoked else []
         return {site for site, _ in used} - {site for site, serial in used if serial not in revoked}

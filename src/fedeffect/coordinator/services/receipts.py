@@ -15,7 +15,7 @@ from fedeffect.coordinator.state.records import Answer, Round
 from fedeffect.ledger import View
 from fedeffect.wire import api
 
-PAGE = 200
+PAGE = 200  # studies in one reply, by judgement
 
 
 def is_finished(ledger_cache: LedgerCache, site: str, study: str) -> bool:
@@ -38,7 +38,7 @@ def horizon(ledger_cache: LedgerCache, site: str) -> str | None:
 
 
 async def received_from(ledger_cache: LedgerCache, site: str, since: str | None) -> api.Received:
-    """From the study `since` on, or from the first if the ledger has no such study."""
+    """The site's answers from the study `since` on, or from the first if the ledger has no such study."""
     view = await ledger_cache.sync()
     first = ledger_cache.lines[since].place if since and since in ledger_cache.lines else 0
     start = bisect_left(ledger_cache.order, first, key=lambda line: line.place)

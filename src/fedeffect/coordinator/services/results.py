@@ -18,6 +18,7 @@ from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.services.studies import StudyLookup
 from fedeffect.coordinator.state.records import Counted
 
+# The caches' sizes are judgements, between memory and reads of the disk.
 FILE_CACHE_BYTES = 48 << 20
 DATE_CACHE_BYTES = 4 << 20
 

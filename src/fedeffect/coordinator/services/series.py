@@ -19,7 +19,7 @@ from fedeffect.study.spelling import some_of
 from fedeffect.wire import api
 
 SERIES = "series/"
-FIGURES_CACHED = 5000
+FIGURES_CACHED = 5000  # results; a judgement
 MOST_NAMED = 8  # sites in one sentence
 
 _BY_URGENCY: tuple[api.MemberState, ...] = ("pending", "unsubmitted", "failed", "cancelled", "published")
@@ -134,7 +134,7 @@ class SeriesService:
         )
 
     async def _check(self, members: list[SeriesMember]) -> None:
-        """All of them, before any is queued."""
+        """Checks every member before any is queued."""
         for member in members:
             try:
                 await self._studies.check(member.study)

@@ -28,7 +28,7 @@ from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
 
-FOUND_BYTES = 8 << 20
+FOUND_BYTES = 8 << 20  # the cache of look-ups; a judgement
 
 
 @dataclass(frozen=True)
@@ -161,8 +161,7 @@ class StudyService:
         )
 
     def found(self, view: View, study: str, version: int | None = None) -> StudyLookup:
-        """The ledger cache has every stage of the view, so a study that has not moved there needs no
-        look-up."""
+        """A study as of a view. The last look-up is reused unless the ledger cache has a later stage."""
         if version is not None:
             return _find(view, study, version)
         found = self._latest.get(study)
@@ -249,7 +248,7 @@ class StudyService:
 
 
 async def _search(view: View, lines: list[ArchiveEntry], words: list[str], most: int) -> list[ArchiveEntry]:
-    """The first studies whose id, owner and title hold every word. Titles are on disk, so it takes turns."""
+    """The first studies whose id, owner and title hold every word. It yields between pages of titles."""
     found: list[ArchiveEntry] = []
     for count, line in enumerate(lines, 1):
         if (value := view.get(records.STUDIES + line.id)) is not None:

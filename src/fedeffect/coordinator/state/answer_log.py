@@ -48,7 +48,7 @@ class FileAnswerLog:
 
 
 class BackgroundAnswerLog(FileAnswerLog):
-    """Writes in a thread. Even an unsynced write stalls while the disk is busy, and every reader with it."""
+    """Writes in a thread, since even an unsynced write would stall the event loop while the disk is busy."""
 
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)

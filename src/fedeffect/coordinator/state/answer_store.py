@@ -14,11 +14,12 @@ import msgspec
 from fedeffect.coordinator.state.records import Answer
 
 CLAIM_S = 10.0
-"""A claim that nobody settles lapses, so that a site whose upload died half-way is not locked out."""
+"""A claim that nobody settles lapses after this, so that a site whose upload died half-way is not locked out.
+It matches the timeout of a claim in `gossip`."""
 
 
 class RoundKey(NamedTuple):
-    """The request is part of it because a ledger restored from a backup may plan a round afresh."""
+    """Names a round. It includes the request, since a restored ledger may plan the same round afresh."""
 
     study: str
     number: int
@@ -65,7 +66,7 @@ class AnswerStore:
         return self._rounds.get(round, {})
 
     def claim(self, entry: AnswerEntry, now: float) -> bool:
-        """Whether this coordinator lets the answer have its key."""
+        """Whether this coordinator accepts the answer as its site's only one in the round."""
         assert entry.answer is not None
         held = self.entries(entry.round).get(entry.site)
         if held is not None and held.answer is not None:

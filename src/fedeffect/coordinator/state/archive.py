@@ -1,7 +1,7 @@
 """Lists of studies that can never change again, so that a start reads one record for hundreds of them.
 
-`archive/N` holds their lines. It repeats what their own records say, and is in the ledger only so that it
-goes back in time with them.
+`archive/N` holds their entries. It repeats what their own records say, and is in the ledger only so that a
+restore takes it back in time with them.
 """
 
 from collections.abc import Iterable
@@ -12,7 +12,7 @@ from fedeffect.ledger import Ledger, View
 from fedeffect.wire.api import State
 
 ARCHIVE = "archive/"
-STUDIES_A_RECORD = 500
+STUDIES_A_RECORD = 500  # a judgement; journal/coordinator-speed.md times a start with it
 
 
 class ArchiveEntry(msgspec.Struct, gc=False, array_like=True):
@@ -36,14 +36,14 @@ class Archive:
         self._records = 0
 
     def read(self, view: View) -> list[ArchiveEntry]:
-        """The lines of the records that have not been read yet."""
+        """The entries of the records that have not been read yet."""
         lines = []
         while (value := view.get(self._next_key())) is not None:
             lines += self._take(value)
         return lines
 
     async def extend(self, ledger: Ledger, done: Iterable[ArchiveEntry]) -> None:
-        """Coordinators may race for a key. Whatever the winner left out goes into the next."""
+        """Archives finished studies. If another coordinator wins a key, the rest go into the next record."""
         lines = list(done)
         while len(lines := [line for line in lines if line.id not in self.ids]) >= STUDIES_A_RECORD:
             self._take(

@@ -1,6 +1,7 @@
 """This coordinator's copy of what the ledger says, kept current as records arrive.
 
-Finished studies cost one small line each. Only those that can still change are held in full.
+Finished studies cost one small entry each, in `lines`. Only those that can still change are held in full.
+The sizes and times here are judgements.
 """
 
 import asyncio

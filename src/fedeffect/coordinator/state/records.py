@@ -71,7 +71,7 @@ class Submitted(StoredRecord, frozen=True, kw_only=True):
     time: float
     series: str | None = None
     wider: str | None = None
-    """The study of the same series that asks the same of its `fit_cohort`."""
+    """The study of the same series that asks this question of the `fit_cohort`, and so fits the models."""
 
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -94,7 +94,7 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     pin: str | None = None
     answer: Answer | None = None
     table_rows: int = 0
-    """Its whole table's, for as long as `rows` is only a bound."""
+    """The rows of its whole table, for as long as `rows` is only a bound."""
 
 
 Participants = dict[str, Participant]
@@ -146,7 +146,7 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def study_id(owner: str, key: str) -> str:
-    """An id that follows from the key makes a repeated submission a race for the same record."""
+    """A study's id. It follows from the key, so a repeated submission races for the same record."""
     return sha256(canonical_json([owner, key]))[:20]
 
 
@@ -162,7 +162,7 @@ decode_submitted = msgspec.json.Decoder(Submitted).decode
 
 
 def decode_stage(value: bytes) -> Stage:
-    """A coordinator that an upgrade has left behind stops here, before it can misjudge a round."""
+    """Raises for a stage of a later protocol, so that an outdated coordinator cannot misjudge a round."""
     stage = msgspec.json.decode(value, type=Stage)
     if stage.format > PROTOCOL:
         raise RuntimeError("The other coordinators have moved to a later release. Upgrade this one.")

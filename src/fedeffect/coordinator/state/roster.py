@@ -22,6 +22,8 @@ from fedeffect.study.table import fold
 from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
 
 _QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
+"""For `keep_ready`: the lull in registrations that it waits for, its rest after each column, and the most
+columns. These and the next are judgements."""
 _BOUNDS_KEPT = 128  # for each site
 
 
@@ -54,7 +56,7 @@ class OfferedColumns:
         return self._offers
 
     def offered_to(self, question: Question) -> Catalog:
-        """By the sites that the question includes."""
+        """The columns that are offered by the sites that the question includes."""
         if question.sites is msgspec.UNSET:
             return self._offers
         kept = {
@@ -100,7 +102,7 @@ def _standing(member: SiteMembership) -> RegisteredSite:
 
 
 def _bounded(question: Question) -> Hashable:
-    """All of a question that its bounds depend on."""
+    """The parts of a question that its cohort's bounds depend on, as a cache key."""
     return question.cohort, question.treatment, *(question.derived or {}).items()
 
 
@@ -135,7 +137,8 @@ class Roster:
             self._bounds[site] = LRUCache(_BOUNDS_KEPT)
 
     def keeps_out(self, site: str, rejoin: str | None) -> bool:
-        """Only a hospital's fresh choice ends its own withdrawal. An old disk repeats an old choice."""
+        """Whether the site stays withdrawn. Only a new `rejoin` ends that, as an old disk repeats
+        old ones."""
         has_left = site in self.withdrawn and not self.sites[site].by_operator
         return has_left and (rejoin is None or (site, rejoin) in self._rejoins)
 
@@ -146,7 +149,8 @@ class Roster:
         return {site: member for site, member in self.sites.items() if not member.withdrawn}
 
     def participants(self, question: Question) -> Participants:
-        """Each has its whole table's rows, until it tells its cohort's size or is `bounded`."""
+        """The question's sites. Each counts at its table's size, until it tells its cohort's or
+        is `bounded`."""
         return {
             site: Participant(member.rows, member.extract_date, table_rows=member.rows)
             for site, member in self.members().items()
@@ -154,7 +158,7 @@ class Roster:
         }
 
     def bounded(self, question: Question, site: str) -> Participant:
-        """With the most rows that the question's cohort can have there.
+        """The site as a participant, with an upper bound on the rows of the question's cohort there.
 
         Cohorts and absences recur, so the bounds are kept. A new one takes a millisecond.
         """

@@ -2,6 +2,8 @@
 
 The event loop's own listener accepts one connection in each pass, and shakes hands even with callers who
 have left. Behind a crowd its queue fills with those, and stays full (journal/own-slowness.md).
+
+The constants are judgements.
 """
 
 import asyncio
@@ -21,10 +23,10 @@ log = logging.getLogger(__name__)
 
 BACKLOG = 4096
 LOOKS_A_PASS = 64
-"""Dropping a caller who has left takes two system calls, so many more of those fit in a pass."""
-KNOCK_EVERY_S, PATIENCE_S = 0.5, 60.0
+"""Connections examined in a pass. Dropping a caller who has left takes two system calls, so many fit."""
+PROBE_EVERY_S, PATIENCE_S = 0.5, 60.0
 TRIPS = 2
-"""A real call takes about twice as long as a knock, since it has a handshake to finish."""
+"""A real call takes about twice as long as a probe, since it has a handshake to finish."""
 
 Factory = Callable[[], asyncio.BaseProtocol]
 
@@ -34,10 +36,10 @@ class ConnectionAcceptor:
         self._factory, self._context = factory, context
         self._loop, self._tasks = asyncio.get_running_loop(), Tasks()
         self._took_s = 0.0
-        self._knocked_at: float | None = None
+        self._probed_at: float | None = None
 
     def lag_s(self) -> float:
-        return TRIPS * max(self._took_s, 0.0 if self._knocked_at is None else now() - self._knocked_at)
+        return TRIPS * max(self._took_s, 0.0 if self._probed_at is None else now() - self._probed_at)
 
     @asynccontextmanager
     async def listening(self, host: str, port: int) -> AsyncIterator[None]:
@@ -47,7 +49,7 @@ class ConnectionAcceptor:
             for listener in listeners:
                 listener.setblocking(False)
                 self._tasks.spawn(self._accept(listener))
-            self._tasks.spawn(self._knock(*listeners[0].getsockname()[:2]))
+            self._tasks.spawn(self._probe(*listeners[0].getsockname()[:2]))
             yield
         finally:
             await self._tasks.close()
@@ -65,7 +67,7 @@ class ConnectionAcceptor:
                 pass
             except OSError as error:
                 log.error("cannot accept a connection", extra={"cause": error.strerror})
-                await asyncio.sleep(KNOCK_EVERY_S)
+                await asyncio.sleep(PROBE_EVERY_S)
 
     def _greet(self, connection: socket.socket) -> bool:
         if _has_left(connection):
@@ -81,25 +83,25 @@ class ConnectionAcceptor:
             log.debug("connection dropped", extra={"cause": repr(error)})
             connection.close()
 
-    async def _knock(self, host: str, port: int) -> None:
+    async def _probe(self, host: str, port: int) -> None:
         """Join our own queue, hang up at once, and time how long the other end takes to notice."""
         if ipaddress.ip_address(host).is_unspecified:
             host = "::1" if ":" in host else "127.0.0.1"
         while True:
             with suppress(OSError):
                 async with asyncio.timeout(PATIENCE_S):
-                    self._knocked_at = began = now()
+                    self._probed_at = began = now()
                     reader, writer = await asyncio.open_connection(host, port)
                     with closing(writer):
                         writer.write_eof()
                         await reader.read()
                     self._took_s = now() - began
-            self._knocked_at = None
-            await asyncio.sleep(KNOCK_EVERY_S)
+            self._probed_at = None
+            await asyncio.sleep(PROBE_EVERY_S)
 
 
 def _has_left(connection: socket.socket) -> bool:
-    """Only Linux tells of a caller who hung up behind bytes that are still unread."""
+    """Whether the caller has hung up. Only Linux can tell while its bytes are still unread."""
     poller = select.poll()
     poller.register(connection, getattr(select, "POLLRDHUP", 0))
     return bool(poller.poll(0))

@@ -1,4 +1,4 @@
-"""The one way in. TLS has checked the caller's certificate; this checks its role and its standing."""
+"""Every call passes here. TLS has checked its certificate; this checks role, revocation and expiry."""
 
 import logging
 import time

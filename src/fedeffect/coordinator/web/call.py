@@ -15,8 +15,9 @@ from fedeffect.wire import api
 
 T = TypeVar("T")
 
-SILENCE_S = 60.0
-SLICE_BYTES = 256 << 10
+# Both are judgements.
+SILENCE_S = 60.0  # after which a silent connection is cut
+SLICE_BYTES = 256 << 10  # of a large body, encrypted in one pass of the event loop
 JSON = {"Content-Type": "application/json"}
 FILE = {"Content-Type": "application/octet-stream"}
 GZIP = {"Content-Encoding": "gzip"}
@@ -27,7 +28,7 @@ class Call:
     request: web.Request
     caller: Identity
     serial: str
-    """Of the caller's certificate."""
+    """The serial number of the caller's certificate."""
 
     @property
     def study(self) -> str:

@@ -28,9 +28,10 @@ from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
-"""A poll is also a heartbeat, so its answer stays small, and waits little for a file."""
-UNCOUNTED_BYTES = 4 << 10
-COMPRESSED_BYTES = 16 << 20
+"""Limits on the requests that a poll's answer carries. A poll is also a heartbeat, so its answer stays small,
+and waits little for a file. These and the sizes below are judgements."""
+UNCOUNTED_BYTES = 4 << 10  # an answer this small bypasses the send window
+COMPRESSED_BYTES = 16 << 20  # the cache of compressed results
 
 
 class Handlers:
@@ -197,7 +198,8 @@ class Handlers:
         await self._record.save_revocations()
 
     async def _coordinators(self, _: Call) -> api.Health:
-        """It shows a change of coordinators as soon as that is acknowledged."""
+        """Reads the latest list first, so that a change of coordinators shows as soon as it
+        is acknowledged."""
         await self._book.try_latest()
         return await self._network.coordinators()
 

@@ -17,6 +17,7 @@ from fedeffect.coordinator.services.studies import StudyLookup
 from fedeffect.coordinator.web.call import Call, Handler, content
 from fedeffect.wire import api
 
+# The caches' sizes are judgements.
 PAGE_CACHE_BYTES = 16 << 20
 CACHED_NAMES = 50_000
 
@@ -109,7 +110,7 @@ class Pages:
 
 
 async def _add_slash(call: Call) -> web.Response:
-    """The pages' links are relative, so they need it."""
+    """Redirects to the address with a final slash, which the pages' relative links need."""
     address = call.request.rel_url.with_path(pages.ROOT, keep_query=True)
     return web.Response(status=302, headers={"Location": f".{address}"})
 

@@ -19,7 +19,8 @@ WINDOW_BYTES = 1 << 20
 LARGEST_SHARE = WINDOW_BYTES // 8
 """A long answer counts for no more, since TCP paces it."""
 LOOK_S, PATIENCE_S = 0.005, 0.5
-"""A site that has died acknowledges nothing, so its share is taken back after the second of these."""
+"""How often the sockets are checked, and when a share is taken back anyway, since a site that has died
+acknowledges nothing. Both are judgements."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,7 @@ class SendWindow:
         return True
 
     async def admit(self, transport: asyncio.Transport | None, size: int) -> None:
-        """Waits until they may, first come first served."""
+        """Waits until this many bytes may be written, first come first served."""
         share = min(size, LARGEST_SHARE)
         if transport is not None and not self.admit_now(transport, share):
             self._waiting.append((transport, share, turn := asyncio.get_running_loop().create_future()))
@@ -67,13 +68,13 @@ class SendWindow:
 
 
 def _is_under_way(sending: _Sending) -> bool:
-    """One that has only just been admitted may not have been written yet."""
+    """Whether a send still counts. One that has only just been admitted may not have been written yet."""
     age_s = now() - sending.began
     return age_s < LOOK_S / 2 or (age_s < PATIENCE_S and unacknowledged_bytes(sending.transport) > 0)
 
 
 def unacknowledged_bytes(transport: asyncio.Transport) -> int:
-    """Nothing where the system does not say, and then nothing waits long."""
+    """The bytes in the socket's send queue. Zero where the system does not say, so nothing waits long."""
     if transport.is_closing():
         return 0
     try:

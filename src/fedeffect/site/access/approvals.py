@@ -24,7 +24,7 @@ class HeldStudy(msgspec.Struct, frozen=True):
 
 
 class Approvals:
-    """A decision covers the question that the hospital was shown. Another under the same id waits afresh."""
+    """The hospital's decisions. Each covers only the question that was shown, even under one study id."""
 
     def __init__(self, database: Database) -> None:
         self._database = database
@@ -57,7 +57,7 @@ class Approvals:
         }
 
     def decide(self, study: str, decision: Decision) -> bool:
-        """False if the study is not waiting."""
+        """Records a decision. Returns False if the study is not waiting for one."""
         statement = "UPDATE approvals SET decision = ? WHERE study = ? AND decision IS NULL"
         return self._database.change(statement, decision, study) > 0
 

@@ -14,7 +14,7 @@ from fedeffect.study.table import Listed, Values, fold
 
 
 class Permitted:
-    """Only the columns that the question names, since those are what the policy is checked against.
+    """A table with only the columns that the question names, which the policy was checked against.
 
     A request holds more than its question, so without this an encoding could name any column.
     """

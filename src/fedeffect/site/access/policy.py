@@ -40,7 +40,8 @@ class Release(_Section, frozen=True):
     """Ignored. Policy files written for earlier releases may hold it."""
 
     def limits(self, version: str, site_secret: bytes) -> Limits:
-        """For one version of the table. Without `site_secret`, the same rows get the same noise anywhere."""
+        """The limits, with the noise key for one version of the table. Without `site_secret`, the same rows
+        get the same noise anywhere."""
         secret = hmac.digest(site_secret, version.encode(), "sha256").hex() if self.site_secret else version
         return Limits(min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret)
 

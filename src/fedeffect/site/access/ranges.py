@@ -15,7 +15,7 @@ _MONOTONE |= {"floor": np.floor, "sqrt": np.sqrt, "ln": np.log, "least": np.fmin
 
 
 class Range(NamedTuple):
-    """NaN where the value is surely blank. Infinite where it may be anything, including a blank."""
+    """Each row's bounds: NaN if the value is surely blank, and infinite if it may be anything or blank."""
 
     low: Any
     high: Any

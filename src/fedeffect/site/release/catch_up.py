@@ -23,7 +23,7 @@ class LogCatchUp:
         self.done = asyncio.Event()
 
     def contact_broke(self) -> None:
-        """Another copy of this site may have answered in its place meanwhile."""
+        """Requires another catch-up, since a copy of this site may have answered in its place meanwhile."""
         self._breaks += 1
         self._horizon = None
         self.done.clear()
@@ -33,7 +33,7 @@ class LogCatchUp:
             self._horizon = work.horizon
 
     async def run(self, ask: Callable[[api.Enquiry], Awaitable[api.Received]]) -> int:
-        """Gives the number of messages that were missing."""
+        """Adds the answers that the log lacks, and returns their number."""
         breaks, missing = self._breaks, 0
         since = await asyncio.to_thread(self._whole_before)
         while True:

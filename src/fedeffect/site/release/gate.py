@@ -32,6 +32,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
 from fedeffect.wire import api
 
+# The lengths here are judgements, within what the API and the ledger allow.
 REASON_LENGTH = 600
 _LONGEST_COUNT = 1 << 40
 _LEVEL_BYTES_A_COLUMN, _LEVEL_BYTES = 256, 65_536
@@ -110,7 +111,8 @@ class Gate:
             return self.log.recover(received)
 
     def _protected(self, answer: ProposedSummary, policy: Policy) -> ProposedSummary | ProposedRefusal:
-        """The exact sums go no further than this."""
+        """Adds the noise, checks the result and charges the budget. The exact sums go no further
+        than this."""
         if answer.draft is None:
             return self._objection(answer, policy) or answer
         try:
@@ -183,7 +185,7 @@ def denied_use(question: Question, policy: Policy) -> str | None:
 
 
 def broken_limit(draft: Draft, release: Release) -> str | None:
-    """The same sentence whatever broke it, since naming the cell would say which one is small."""
+    """Why the draft breaks a release limit, if it does. It never says which cell is small."""
     for counts in map(np.asarray, draft.cells.values()):
         if not np.all((counts == 0) | (counts >= release.min_cell)):
             return f"A sum would have covered fewer than {release.min_cell} patients."
@@ -193,7 +195,7 @@ def broken_limit(draft: Draft, release: Release) -> str | None:
 
 
 def _safe_reason(refusal: ProposedRefusal, release: Release) -> str:
-    """A reason may only hold numbers that the analyst wrote, or that the policy sets."""
+    """The reason, unless it holds a number that neither the analyst wrote nor the policy sets."""
     public = f"0 1 {release.min_cell} {canonical_json(refusal.question).decode()}"
     if set(_NUMBER.findall(refusal.reason)) <= set(_NUMBER.findall(public)):
         return refusal.reason[:REASON_LENGTH]
@@ -201,7 +203,7 @@ def _safe_reason(refusal: ProposedRefusal, release: Release) -> str:
 
 
 def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
-    """A column that no study may use is not even named."""
+    """The registration, cut to what the policy allows. A column that no study may use is not even named."""
     columns = tuple(
         replace(column, roles=None if roles == ROLES else roles)
         for column in registration.columns
@@ -222,9 +224,10 @@ def _coarse(count: int, release: Release) -> int:
 
 
 def _padded_offer(offer: api.Registration) -> bytes:
-    """More rows make more levels common enough to name, so levels get a fixed room, or go unnamed.
+    """The registration as JSON whose length does not depend on the rows.
 
-    The standing profile has a fixed room too, which its shortest entries fill first, and its pairs last.
+    More rows make more levels common enough to name, so levels get a fixed room, or go unnamed. The standing
+    profile has a fixed room too, which its shortest entries fill first, and its pairs last.
     """
     profile, pairs, offer = offer.profile, offer.pairs, replace(offer, profile={}, pairs=None)
     bare = replace(offer, columns=tuple(replace(c, levels=(), complete=False) for c in offer.columns))

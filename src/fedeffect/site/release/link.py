@@ -17,8 +17,8 @@ from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler, Unreachable
 
 ANSWERS_AT_ONCE = 2
-"""Each needs a connection. With more, a busy coordinator is sent thousands of handshakes for being slow
-(journal/own-slowness.md)."""
+"""Uploads in flight. Each needs a connection, so with more, a slow coordinator is sent thousands of extra
+handshakes (journal/own-slowness.md)."""
 
 
 class AlreadyRunning(HomeError):
@@ -56,7 +56,7 @@ class Link:
         return reply
 
     async def request(self, task: api.Task, carried: bytes | None) -> bytes:
-        """`carried` is what a poll brought, if anything."""
+        """The task's request, checked against its hash. `carried` is the copy that a poll brought, if any."""
         body = carried or await self._dialler.fetch(api.REQUEST, **_round(task))
         if sha256(body) != task.request:
             raise Unreachable("the request does not have the hash that its task names")

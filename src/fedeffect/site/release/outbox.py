@@ -9,7 +9,7 @@ class Outbox:
         self._database = database
 
     def keep(self, body: bytes, key: str | None = None) -> None:
-        """`key` names all that the body was computed from. It is not synced, as the log has its hash."""
+        """Stores a body, unsynced, since the log has its hash. `key` names all that it was computed from."""
         digest = sha256(body)
         with self._database.transaction(durable=False) as database:
             database.execute("INSERT OR IGNORE INTO bodies VALUES (?, ?, ?)", (digest, len(body), body))
@@ -17,7 +17,7 @@ class Outbox:
                 database.execute("INSERT OR REPLACE INTO answers VALUES (?, ?)", (key, digest))
 
     def body(self, digest: str) -> bytes | None:
-        """None if it has been dropped for space, or damaged."""
+        """The body with this hash, or None if it has been dropped for space, or is damaged."""
         body = self._database.value("SELECT body FROM bodies WHERE sha256 = ?", digest)
         if body is not None and sha256(body) != digest:
             self._database.change("DELETE FROM bodies WHERE sha256 = ?", digest)

@@ -43,7 +43,8 @@ class LogEntry(msgspec.Struct, frozen=True, kw_only=True):
     previous: str
     """SHA-256 of the line before; empty for the first."""
     recovered: bool = False
-    """Lost from the log, and told by the network at `time`: without its size, or a refusal's hash."""
+    """The entry was lost, and was restored from the network's record at `time`. It then has no size, and a
+    refusal has no hash."""
     computed_s: float | None = None
     """The seconds that were sent with a summary."""
 
@@ -74,13 +75,13 @@ class ReleaseLog:
         self._write([{"kind": kind, **facts, "bytes": len(body), "sha256": sha256(body), "note": note}])
 
     def recover(self, received: Iterable[ReceivedAnswer]) -> int:
-        """Add those of the answers that no line tells of, and count them."""
+        """Add the answers that the log lacks, and count them."""
         missing = {(answer.study, answer.summary): answer for answer in received}
         with self._path.open("rb") as file:
             for line in file:
                 if not missing:
                     return 0
-                with suppress(ValueError):  # a damaged line tells of nothing
+                with suppress(ValueError):  # a damaged line accounts for no answer
                     if line.endswith(b"\n") and (entry := _decode(line)).study:
                         missing.pop((entry.study, entry.sha256 if entry.kind == "summary" else None), None)
         self._write(
@@ -92,7 +93,7 @@ class ReleaseLog:
         return len(missing)
 
     def has(self, head: Head) -> bool:
-        """Whether this log once ended so."""
+        """Whether this log once had that head, and so begins with all that the head stands for."""
         last, size = _last_whole_line(self._file, min(head.size, self.head.size))
         return (size, sha256(last)) == head
 

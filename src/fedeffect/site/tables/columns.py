@@ -19,9 +19,10 @@ class StoredColumn(Struct, frozen=True):
     bit: int | UnsetType = UNSET
     """Only for a flag, which is 0 or 1 in every row: its place in each byte of the file."""
     values: bytes | UnsetType = UNSET
-    """For few numbers: those, rising, as doubles. The file then has each row's place among them."""
+    """For a dictionary-encoded column: its distinct numbers, ascending, as doubles. The file then holds each
+    row's index into them."""
     counts: bytes | UnsetType = UNSET
-    """For a long column whose file holds places or single bytes: the rows with each, in 64 bits."""
+    """For a long column of indices or single bytes: the number of rows with each, as 64-bit integers."""
 
     def decode(self, stored: NDArray[Any]) -> Values:
         if self.kind == "text":

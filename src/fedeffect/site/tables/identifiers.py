@@ -14,7 +14,8 @@ from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import IDENTIFIER
 
 _FEWEST_PATIENTS = 50
-"""A column with fewer values is more likely a flag, a ward or a trial's name than a list of people."""
+"""By judgement, a column with fewer values is more likely a flag, a ward or a trial's name than a list of
+people."""
 
 _REMEDY = (
     f'Under [columns], set {IDENTIFIER} = "{{}}" if it identifies patients, or else give it another name.'
@@ -29,7 +30,7 @@ class Candidate:
     scratch: Scratch
     file: str
     first_blank: int | None = None
-    """A row, counted from 1. It is reported last, as a reader's complaint of the same row says more."""
+    """The first blank row, counted from 1. It is reported last, as a reader's error for it says more."""
     rows: int = 0
     filled: int = 0
 
@@ -53,7 +54,7 @@ class Candidate:
 
 
 def choose(candidates: Iterable[Candidate]) -> Candidate | None:
-    """None if every row is a different patient. Refuses a table whose repeated people cannot be told."""
+    """The identifier column, or None if there is none. Raises if rows repeat patients ambiguously."""
     named = {each.name: each for each in candidates}
     stated = named.pop(IDENTIFIER, None)
     others = sorted(named.values(), key=lambda each: (rank(each.name), each.name))
@@ -82,7 +83,7 @@ def choose(candidates: Iterable[Candidate]) -> Candidate | None:
 
 
 def _check_stated(stated: Candidate, others: list[Candidate]) -> None:
-    """A `patient_id` is sometimes only the row's number."""
+    """Refuses a `patient_id` that has blanks, or that only numbers the rows while another id repeats."""
     if stated.first_blank:
         raise TableError(
             f"{IDENTIFIER} is blank in data row {stated.first_blank:,}. Fill it in, or remove the row."

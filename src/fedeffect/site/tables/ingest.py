@@ -90,7 +90,8 @@ class _Spilled:
         return rows
 
     def start(self, part: MappedColumns, pool: Executor) -> Iterable[list[int]]:
-        """Their lengths. Many short columns go to one thread, since two would queue for the interpreter."""
+        """Starts writing a part's columns, and yields their lengths. Many short columns go to one thread,
+        since two would queue for the GIL."""
 
         def write_all(names: list[str]) -> list[int]:
             return [self.write(name, part[name]) for name in names]

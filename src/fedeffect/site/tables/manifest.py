@@ -1,4 +1,4 @@
-"""What a snapshot says of itself."""
+"""A snapshot's manifest: its columns, their problems, and its extract date."""
 
 import datetime
 from collections.abc import Mapping
@@ -36,7 +36,8 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
 def redated(
     new: SnapshotManifest, version: str, earlier: Mapping[str, SnapshotManifest], source: Source
 ) -> SnapshotManifest:
-    """A stated `extract_date` is that of the rows that it was first given for. Later rows have their own."""
+    """Sets the extract date. A stated one holds for the rows that it was first given for, and later rows take
+    their file's date."""
     dated = {name: old for name, old in earlier.items() if old.stated_date == new.stated_date is not None}
     if version in dated:
         return structs.replace(new, extract_date=dated[version].extract_date)

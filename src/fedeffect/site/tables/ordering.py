@@ -1,6 +1,6 @@
 """Sorts spilled columns into the canonical row order, in bounded memory.
 
-A table that is too long to hold a column of is first dealt into parts, by its keys' leading bits.
+A table that is too long to hold a column of is first partitioned ("dealt") by its keys' leading bits.
 """
 
 import itertools
@@ -19,10 +19,12 @@ from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.keys import content_hashes, separate_twins
 
 RUN_ROWS = 1 << 19
+"""The rows that a thread hashes or deals at a time, by judgement."""
 PART_ROWS = 1 << 23
 """Sorting a part takes 14 bytes for each of its rows, or 22 with doubles: journal/cold-path.md."""
 _DEALT_BYTES = 32
-"""Of each row at a time. Dealing makes copies, which then need little room and reuse the same memory."""
+"""How much of each row is dealt at a time. Dealing copies files, so this bounds the extra disk space
+(journal/reading-tables.md)."""
 
 
 class Sorter:
@@ -43,7 +45,7 @@ class Sorter:
             self.sort_by_identifier()
 
     def _sort(self) -> list[Span]:
-        """By key. Gives spans of about a run, which hold any rows that share a key, and part none of them."""
+        """Sorts by key. Returns spans of about a run each that cover all tied keys, and split no tie."""
         parts, tied = self._deal(), list[Span]()
         for part in (part for part in parts if part[1] > part[0]):
             permutation = Permutation(self.scratch, KEYS, part, len(parts), self.pool)

@@ -49,7 +49,7 @@ def pieces(start: int, stop: int, rows: int) -> list[Span]:
 
 
 class Permutation:
-    """Making one sorts the keys. `groups` are then spans that never part two equal keys."""
+    """A sorting permutation. Creating it sorts the keys; `groups` are spans that split no equal keys."""
 
     def __init__(self, scratch: Scratch, keys: StoredColumn, span: Span, within: int, pool: Executor) -> None:
         self._scratch, self._start, self._rows, self._pool = scratch, span[0], span[1] - span[0], pool
@@ -100,5 +100,5 @@ class Permutation:
 
 
 def _take(values: NDArray[Any], rows: NDArray[Any], out: NDArray[Any] | None = None) -> NDArray[Any]:
-    """No row is out of range. NumPy is three times as quick if it need not raise an error for one."""
+    """`take` without bounds checks, which is about three times as quick. No row is out of range."""
     return values.take(rows, out=out, mode="wrap")

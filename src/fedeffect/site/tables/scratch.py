@@ -58,12 +58,12 @@ class Scratch:
                     self._writes[file][self._overlapping(file, write.start, write.stop)] = [write]
 
     def load(self, column: StoredColumn, start: int, stop: int) -> NDArray[Any]:
-        """Raises `Damaged`."""
+        """Rows of a column, checked against what was written. Raises `Damaged`."""
         width = np.dtype(column.dtype).itemsize
         return self._read(column.file, start * width, stop * width).view(column.dtype)
 
     def checksums(self, file: str) -> Checksums:
-        """Of a finished file, as `Checksums.of` would give them if the file is sound."""
+        """A finished file's checksums, as `Checksums.of` would give them if the file is sound."""
         size = self._size(file)
         starts = range(0, size, _PIECE_BYTES)
         return Checksums.of_pieces(self._read(file, at, min(at + _PIECE_BYTES, size)).data for at in starts)

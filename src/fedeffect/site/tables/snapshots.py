@@ -31,10 +31,11 @@ from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Listed, Values, fold
 
 _MANIFEST = "manifest.json"
-_ATTEMPTS = 3
-QUERY_EVERY_S = 3600.0
+# These three are judgements.
+_ATTEMPTS = 3  # at reading a file that changes meanwhile
+QUERY_EVERY_S = 3600.0  # between an idle site's checks of a database, each of which runs the whole query
 HUNG_S = 5.0
-"""A file's size and times come in milliseconds, unless the share that holds it has stopped answering."""
+"""A `stat` of the source that takes this long means that its network share has stopped answering."""
 
 
 def _read_manifest(folder: Path) -> SnapshotManifest:
@@ -104,7 +105,7 @@ class Snapshot:
 
 
 def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest:
-    """Arrow is an eighth of a site's imports, and one that finds its snapshot does without it."""
+    """Imports Arrow only now. It is an eighth of a site's imports, and an existing snapshot needs none."""
     from fedeffect.site.tables import ingest as reading
 
     return reading.ingest(source, scratch, pool)
@@ -138,12 +139,12 @@ class Snapshots:
             return snapshot
 
     def recent(self) -> Snapshot:
-        """For housekeeping, every few seconds. Looking at a file costs nothing, but a query runs in full."""
+        """As `current`, but a database is checked only every `QUERY_EVERY_S`. Housekeeping calls it often."""
         is_fresh = self._source.postgres and time.monotonic() < self._checked_at + QUERY_EVERY_S
         return (is_fresh and self._latest and self.open(self._latest[1])) or self.current()
 
     def open(self, version: str) -> Snapshot | None:
-        """None if that version is gone or damaged."""
+        """The snapshot of that version, or None if it is gone or damaged."""
         folder = self._folder / version
         if version in self._checked and folder.exists():
             return self._checked[version]
@@ -154,7 +155,7 @@ class Snapshots:
             return None
 
     def versions(self) -> list[str]:
-        """Those on disk, sound or not."""
+        """The versions on disk, sound or not."""
         return [manifest.parent.name for manifest in self._folder.glob(f"*/{_MANIFEST}")]
 
     def doubt(self) -> None:

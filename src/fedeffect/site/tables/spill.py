@@ -14,14 +14,16 @@ from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.dates import as_numbers, kind_of
 from fedeffect.study.table import Kind, to_precision
 
-MAX_LEVELS = 32_767
+MAX_LEVELS = 32_767  # codes are 16-bit
 MOST_LISTED, LEAST_LISTED_ROWS = 4096, 50_000
-"""A column with so few numbers in so many rows is stored as places in a list: journal/listed-columns.md."""
+"""A column with at most this many distinct numbers, in at least this many rows, is dictionary-encoded: each
+row holds its number's index, or "place", in a list. journal/listed-columns.md gives both."""
 
+# The sizes below are judgements.
 _BLOCK_ROWS = 1 << 18
-_ROOM = 2 * MOST_LISTED  # places go by a number's bits, and a blank has many forms
-_LOOK_FIRST = 64
-_HELD_BYTES = 1 << 15  # of a flag. A file for each of 1,000 flags took longer than decoding them
+_ROOM = 2 * MOST_LISTED  # numbers are told apart by their bits, and NaN has many bit patterns
+_LOOK_FIRST = 64  # values that are tried before the whole piece is tested for fitting in bytes
+_HELD_BYTES = 1 << 15  # of a flag, in memory: a file for each of 1,000 flags costs more than decoding them
 
 
 class ColumnWriter:
@@ -177,7 +179,7 @@ class ColumnWriter:
         return _narrowest(small)
 
     def _coded(self, cells: Any) -> NDArray[Any]:
-        """A dictionary's values that no row has must be null."""
+        """Text as integer codes. The caller must have made null any dictionary value that no row has."""
         cells = cells.dictionary_encode()
         codes = [
             -1 if level is None else self._codes.setdefault(level, len(self._codes))
@@ -210,7 +212,7 @@ def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter])
 
 
 def _byte_counts(block: NDArray[np.int8]) -> NDArray[np.int64]:
-    """Counting them in twos takes half as long."""
+    """The count of each byte value. Counting pairs of bytes takes half as long."""
     even = len(block) - len(block) % 2
     twos = np.bincount(block[:even].view(np.uint16), minlength=1 << 16).reshape(256, 256)
     return twos.sum(0) + twos.sum(1) + np.bincount(block[even:].view(np.uint8), minlength=256)
@@ -222,7 +224,7 @@ def _single_if_exact(numbers: NDArray[np.float64]) -> NDArray[Any]:
 
 
 def _as_bytes(numbers: NDArray[Any]) -> NDArray[np.int8] | None:
-    """None unless each is blank, or a whole number from 0 to 127."""
+    """The numbers as bytes, with -1 for a blank. None unless each is blank or a whole number up to 127."""
     blank = np.isnan(numbers)
     with np.errstate(invalid="ignore"):
         small = numbers.astype(np.int8)

@@ -12,7 +12,7 @@ from fedeffect.site.tables.columns import KEYS
 from fedeffect.site.tables.manifest import SnapshotManifest
 
 LAYOUT = 3
-"""Its version is a hash of the files' block checksums, where those of layouts 1 and 2 hash the files."""
+"""The snapshot layout. In it a version hashes the files' block checksums; in layouts 1 and 2, the files."""
 
 Map = Callable[..., Iterable[Any]]
 
@@ -24,7 +24,7 @@ def measure(
 ) -> tuple[str, Mapping[str, Checksums]]:
     """The version of the rows as they are on disk, and the checksums of each file.
 
-    `read` gives a file's checksums, if there is a surer way than to take the disk's word.
+    `read` gives a file's checksums, where the caller has a safer source than the disk.
     """
     read = read or (lambda file: Checksums.of(folder / file))
     files = list(dict.fromkeys(column.file for column in (KEYS, *manifest.columns.values())))
