@@ -286,11 +286,11 @@ change of coordinators. Five checks, four clients and three kinds of fault were 
 | Found | How | Outcome |
 |---|---|---|
 | A queued study named a site that it excludes in `waiting_for` | `waits_only_for_its_sites`, in each of the first three runs | The product's fault. Mended |
-| An absent site counted at 55 rows, and held 61 | `coverage_is_honoured`, once in 234 versions | The check's fault: the site had one arm, and had given its count in a refusal. That count is rounded down, so such a site does overstate the share covered, by up to 10 rows |
+| An absent site counted at 55 rows, and held 61 | `coverage_is_honoured`, once in 234 versions | The product's fault: the site had one arm, and its refusal gave its count rounded down, which overstated the share covered. It is rounded up. I first excused it in the check, as a count that the site had told; review undid that, and every refusal's count must be an upper bound |
 | Two absent sites did not widen `whole_network` | `absences_are_marked`, once in 553 versions | The check's fault: they had nobody in the cohort, and their registrations said so. It asks for widening wherever an absent site truly has a patient |
-| Empty subgroups diluted the privacy budget's charge | By reading: the charge was divided among the subgroups declared, and the noise among those released | The product's fault. A campaign that is held after 39 studies was held after 159 with six empty subgroups, and not in 200 with 18, though the noise on the real two was the same |
+| Empty subgroups diluted the privacy budget's charge | By reading: the charge was divided among the subgroups declared, and the noise among those released | The product's fault, and [mended](privacy-budget.md). A campaign that was held after 39 studies was held after 159 with six empty subgroups, and not in 200 with 18, though the noise on the real two was the same |
 
-Both corrected checks were run again on the same records; no run was repeated. Constant or blank covariates do not dilute the charge for Table 1 in that way, as its noise grows with them.
+The corrected check of `whole_network` was run again on the same record, which passes; the run was not repeated. Constant or blank covariates do not dilute the charge for Table 1 in that way, as its noise grows with them.
 
 These runs came before the release's own, which [the manual](../docs/promises.md#results) has. Each ran on one machine with `--hosts`.
 

@@ -70,10 +70,6 @@ class Version:
     def steps_sent(self, record: Record, site: str) -> set[str]:
         return {line.note for line in record.sent[site, self.seen.study]}
 
-    def has_told(self, record: Record, site: str) -> bool:
-        """A site gives its cohort's size in a summary, or rounded in a refusal."""
-        return bool(self.steps_sent(record, site)) or (site, self.seen.study) in record.refused
-
     def set_aside(self, record: Record) -> set[str]:
         """The sites that sent a Score summary, which the combiner left out for a covariate that they lack."""
         return {
@@ -214,7 +210,7 @@ def _spans(outer: dict[str, float | None], inner: dict[str, float | None]) -> bo
 
 
 def coverage_is_honoured(record: Record, truth: list[Counts]) -> Iterator[str]:
-    """By the true counts. A site that told its count may err by its noise, and a silent one only upwards."""
+    """By the true counts. A count from a summary may err by its noise, and any other only upwards."""
     for version in versions(record).values():
         rule = version.posed.coverage or {}
         present, missing = version.sites(*CONTRIBUTED), version.sites(*MISSING)
@@ -230,7 +226,7 @@ def coverage_is_honoured(record: Record, truth: list[Counts]) -> Iterator[str]:
         covered = sum(cohort.get(name, 0) for name in present)
         others = sum(cohort.get(name, 0) for name in missing.keys() - too_few)
         share = rule.get("min_patient_share", 0.8)
-        noisy = [name for name in missing if version.has_told(record, name) or name not in absent]
+        noisy = [name for name in missing if version.steps_sent(record, name) or name in too_few]
         noise = COUNT_NOISE * math.sqrt(len(present) * (1 - share) ** 2 + len(noisy) * share**2)
         if covered + SIGMAS * noise < share * (covered + others):
             yield f"{version} covers {covered} of {covered + others} patients, under {rule}"

@@ -236,8 +236,6 @@ class Record:
     phases: dict[str, float] = field(default_factory=dict)
     sent: dict[tuple[str, str | None], list[Sent]] = field(default_factory=lambda: defaultdict(list))
     """The summaries in the release logs, by site and study."""
-    refused: set[tuple[str, str | None]] = field(default_factory=set)
-    """The sites and studies for which those logs have a refusal."""
 
     @classmethod
     def of(cls, lines: Iterable[Line | Episode | Sent]) -> Self:
@@ -264,8 +262,6 @@ class Record:
                     record.episodes.append(line)
                 case Sent(kind="summary"):
                     record.sent[line.site, line.study].append(line)
-                case Sent(kind="refusal"):
-                    record.refused.add((line.site, line.study))
         return record
 
     def sightings(self) -> dict[str, list[tuple[Call, Seen]]]:

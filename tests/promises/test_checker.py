@@ -332,6 +332,13 @@ DOCTORED = [
         "coverage_is_honoured",
         both(SMALL_WAS_SILENT, change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=999)))),
     ),
+    (
+        "coverage_is_honoured",
+        both(
+            SMALL_WAS_SILENT,
+            change("early", sites=(BIG, MID, replace(ABSENT, status="not_estimable", expected_rows=999))),
+        ),
+    ),
     ("coverage_is_honoured", small_is(reason="It has too few patients.", expected_rows=0)),
     (
         "rows_count_once",
@@ -370,13 +377,6 @@ def test_every_check_has_a_doctored_record():
 def test_an_absent_site_cannot_be_counted_as_smaller_than_it_is():
     belittled = change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=1)))
     assert "coverage_is_honoured" in failed(belittled(rule(min_patient_share=0.95)(sound())))
-
-
-def test_an_absent_site_that_refused_an_earlier_round_counts_at_the_rounded_size_that_it_gave():
-    rounded = both(SMALL_WAS_SILENT, change("early", sites=(BIG, MID, replace(ABSENT, expected_rows=990))))
-    refusal = replace(sent("small", "late", "It has one arm.", "any"), kind="refusal")
-    assert "coverage_is_honoured" in failed(rounded(sound()))
-    assert "coverage_is_honoured" not in failed(both(rounded, add(refusal))(sound()))
 
 
 @pytest.mark.parametrize("rows", [0, 1])
