@@ -17,8 +17,8 @@ from fedeffect.coordinator.state import active_study
 
 
 class HeartbeatTiming(StragglerDetector):
-    def __init__(self, task, rows, wait_s, now, *, final):
-        super().__init__(task, rows, wait_s, now, final=final)
+    def __init__(self, task, rows, wait_s, now, *, step):
+        super().__init__(task, rows, wait_s, now, step=step)
         self._opened, self._prompt, self._queued_until, self._computing_since = now, [], {}, {}
 
     def summarised(self, site: str, computed_s: float, presence: Presence, now: float) -> None:

@@ -8,8 +8,8 @@ from fedeffect.coordinator.scheduling.stragglers import StragglerDetector
 PEERS = ("a", "b", "c", "d", "e")
 
 
-def round_after_peers(presence, task, peers_s, now):
-    detector = StragglerDetector(task, dict.fromkeys([*PEERS, "x"], 1000), 0, 0, final=True)
+def round_after_peers(presence, task, peers_s, now, step="score"):
+    detector = StragglerDetector(task, dict.fromkeys([*PEERS, "x"], 1000), 0, 0, step=step)
     for peer in PEERS:
         detector.summarised(peer, peers_s, presence, now)
     return detector
@@ -42,3 +42,10 @@ def test_rounding_makes_no_site_overdue():
     for now in range(1, 100):
         round_after_peers(presence, f"s/{now}", 0.0, now).summarised("x", 0.5, presence, now)
     assert presence.overdue_s("x", 0) == 0
+
+
+@pytest.mark.parametrize(("own_s", "expected"), [(16, True), (48, False)])
+def test_profile_allows_for_a_sites_one_off_costs(own_s, expected):
+    presence = Presence(lambda: 40, 0)
+    detector = round_after_peers(presence, "s/1", 5, 20, "profile")
+    assert is_expected(detector, presence, Workload({"s/1": own_s}), 20) == expected

@@ -20,7 +20,8 @@ from fedeffect.wire.api import SECONDS_STEP
 log = logging.getLogger(__name__)
 
 SLOWER_THAN_PEERS = 3.0
-"""Machines differ twofold. The first to answer are the fastest, so this is squared until half have."""
+"""Machines differ twofold. It is squared until half have answered, since the first are the fastest, and in
+Profile, where a site may have one-off costs that its peers lack, such as starting its child process."""
 PEERS = 5
 BRIEF_S = 1.0
 """A busy machine can stretch any task to this, so a task's first second is never held against a site."""
@@ -36,11 +37,12 @@ UNABLE = ("offline", "stuck", "held")
 class StragglerDetector:
     """How one round is going. `now` is this coordinator's own time."""
 
-    def __init__(self, task: str, rows: Mapping[str, int], wait_s: float, now: float, *, final: bool) -> None:
+    def __init__(self, task: str, rows: Mapping[str, int], wait_s: float, now: float, *, step: str) -> None:
         """`rows` has every site that the round asks."""
         self._task, self._rows, self._moved = task, rows, now
         self._grace_s = min(max(wait_s / 10, GRACE_S[0]), GRACE_S[1])
-        self._memory_s = SCORE_MEMORY_S if final else FORGOTTEN_S
+        self._memory_s = SCORE_MEMORY_S if step == "score" else FORGOTTEN_S
+        self._is_profile = step == "profile"
         self._counted_s: dict[str, float] = {}
         self._answered: list[tuple[int, float]] = []
         """Each answer's rows and seconds, by size. The seconds have a step added, as sites round down."""
@@ -69,9 +71,10 @@ class StragglerDetector:
 
     def _judge(self, site: str, computed_s: float, presence: Presence, now: float) -> None:
         """An overdue task counts for the seconds by which it is longer than its peers'."""
-        usual_s, half_have_answered = self._usual_s(site), 2 * len(self._answered) >= len(self._rows)
+        usual_s = self._usual_s(site)
+        is_fair = 2 * len(self._answered) >= len(self._rows) and not self._is_profile
         lost_s = computed_s - max(usual_s, BRIEF_S)
-        if lost_s <= 0 or computed_s < usual_s * SLOWER_THAN_PEERS ** (1 if half_have_answered else 2):
+        if lost_s <= 0 or computed_s < usual_s * SLOWER_THAN_PEERS ** (1 if is_fair else 2):
             return
         was_straggler, counted_s = self._is_straggler(site, presence, now), self._counted_s.get(site, 0.0)
         self._counted_s[site] = max(lost_s, counted_s)

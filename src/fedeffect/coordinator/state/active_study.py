@@ -55,7 +55,7 @@ class ActiveStudy:
             asked,
             self.rule.wait_s,
             now,
-            final=bool(stage.round and stage.round.final),
+            step=stage.round.step if stage.round else "",
         )
         self.has_place = not self.published
         self.need: Need = "spare" if self.published else "usual"
