@@ -24,8 +24,8 @@ from fedeffect.ledger.tasks import log
 
 RECORDS, FILES, SUSPECT = "records.db", "files", "suspect"
 INSPECTED_FIRST = 50_000
-"""A store of up to this many records is inspected before it serves, and a larger one while it serves. The
-limit is a judgement; journal/coordinator-speed.md has the reason for one."""
+"""A store of up to this many records is inspected before it serves, and a larger one while it serves. By the
+rate in journal/coordinator-scale.md, that takes about a third of a second."""
 
 
 @contextmanager

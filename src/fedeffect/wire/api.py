@@ -18,12 +18,13 @@ Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "o
 Trouble = Literal["table", "disk_full", "disk", "policy"]
 
 PROTOCOL = 3
-"""Raised by any release whose requests or summaries the one before could refuse or misread.
+"""The version of the rounds' messages. A release raises it if the one before could refuse or misread them.
 
 A site answers only requests of its own protocol, and waits while the coordinators have another. A study that
 an earlier protocol left unfinished is planned afresh. Its published versions stand, and can still be audited.
 """
 
+# The limits bound what one caller can cost a coordinator. They are judgements, well above ordinary use.
 MAX_JSON_BYTES = 1 << 20
 MAX_SUMMARY_BYTES = 256 << 20
 MAX_SITES = 5000
@@ -225,7 +226,7 @@ class Receipt(Wire, frozen=True):
 
 
 class Submission(Wire, frozen=True):
-    """`study` is the study file as a JSON object. One owner's key names one study, for good."""
+    """A study to queue. `study` is its file as a JSON object. One owner's key names one study, for good."""
 
     key: Name
     study: dict[str, Any]
@@ -351,7 +352,7 @@ class Catalogue(Wire, frozen=True):
 
 
 class SiteHealth(Wire, frozen=True):
-    """`silent_s` and `protocol` are null for a site that no running coordinator has heard from.
+    """A site's state. `silent_s` and `protocol` are null if no running coordinator has heard from it.
 
     A `stuck` site is heard, but cannot do some or all of its work, for the `reason` given.
     """
@@ -409,7 +410,7 @@ class Exports(Wire, frozen=True):
 
 
 class Health(Wire, frozen=True):
-    """Sent only by a coordinator that has just reached a majority; any other answers 503.
+    """A coordinator's health. Only one that has just reached a majority sends it; any other answers 503.
 
     `sick` names each coordinator that the network cannot count on, with the reason. Those who are
     `joining` have no vote yet, and those who are `leaving` still have one.
@@ -427,7 +428,7 @@ class Health(Wire, frozen=True):
 
 
 class Done(Wire, frozen=True):
-    """The change is on a majority's disks."""
+    """An empty answer. Any change that the call made is on a majority's disks."""
 
 
 class Route(msgspec.Struct, frozen=True):

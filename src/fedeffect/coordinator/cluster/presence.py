@@ -1,6 +1,7 @@
 """Which sites are online and what they are doing, as heard by this coordinator or passed on by others.
 
-Coordinators exchange ages, never times, so their clocks need not agree.
+Coordinators exchange ages, never times, so their clocks need not agree. Constants that name no source are
+judgements, which trade finding a dead site soon against a coordinator's load.
 """
 
 import asyncio
@@ -17,20 +18,25 @@ from fedeffect.coordinator import waiting
 from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll, Trouble
 
 POLLS_A_SECOND = 300
+"""The network's rate of idle polls, which sets how long each is held."""
 SITES_A_BEAT_SECOND = 270
+"""A site waits one second before a ping for every this many sites in the network.
+journal/coordinator-routing.md has the overload that a short wait caused."""
 SITES_A_STEP_SECOND = 20_000
 STEP_S = (0.005, 0.1)
+"""`in_step` batches work in steps of a second for every `SITES_A_STEP_SECOND` sites, within these bounds
+(journal/coordinator-scale.md)."""
 FORGOTTEN_S = 600.0
-"""Longer than most gaps between studies, so that each need not find a slow site anew
-(journal/harsh-week.md)."""
+"""How long a site's overdue tasks are remembered. It is longer than most gaps between studies, so that each
+need not find a slow site anew (journal/harsh-week.md)."""
 MOST_OVERDUE_S = 20.0
-"""Three prompt answers, which is one study, then clear any site."""
+"""The cap on a site's overdue seconds. Three prompt answers, which is one study, then clear any site."""
 PROMPT_S = 0.5
 """A coordinator that has had a site's call in hand for longer than this is keeping the site waiting."""
 KEPT_FOR_S = 1.0
 """How long a coordinator's `Account` holds good. It is renewed several times a second."""
 ABANDONED_S = 60.0
-"""By then a site has given up on its call, so the call is no sign of life."""
+"""A site has given up on a call that is this old, so the call is no sign of life."""
 RETURN_S = 3.0
 """A site polls again as soon as it is answered. One that has not within this long is offline, however slowly
 its network beats (journal/own-slowness.md)."""
@@ -38,7 +44,7 @@ its network beats (journal/own-slowness.md)."""
 
 class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     computing: dict[str, float] = {}
-    """Each such task, with the seconds that the site has computed it."""
+    """Each task that is being computed, with the seconds that the site has spent on it."""
     held: tuple[str, ...] = ()
     queued: int = 0
     protocol: int | None = None
@@ -48,7 +54,7 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True):
-    """What only the coordinator that a site calls can know."""
+    """A coordinator's report of its own delays, so that the others do not blame its sites for them."""
 
     lag_s: float
     """How long a call waits before this coordinator even sees it."""
@@ -91,7 +97,8 @@ class Presence:
         self._accounts: dict[str, tuple[float, Account]] = {}
         self._missing: frozenset[str] = frozenset()
         self.lag_s = 0.0
-        """Of the slowest coordinator. Whatever a site has sent in the last so many seconds may be unseen."""
+        """The slowest coordinator's lag. Whatever a site has sent in the last so many seconds may
+        be unseen."""
         self.own_lag_s: Callable[[], float] = lambda: 0.0
         self._started = now
         self._deaf = (now, now)
@@ -127,7 +134,7 @@ class Presence:
 
     @contextmanager
     def polled(self, site: str, poll: Poll, now: float) -> Iterator[None]:
-        """Around a poll. The site can send no other heartbeat until this ends."""
+        """Wraps a poll. The site can send no other heartbeat until this ends."""
         tasks: dict[str, dict[str, float]] = defaultdict(dict)
         for activity in poll.activity:
             tasks[activity.state][task_name(activity.study, activity.round)] = activity.computed_s
@@ -159,7 +166,7 @@ class Presence:
 
     @contextmanager
     def attending(self, site: str, since: float) -> Iterator[None]:
-        """Around work that the site can only wait for."""
+        """Wraps work that the site can only wait for, so that the time is not held against it."""
         self._calls[call := object()] = site, since
         try:
             yield
@@ -188,7 +195,7 @@ class Presence:
         self._deaf = (earlier_since if since <= earlier_end else since, now)
 
     def sightings(self, after: int, now: float) -> Sightings:
-        """Those since an earlier `position`."""
+        """The sightings since an earlier `position`."""
         fresh = takewhile(lambda site: self._order[site] > after, reversed(self._order))
         return {site: (round(now - self._heard[site][0], 2), self._heard[site][1]) for site in fresh}
 
@@ -213,7 +220,7 @@ class Presence:
         return site in self._heard and now - self._heard[site][0] < self._offline_s
 
     def overdue_s(self, site: str, since: float) -> float:
-        """Zero unless it has had an overdue task since then."""
+        """The seconds that the site has lost on overdue tasks, or zero if it has had none since then."""
         seconds, at = self._overdue.get(site, (0.0, -math.inf))
         return seconds if at > since else 0.0
 

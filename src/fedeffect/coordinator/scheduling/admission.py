@@ -13,7 +13,7 @@ def admit(queued: Iterable[tuple[str, str]], running: Iterable[str], places: int
     """The ids to start, from (id, owner) pairs, oldest first, and the owner of each running study.
 
     A free place goes to the analyst who has the fewest running. One who has none running may also take
-    one of as many places again, so that a single study never queues behind somebody's hundred.
+    one of `places` extra places, so that a single study never queues behind somebody's hundred.
     """
     held = Counter(running)
     lines: dict[str, deque[tuple[int, str]]] = {}

@@ -14,11 +14,12 @@ from fedeffect.wire import api
 
 SLOW_S = 10.0
 MOST_STUDIES = 25
-"""The metric has only the oldest studies that have been pending for `SLOW_S`, so that its series stay few."""
+"""The metric has only the oldest studies that have been pending for `SLOW_S`, so that its series stay few.
+Both limits are judgements."""
 
 
 def delays(components: Components, active: ActiveStudy) -> dict[str, api.Delay]:
-    """For the largest of the sites that have not answered the open round."""
+    """Why each of the largest sites that have not answered the open round is late."""
     if active.stage.round is None:
         return {}
     presence, task, time = components.presence, task_name(active.id, active.stage.round.number), now()

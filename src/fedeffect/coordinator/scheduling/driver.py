@@ -3,6 +3,8 @@
 There is no lease and no leader. The first in a study's order acts at once, and each later one acts if
 the stage is still due a little later and nobody says that they are working on it. So a coordinator
 that is dead, paused or merely unable to write is passed over in the same way.
+
+The constants are judgements, which trade a quick takeover against repeated work. No promise rests on them.
 """
 
 import asyncio
@@ -28,6 +30,7 @@ TICK_S = 0.2
 LOOK_AT_A_SITE_S = 0.002
 """A round rests this long for each silent site between looks, or a thousand sites would take all our time."""
 TURN_S = 1.0
+"""How much longer each coordinator waits than the one before it in a study's order."""
 OVERDUE_S = 30.0
 """After this long, the next in order does the work too, in case the first is stuck on a slow disk."""
 LATE_GATHER_S = 5.0
@@ -136,7 +139,8 @@ class Driver:
         return expects
 
     def _find_backlogs(self, time: float) -> None:
-        """Tell sites which of the waiting studies they hold up. No round waits behind a queue of those."""
+        """Updates each waiting study's `need`, and finds the sites with a backlog, which no round
+        waits for."""
         presence, blocked = self._components.presence, Counter[str]()
         for active in self._components.ledger_cache.active.values():
             if active.has_place or active.published or active.stage.round is None:

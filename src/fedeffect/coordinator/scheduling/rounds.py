@@ -22,7 +22,8 @@ EVERY_SITE = Coverage(wait_s=math.inf)
 """The rule of a study that states none."""
 
 PLANNING_SHARE = 0.5
-"""Only Score needs everyone. An earlier round can close once it has heard from this share of patients."""
+"""Only Score needs everyone. An earlier round can close once it has heard from this share of patients. It is
+a judgement; journal/stragglers.md has the reason for a floor."""
 
 ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
@@ -76,7 +77,7 @@ def need(
     answers: Mapping[str, Answer],
     able: Collection[str],
 ) -> Need:
-    """What it is worth for the `able` sites to answer, in a study that has had to wait."""
+    """How much a waiting study needs the answers of the `able` sites, which are silent but could answer."""
     if decide(rule, round, participants, answers, math.inf) != WAIT:
         return "usual"
     hoped = {**answers, **dict.fromkeys(able, Answer())}
@@ -166,7 +167,8 @@ def _rows(participants: Participants, answers: Mapping[str, Answer]) -> dict[str
 
 
 def _cohort_rows(participant: Participant, answer: Answer | None) -> int:
-    """A site that cannot tell its cohort may code its columns otherwise, which would make its bound false."""
+    """The rows that a site counts for in the coverage rule. One that cannot count its cohort may code its
+    columns otherwise, which would make its bound false, so its whole table counts."""
     if answer is not None and answer.cohort_rows is not None:
         return answer.cohort_rows
     is_unsound = (

@@ -20,7 +20,7 @@ def awaits_models(active: ActiveStudy, others: Mapping[str, ActiveStudy]) -> boo
 
 
 async def wider_stage(ledger: Ledger, active: ActiveStudy) -> Stage | None:
-    """The wider study's, if it has reached Score and its request is still kept."""
+    """The wider study's stage, if it has reached Score and its request is still kept."""
     if (study := active.submitted.wider) is None:
         return None
     _, stage = records.latest_stage(

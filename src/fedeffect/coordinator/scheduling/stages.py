@@ -30,7 +30,7 @@ from fedeffect.wire.api import PROTOCOL, SiteCount
 
 log = logging.getLogger(__name__)
 
-MAX_ROUNDS = 100
+MAX_ROUNDS = 100  # stops a planner that never ends; far more than any study needs
 
 _closing: ContextVar[tuple[float, int, int]] = ContextVar("closing")
 """For the log: when this task began to close a round, how many sites had answered, and how many had not."""
@@ -77,7 +77,8 @@ class Stages:
                 )
 
     async def _renewed(self, active: ActiveStudy, round: Round) -> Round:
-        """A site registers a new table before it answers Profile, so the plan goes by the rows studied."""
+        """The Profile round with a fresh memo. A site registers a new table before it answers, so the plan
+        then goes by the rows that are studied."""
         if round.step != "profile":
             return round
         memo = (await self._compute.first(active.study.question(), self._roster.registered)).memo

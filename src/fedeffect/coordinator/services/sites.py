@@ -31,10 +31,10 @@ log = logging.getLogger(__name__)
 
 ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
 CLOSED = api.Receipt(outcome="closed")
-CHECKS_AT_ONCE = 4
+CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next are judgements
 IDLE_SYNC_S = 0.5
-"""An idle poll shares any view this recent. With none, a coordinator that has fallen behind would keep
-its sites idle instead of sending them elsewhere."""
+"""An idle poll may reuse a view that is this recent. If it needed none, a coordinator that has fallen behind
+would keep its sites idle instead of sending them elsewhere (journal/coordinator-routing.md)."""
 
 
 class SiteService:
@@ -86,7 +86,7 @@ class SiteService:
         self.work_changed.wake(site)
 
     async def poll(self, site: str, poll: api.Poll) -> api.Work:
-        """Held until there is news. That its own answer was taken is no news to a site."""
+        """A long poll, held until the site's work changes. The removal of an answered task is no change."""
         with self._components.presence.polled(site, poll, now()):
             return await self._news(site, poll)
 
@@ -143,7 +143,7 @@ class SiteService:
     async def summarise(
         self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None, computed_s: float
     ) -> api.Receipt:
-        """The time that its bytes take to arrive is the site's. The rest is this coordinator's."""
+        """Takes a summary. Its upload counts as the site's time, and the rest as this coordinator's."""
 
         async def arriving() -> AsyncIterator[bytes]:
             async for chunk in content:
@@ -182,7 +182,7 @@ class SiteService:
         return await self._settle(site, round, Answer(summary, None, cohort_rows, pin), computed_s)
 
     async def _record(self, site: str, wanted: Callable[[], SiteMembership]) -> None:
-        """What is `wanted` is decided again whenever another record wins the race."""
+        """Writes the site's next membership record. `wanted` is called again if another wins the race."""
         roster = self._ledger_cache.roster
         while (member := wanted()) != roster.sites.get(site):
             key = roster.next_key(site)
@@ -209,7 +209,8 @@ class SiteService:
         )
 
     async def _open_round(self, site: str, round: RoundKey) -> ActiveStudy | None:
-        """A round that this coordinator knows to be open needs no fresh view: answers are only soft."""
+        """The study, if this round is open to the site. One that is cached as open needs no fresh view, since
+        an answer counts only once a stage records it."""
         active = self._ledger_cache.active.get(round.study)
         if active is None or active.key != round or not self._ledger_cache.is_current(active):
             await self._ledger_cache.sync()
@@ -257,7 +258,8 @@ class SiteService:
         return DUPLICATE
 
     async def _counted_answer(self, site: str, round: RoundKey) -> Answer | None:
-        """From the participant list that closed the round: the next stage's, or the latest version's."""
+        """The answer that the round counted: in the next stage's participant list, or the
+        latest version's."""
         view = await self._ledger_cache.sync()
         opened = view.get(records.stage_key(round.study, round.number))
         planned = records.decode_stage(opened).round if opened else None

@@ -12,7 +12,8 @@ from fedeffect.study.model import Question, Study
 from fedeffect.wire.api import Need, Task
 
 BOUNDS_AT_ONCE = 50
-"""Each takes about a millisecond of the event loop."""
+"""Cohorts that are bounded in one step. Each takes about a millisecond of the event loop
+(journal/own-slowness.md)."""
 _UNTOLD = Answer()
 
 
@@ -90,7 +91,7 @@ class ActiveStudy:
         return batch == unknown
 
     def verdict(self, withdrawn: frozenset[str], now: float) -> rounds.Verdict:
-        """Remembered, since hundreds of studies may be asked five times a second for days."""
+        """`rounds.decide`, cached, since hundreds of studies may be asked five times a second for days."""
         assert self.stage.round is not None
         age_s = now - self.born
         if self._verdict[0] != (case := (withdrawn, age_s >= self.rule.wait_s)):
@@ -115,7 +116,7 @@ class ActiveStudy:
         self._verdict = self._verdict[0], rounds.WAIT
 
     def hear(self, entry: AnswerEntry, presence: Presence, now: float) -> None:
-        """Follow the answer store. What a published version has counted never changes."""
+        """Takes in a change to the answer store. What a published version has counted never changes."""
         site = entry.site
         if site in self._counted or not (site in self.silent or site in self.answers):
             return

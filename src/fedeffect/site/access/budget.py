@@ -1,8 +1,8 @@
 """Each analyst's privacy budget: how far their recent studies may single out any one patient.
 
 Noise hides a patient in one study, but many studies aimed at that patient average it away. A study that
-would pass the budget waits for the hospital's approval. No answer depends on the ledger, so a site that has
-lost it carries on, and each analyst gets one more budget.
+would pass the budget waits for the hospital's approval. No answer depends on the record of spending, so a
+site that has lost it carries on, and each analyst gets one more budget.
 """
 
 import time
@@ -23,18 +23,18 @@ from fedeffect.site.database import Database
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-WINDOW_S = 30 * 86_400
+WINDOW_S = 30 * 86_400  # how long a study counts against the budget; a judgement
 
 _NEGLIGIBLE = 0.02
-"""Of the budget. At this cost a study, 200 of them with and without one patient just fill it. Such
-cheap answers, which are those of large cohorts with many events, are not entered."""
+"""An answer that costs less than this share of the budget is not recorded: it would take 200 such studies,
+with and without one patient, to fill it. They are the answers of large cohorts with many events."""
 
 
 class Budget:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._looks: dict[tuple[str, str], tuple[float, float]] = {}
-        """By analyst and column: when the patients were last looked at, and the largest exposure then."""
+        """By analyst and column: when exposure was last computed from the table, and its value then."""
         self._reserved: list[tuple[str, str, Question, float, float]] = []
         """Answers that are being computed: each one's key, analyst, question, time and greatest cost."""
 
@@ -42,7 +42,8 @@ class Budget:
     def reserving(
         self, key: str, analyst: str, question: Question, policy: Policy, dry_run: bool
     ) -> Iterator[None]:
-        """Counts an answer against other lanes' studies. Keep the turn from the end of this to `charge`."""
+        """Counts an answer that is being computed against any other task's check. Keep the turn from the end
+        of this to `charge`."""
         self._reserved.append(
             entry := (key, analyst, question, time.time(), _most(question, policy, dry_run))
         )
@@ -52,7 +53,8 @@ class Budget:
             self._reserved.remove(entry)
 
     def charge(self, key: str, analyst: str, question: Question, sent: Protected, policy: Policy) -> None:
-        """`key` names the answer, so a repeat is free. Dry runs are quick to repeat, so all are entered."""
+        """Records an answer's cost, once for each `key`. Dry runs are quick to repeat, so all of
+        them count."""
         cost = sent.spent if sent.is_dry_run else sent.spent_on_outcome
         if sent.is_dry_run or cost * question.noise_factor > _NEGLIGIBLE * policy.approval.budget:
             kept = {
@@ -71,7 +73,8 @@ class Budget:
         checkpoint: Callable[[], None],
         dry_run: bool = False,
     ) -> bool:
-        """What the answer will cost is not yet known, so it counts at the most that the policy allows."""
+        """Whether this answer could take the analyst past the budget. Its cost is not yet known, so it counts
+        at the most that the policy allows."""
         budget, cost = policy.approval.budget, _most(question, policy, dry_run)
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
         if is_repeat or analyst in policy.approval.trusted:
@@ -90,7 +93,7 @@ class Budget:
                 (asked, at, spent, shares[column]) for asked, shares, at, spent in recent if column in shares
             ]
             looked_at, found = self._looks.get((analyst, column), (0.0, 0.0))
-            # A look reads the whole table, so it waits until later studies could have filled the budget.
+            # Computing exposure reads the whole table, so it waits until the budget could have been filled.
             since = sum(spent * part for _, at, spent, part in past if at > looked_at)
             if past and found + cost * share + since > budget:
                 studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]

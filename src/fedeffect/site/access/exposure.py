@@ -29,7 +29,8 @@ from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
 _OTHERS_VARIANCE = 0.16
-"""Of another patient's unknown value: that of an outcome which one patient in five has."""
+"""The variance assumed for another patient's unknown value: that of an outcome which one patient in five has.
+It and the sizes below are judgements."""
 _BLOCK_ROWS = 16_384
 _BLOCKS_KEPT = 4  # from one pass to the next; a larger table's answers are mostly too cheap to be entered
 _SLICE_PATIENTS = 2048  # with every tried value, about as much memory as a block with one
@@ -49,7 +50,8 @@ def exposure(
     checkpoint: Callable[[], None],
     known: dict[Hashable, float] | None = None,
 ) -> float:
-    """The most exposed patient's. Each study comes with its mu squared: the exposure of one who is alone.
+    """The largest exposure of any patient. Each study comes with its mu squared, which is the exposure of a
+    patient who is alone in a sum.
 
     Columns that are summed over the same groups, as covariates are, share one result through `known`.
     """
@@ -140,7 +142,7 @@ class _Block:
         yield moved[:1], moved[1] if layers > 1 else None
 
     def by_value(self, released: list[Group]) -> _Movements:
-        """For each tried value but the first, what a patient adds with it beyond what they add with that."""
+        """How far each tried value moves each sum, relative to the first tried value."""
         if self._column not in self._table.kinds:
             return
         count, tried = self._trials(tuple(released))
@@ -177,7 +179,7 @@ class _Block:
 
 
 def _by_patient(moved: NDArray[Any], firsts: NDArray[np.intp]) -> NDArray[Any]:
-    """Each patient's row that moves the sum furthest."""
+    """For each patient, the movement of whichever of their rows moves the sum furthest."""
     if len(firsts) == moved.shape[-1]:
         return moved
     high, low = (each.reduceat(moved, firsts, axis=-1) for each in (np.maximum, np.minimum))

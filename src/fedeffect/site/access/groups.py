@@ -20,11 +20,12 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, formulas, measures
 
 _SUBGROUPS_SHARE = SUBGROUPS.size + SUBGROUP_EVENTS.size + OTHER_SQUARES.size
-"""Of what a study spends. The subgroups divide it equally."""
+"""The subgroups' share of what a study spends. They divide it equally."""
 _MEMBER_SHARE = 0.5
-"""For who is in a group, which moves its count, and its total only if the patient had the event."""
+"""The share for membership of a group, which moves its count, but its total only if the patient had the
+event. journal/privacy-budget.md has the trial."""
 _TABLE_SHARE = PLAIN.size + WEIGHTED.size
-"""Who is in an arm also moves all of Table 1."""
+"""Table 1's share. Membership of an arm moves all of that table too."""
 _MOST_COVARIATE_SHARE, _COVARIATES_SHARE = 0.12, 0.7
 """What Table 1 tells of one covariate, and of them all; see journal/table-one.md. Its noise grows with every
 covariate that the study declares, even a constant one."""
@@ -62,7 +63,7 @@ def _places(operands: list[Condition], column: str, is_summed: bool = False) -> 
 
 
 def columns_read(question: Question) -> dict[str, float]:
-    """Each with the most, of the study's cost, that it can add to a patient's exposure."""
+    """The columns that a study reads, each with the largest share of its cost that can expose a patient."""
     return {column: min(sum(shares.values()), 1.0) for column, shares in groups(question, False).items()}
 
 
@@ -92,7 +93,7 @@ def groups(question: Question, by_value: bool) -> dict[str, dict[Group, float]]:
 
 
 def _parts(question: Question) -> Iterator[dict[Group, float]]:
-    """The sums of one part have separate draws of noise, so their shares add up where they coincide."""
+    """A study's sums, in parts. Those of one part have separate noise, so coinciding shares add up."""
     parsed = partial(condition_of, question)
     cohort = (parsed(question.cohort),) if question.cohort else ()
     treated, copies = parsed(question.treatment), Counter(map(parsed, question.subgroups.values()))

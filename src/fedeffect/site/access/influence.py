@@ -23,7 +23,8 @@ from fedeffect.study.derived import Formulas, sources
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, nodes
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
-_SPREAD, _MOST_TRIALS = 5, 24  # values from the least to the greatest; and with those that tests tell apart
+# By judgement: the values tried across a column's range, and the most with those that its tests tell apart.
+_SPREAD, _MOST_TRIALS = 5, 24
 
 
 class _Everyone(CachedTable):
@@ -40,7 +41,7 @@ class _Everyone(CachedTable):
 
 
 class Influence:
-    """For one block of rows. A column that has gone or changed since an earlier study sways nobody."""
+    """One column's influence in a block of rows. A column that has gone or changed type has none."""
 
     def __init__(self, table: Table, derived: Formulas, column: str, start: int, stop: int) -> None:
         self._own, self._derived, self._column, self._span = table, derived, column, (start, stop)
@@ -51,7 +52,8 @@ class Influence:
         self._bounds, self._reach = cache(self._find_bounds), cache(self._find_reach)
 
     def over(self, reader: Condition | ColumnReference, rows: Mask) -> NDArray[Any]:
-        """(2, rows): how far each is seen to move it and how far each might, as shares of the furthest."""
+        """(2, rows): how far each row is seen to move `reader`, and how far it might, as shares of
+        the most."""
         if isinstance(reader, Condition):
             surely, perhaps = self._bounds(reader)
             return rows & perhaps & ~surely
@@ -130,7 +132,7 @@ class Influence:
         return False
 
     def _range(self, formula: Formula) -> Range:
-        """Of a formula that reads the column, as that goes from its least value to its greatest."""
+        """The range of a formula, as the column goes from its least value to its greatest."""
         if isinstance(formula, Condition):
             surely, perhaps = self._bounds(formula)
             return Range(1.0 * surely[1], 1.0 * perhaps[1])
@@ -159,7 +161,8 @@ class Influence:
 
 
 def _departures(tried: Sequence[Values]) -> NDArray[Any]:
-    """From the first, as shares of the furthest. A change of text, or to or from a blank, counts in full."""
+    """Each trial's difference from the first, as a share of the largest. A change of text, or to or from a
+    blank, counts in full."""
     if codes := [each.codes for each in tried if isinstance(each, Labels)]:
         return np.array(codes) != codes[0]
     values = np.array(tried)
@@ -170,7 +173,8 @@ def _departures(tried: Sequence[Values]) -> NDArray[Any]:
 def trial_tables(
     table: Table, column: str, formulas: Iterable[Formula], start: int, stop: int
 ) -> list[Table]:
-    """One for each of some values that these rows hold: across their range, and on each side of each test."""
+    """Copies of the table with the column set to one value each: values that these rows hold, across their
+    range and on each side of each test."""
     values = read_columns(table, [column], start, stop)[column]
     keys = values.codes if isinstance(values, Labels) else np.asarray(values)
     distinct = values[np.unique(keys, return_index=True)[1]]

@@ -1,4 +1,4 @@
-"""A child process that computes a site's second task, since two in one interpreter fight for its lock.
+"""A child process that computes a site's second task, since two in one process contend for the GIL.
 
 It is started only when tasks queue at a large site. It reads the snapshot and the working files, and hands
 back a draft; the gate and the network stay with the node. If it fails in any way, the node does the task.
@@ -31,8 +31,8 @@ from fedeffect.site.tasks.workspaces import RELEASE, Abandoned
 from fedeffect.study.table import Table
 
 LEAST_ROWS = 100_000
-"""At a smaller site, starting a process would take longer than the task."""
-IDLE_S = 600.0
+"""At a smaller site, starting a process would take longer than the task (journal/site-node.md)."""
+IDLE_S = 600.0  # before an idle child is ended; a judgement, between its memory and the time to start one
 
 _LOOK_EVERY_S = 0.02
 
@@ -146,7 +146,7 @@ def _exit_with_node() -> None:
 def _reply(
     task: tuple[Any, ...], folder: Path, threads: int, table_cache: Path | None
 ) -> Draft | Refused | None:
-    """None for any fault. The node then meets it too, and knows what to do about it."""
+    """Runs in the child. None for any fault: the node then repeats the task, and handles the fault itself."""
     request, site, table, limits = task
     workspace = Workspace(
         folder, threads, _checkpoint, table_cache, _memo(table_cache), lambda: _shared.crowded

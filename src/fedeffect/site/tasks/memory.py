@@ -31,7 +31,8 @@ def _private_pages(process: int) -> int:
 
 
 def keep_between_blocks() -> None:
-    """Each block of rows needs the same arrays as the last, and fresh pages cost more than the arithmetic.
+    """Makes the allocator keep freed memory. Each block of rows needs the same arrays as the last, and fresh
+    pages cost more than the arithmetic.
 
     One heap serves all threads, so that what one task frees the next can use.
     """
@@ -42,11 +43,11 @@ def keep_between_blocks() -> None:
 
 
 def settle() -> None:
-    """After the imports. A full garbage collection would otherwise walk them all, for 90 ms, in some task."""
+    """Freezes the imported objects. A full garbage collection would otherwise walk them during a task."""
     gc.freeze()
 
 
 def give_back() -> None:
-    """So that what earlier tasks freed does not count against the next, nor stay with an idle site."""
+    """Returns freed memory to the system, so that it counts against no later task and no idle site."""
     if _IS_GLIBC:
         _LIBC.malloc_trim(0)

@@ -18,7 +18,7 @@ class PinLost(Exception):
 
 
 def token(study: str, version: str) -> str:
-    """Only someone who already has every cell of the table can work it out, or compare two studies'."""
+    """A study's pin. Only someone who has every cell of the table can compute it, or link two studies'."""
     return hmac.digest(version.encode(), f"pin {study}".encode(), "sha256")[:16].hex()
 
 
@@ -52,6 +52,6 @@ class Pins:
         return found
 
     def _begun(self, stored: str | None) -> Snapshot:
-        """The network counts no answer yet, so any version will do that this release read."""
+        """The snapshot for a task with no pin. No answer has counted yet, so any of this layout will do."""
         found = self._snapshots.open(stored) if stored else None
         return found if found and found.manifest.layout == LAYOUT else self._snapshots.current()

@@ -1,6 +1,6 @@
 """Turns a request into an answer or a refusal. All of a site's work on patients' rows starts here.
 
-Only the holder of the turn (see `threads`) may call it.
+Only the thread that holds the turn, which is the lock in `threads`, may call it.
 """
 
 import json
@@ -42,9 +42,10 @@ from fedeffect.wire import api
 
 Aside = Callable[[], AbstractContextManager[None]]
 
-_OUTBOX_SHARE = 10
+_OUTBOX_SHARE = 10  # the outbox gets a tenth of `disk_mb`, by judgement
 _ROOM_EVERY_S = 2.0
-"""Measuring the working files takes as long as a short round, and few can be written in this time."""
+"""The least time between checks of the disk limit. Measuring the working files takes as long as a short
+round, and few can be written in this time (journal/site-scheduling.md)."""
 
 _REGISTRATION = "registration"  # stands for a study's id
 
@@ -59,12 +60,12 @@ class _Rejected(Exception):
 
 @lru_cache(maxsize=256)
 def _check_limits(question: bytes) -> None:
-    """Those on a study's size hold here too. Each of its rounds brings the same question."""
+    """Enforces the limits on a study's size. Cached, since each round brings the same question."""
     parse_study(json.loads(question))
 
 
 def _study_of(request: Message) -> Question:
-    """What the hospital judges. A round may ask about that study's `fit_cohort`, and about nothing else."""
+    """The study that the policy is applied to. A round may ask about it or its `fit_cohort`, and no other."""
     header = header_of(request)
     question = header.on_behalf_of or header.question
     _check_limits(canonical_json(question))
@@ -115,7 +116,7 @@ class Responder:
 
     @property
     def table_hangs(self) -> bool:
-        """Unlike the rest, safe to ask without the turn."""
+        """Whether the table's file system has stopped answering. Safe to ask without the turn."""
         return self._snapshots.source_hangs
 
     def table_is_there(self) -> bool:
@@ -169,7 +170,7 @@ class Responder:
 
     @contextmanager
     def repairing(self) -> Iterator[None]:
-        """Around any use of the data folder. What is found damaged or gone is rebuilt at the next try."""
+        """Wraps any use of the data folder. What is found damaged or gone is rebuilt at the next try."""
         self._home.make_folders()
         self._home.work_folder.mkdir(exist_ok=True)
         try:
@@ -181,7 +182,8 @@ class Responder:
             raise
 
     def open_studies(self) -> list[str]:
-        """Those that something is kept for, until the coordinators say that they have finished."""
+        """The studies with a pin or a pending approval, until the coordinators say that they
+        have finished."""
         return [*self._pins.studies(), *self.approvals.waiting()]
 
     def forget(self, studies: Iterable[str]) -> None:

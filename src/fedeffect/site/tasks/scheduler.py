@@ -11,6 +11,8 @@ Among analysts whose tags are about level, need decides: first a study that wait
 within each need the rounds that shape the models, which are short and hold up every other site. Spare work,
 which no pending study waits for, runs only while there is nothing else, and pauses when something comes.
 A backlog of studies that wait for this site alone goes smallest first, so that the fewest wait long.
+
+journal/site-scheduling.md compares these rules with others. The constants' values are judgements.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -24,15 +26,16 @@ from fedeffect.wire.api import Activity, Task, Trouble
 TASK_THREADS = 2
 """Tasks that compute at once. Each has serial stretches, so one alone leaves a second core partly idle."""
 MOST_IN_HAND = TASK_THREADS + 2
-"""With those that have paused."""
+"""The most tasks that have begun and not ended, paused ones included."""
 LAG_S = 3.0
 """How far need may put one analyst's time ahead of another's: about one large task."""
 SPARE_WAIT_S = 300.0
 """If no spare task has finished for this long, one takes its turn with the others."""
 STALLED_S = 0.5
-"""Many blocks of rows. Too short a time only lets spare work share the cores."""
+"""Spare work resumes if a task ahead of it has passed no checkpoint for this long. Too short a time only lets
+spare work share the cores."""
 MOST_REQUEST_BYTES = 32 << 20
-"""Of the requests that came with polls, and are kept until their tasks begin."""
+"""The memory for requests that came with polls, and are kept until their tasks begin."""
 LEAD_S = 120.0
 """A study that has had no task here for this long may have been cancelled, and no longer leads."""
 FIRST_RETRY_S = 0.25
@@ -87,14 +90,15 @@ class Job:
         return not self.is_blocking, self.task.final, self.task.rows if self.is_blocking else 0
 
     def must_pause(self, in_hand: Sequence["Job"], now: float) -> bool:
-        """Only while all the others get on: a stalled one may be waiting for a lock that this holds."""
+        """Whether this spare task should pause. Not for a stalled one, which may need a lock that
+        this holds."""
         ahead = takewhile(lambda job: job is not self, by_precedence(in_hand))
         moves = [max(job.began_at, job.moved_at) for job in ahead if not job.paused]
         return self.is_spare and bool(moves) and now < min(moves) + STALLED_S
 
 
 def by_precedence(in_hand: Iterable[Job]) -> list[Job]:
-    """Given in the order that they began."""
+    """The tasks in the order that they began, with spare ones last."""
     return sorted(in_hand, key=lambda job: job.is_spare)
 
 
@@ -168,12 +172,12 @@ class Scheduler:
         job.tries += 1
 
     def faulted(self, job: Job, trouble: Trouble, now: float) -> None:
-        """A single fault is often mended by the next try, as a damaged file is."""
+        """Queues the task again. It is reported as stuck only from its second fault, as one often clears."""
         job.state, job.trouble, job.has_faulted = "queued", trouble if job.has_faulted else None, True
         self._probe_at = now + max(STUCK_RETRY_S, now - job.began_at)
 
     def got_through(self, job: Job) -> None:
-        """If it was stuck, the others need not wait their turns to be tried."""
+        """Notes a try with no fault. If the task was stuck, all other stuck ones may be tried at once."""
         for each in self.jobs.values() if job.trouble else ():
             each.trouble = None
         job.trouble, job.has_faulted = None, False
@@ -198,7 +202,7 @@ class Scheduler:
         )
 
     def _ready(self, now: float, beside: Sequence[Job]) -> list[Job]:
-        """A study's rounds share one folder, so no two of them run at once."""
+        """The tasks that could start. A study's rounds share one folder, so no two of them run at once."""
         busy = {job.task.study for job in beside}
         ready = [j for j in self.in_state("queued") if j.not_before <= now and j.task.study not in busy]
         stuck = min((job for job in ready if job.trouble), key=lambda job: job.began_at, default=None)

@@ -1,4 +1,7 @@
-"""Times one try at a task, so that coordinators can compare this site's pace with its peers'."""
+"""Times one try at a task, so that coordinators can compare this site's pace with its peers'.
+
+The constants are judgements.
+"""
 
 import math
 from dataclasses import dataclass

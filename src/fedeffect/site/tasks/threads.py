@@ -1,7 +1,7 @@
 """Lets a site have several tasks in hand, each on a thread.
 
-All of a site's state is behind one turn, which a task holds from its first check to its release. It gives
-the turn up only while it computes its summary.
+All of a site's state is behind one lock, the "turn", which a task holds from its first check to its release.
+It gives the turn up only while it computes its summary.
 """
 
 import asyncio

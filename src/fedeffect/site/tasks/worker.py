@@ -1,4 +1,7 @@
-"""Does a site's tasks: fetches the request, computes off the event loop, and delivers what the gate packs."""
+"""Does a site's tasks: fetches the request, computes off the event loop, and delivers what the gate packs.
+
+The limits and shares here are judgements, which trade throughput against running out of memory.
+"""
 
 import asyncio
 import dataclasses
@@ -31,7 +34,7 @@ UNSENT_AT_ONCE = 8
 """Tasks in hand or being sent. Summaries must not pile up behind a slow link."""
 ROOM_FOR_TWO, CROWDED, TIGHT = 0.45, 0.7, 0.9
 """Shares of the memory limit: a second task starts only below the first, and stops above the second. Above
-the third, a task that has had company starts again alone."""
+the third, a task that has run beside another starts again alone."""
 KEPT_FOR_NEXT = 0.3
 """Below this share, freed memory stays with the process until it is idle: fresh pages are slow to get."""
 _PAUSE_S = 0.02
@@ -182,7 +185,7 @@ class Worker:
         raise Abandoned
 
     async def _deliver(self, job: Job, envelope: Envelope) -> None:
-        """Whatever happens, the answer goes again only if the task is still listed after a wait."""
+        """Sends the answer. Whatever the outcome, it is sent again only if its task is still listed later."""
         try:
             if job.task.step == "profile":
                 await self.declare()
@@ -233,7 +236,7 @@ class _Watch:
 
     @contextmanager
     def may_pause(self) -> Iterator[None]:
-        """Only without the turn, which the task that it pauses for needs."""
+        """Lets the task pause. Enter it only without the turn, which the task that it pauses for needs."""
         self._may_pause = True
         try:
             yield

@@ -24,7 +24,8 @@ RELEASE = metadata.version("fedeffect")
 
 _TABLE_CACHE = "common"
 _LOOK_EVERY_S = 0.005
-"""A checkpoint reads files, which takes longer than a small block of rows does."""
+"""The least time between a task's checks, by judgement. Each reads files, which takes longer than a small
+block of rows does."""
 
 
 class Abandoned(Exception):
@@ -87,7 +88,7 @@ class Workspaces:
             shutil.rmtree(folder)
 
     def discard(self, file: Path) -> None:
-        """With the rest of its folder, since one file's presence may stand for another's."""
+        """Deletes a damaged file with its whole folder, since one file's presence may stand for another's."""
         if file.is_relative_to(self._folder):
             shutil.rmtree(file.parent, ignore_errors=True)
 
@@ -99,7 +100,7 @@ class Workspaces:
                 shutil.rmtree(folder)
 
     def shrink(self, limit_bytes: int, in_use: Collection[str] = ()) -> None:
-        """Delete the least recently used folders. Also leave the disk half its room.
+        """Delete the least recently used folders. They never take more than half of the disk's free room.
 
         One of the studies `in_use` is about to begin. Any other may be reading the cache folder.
         """
