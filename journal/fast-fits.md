@@ -1,6 +1,6 @@
 # Quicker fits, search and features
 
-Map and curvature were [later made cheaper](quick-planning.md), which also found why a rough first fit had failed.
+Map and curvature were [later made cheaper](quick-planning.md), which also found why a rough first fit had failed. So was [training](training-steps.md).
 
 [A later entry](merged-models.md) has newer figures for Score, and a fault in the sharing of factors between folds.
 

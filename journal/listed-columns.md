@@ -1,6 +1,6 @@
 # From the file to the first round: listed columns, a kept registration and a head start
 
-This continues [the cold path](cold-path.md). Half of a cold 8M-row run passed before its first round, and a restarted site paid for its registration again.
+This continues [the cold path](cold-path.md). [A later entry](small-runs.md) wins back what it costs a wide table. Half of a cold 8M-row run passed before its first round, and a restarted site paid for its registration again.
 
 **Every figure is from a shared Zen 5 virtual machine at a load of 15 to 140 on 32 cores.** One command's time varied by a quarter, so trust the pairs.
 

@@ -2,6 +2,8 @@
 
 This supersedes what [quicker fits](fast-fits.md) says of Map and of curvature on fewer rows.
 
+The search [later took two threads](small-runs.md), and [training became cheaper](training-steps.md).
+
 ## The problem
 
 The rounds before Score took 8.8 of a cold Meridian study's 12.4 s on 40 two-core machines: Map 4.8, curvature 2.8 and the gradient 1.2. The aim
