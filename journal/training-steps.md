@@ -6,7 +6,7 @@ This supersedes what [quicker fits](fast-fits.md) and [cheaper planning rounds](
 
 A study that trains the network was to cost a site half of what it did in 0.2.0, and had gained only 1.4 times. Its six turns of training had not
 gained at all, and were over half of its cost. Larger batches would have hidden the Python, but gave more bias. So every change here keeps every bit of the
-trained weights, and `test_deep.py` pins them.
+trained weights, and `test_neural_network.py` pins them.
 
 Times are from a shared Zen 5 virtual machine at a load of 18 to 60 on 32 cores, on which the same work varied by a third.
 
