@@ -20,9 +20,10 @@ from fedeffect.wire.api import SECONDS_STEP
 log = logging.getLogger(__name__)
 
 SLOWER_THAN_PEERS = 3.0
-"""Machines differ twofold. It is squared until half have answered, since the first are the fastest, and in
-Profile, where a site may have one-off costs that its peers lack, such as starting its child process."""
-PEERS = 5
+"""A task is overdue at this multiple of its peers' time, since machines differ twofold. It is squared until
+half have answered, since the first are the fastest, and in Profile, where a site may have one-off costs that
+its peers lack, such as starting its child process."""
+PEERS = 5  # the answered sites, nearest in size, whose median time is the usual one
 BRIEF_S = 1.0
 """A busy machine can stretch any task to this, so a task's first second is never held against a site."""
 GRACE_S = (2.0, 8.0)
@@ -87,7 +88,7 @@ class StragglerDetector:
         return presence.overdue_s(site, now - self._memory_s) >= self._grace_s
 
     def _usual_s(self, site: str) -> float:
-        """Infinite until some site has answered. Time grows at most in proportion to rows."""
+        """The peers' median time, scaled up by rows for a larger site. Infinite until a site has answered."""
         rows, answered = self._rows[site], self._answered
         first = max(min(bisect(answered, (rows,)) - PEERS // 2, len(answered) - PEERS), 0)
         times = [took_s * max(rows / max(size, 1), 1) for size, took_s in answered[first : first + PEERS]]

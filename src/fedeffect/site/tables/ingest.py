@@ -24,7 +24,7 @@ from fedeffect.sources.source import Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
 
-_WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # see journal/small-runs.md
+_WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # judgements; journal/small-runs.md has the reason
 
 
 def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest:
