@@ -60,6 +60,8 @@ What is left above 100 s is a site that fails in the seconds between a submissio
 
 ## One rule for stragglers
 
+Its timing from heartbeats is superseded by [reported-seconds](reported-seconds.md).
+
 0.2.0 timed a site from the coordinator's side, and so needed three more rules to excuse what was not the site's fault: a coordinator that held its call, a
 crowd of late sites, and a standstill. Sites now say in each heartbeat whether a task is queued, computing or being sent, and **only time between two heartbeats that
 both say "computing" counts**. A jam stops the heartbeats or shows as "sending", so it makes no evidence. Twelve constants became four, with two more in the driver: the size of a backlog, and how often a large round is looked at. The old rules are in

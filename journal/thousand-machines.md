@@ -59,7 +59,7 @@ and a slow site's is timed a beat short, so "three times its peers" becomes nine
 
 That shows the blind spot, and that small networks lack it. It is narrower than the real one, so it may not be the whole cause. With tasks of one cost, the model showed nothing.
 
-**Not fixed.** Shifting the estimates by half a beat would trade this for healthy sites left out, and we had no machines on which to see how many. The sound way is for a site to say,
+**Not fixed then; see [reported-seconds](reported-seconds.md), which also rewrote that model.** Shifting the estimates by half a beat would trade this for healthy sites left out, and we had no machines on which to see how many. The sound way is for a site to say,
 with its answer and in its heartbeats, how many seconds it has computed. Peers' times would then be exact at any beat, and three times could perhaps come down as well. It adds to
 what leaves a site, so it needs a look at what such times disclose.
 
