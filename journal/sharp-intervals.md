@@ -76,7 +76,7 @@ allowance would bring zero into the interval. A check that fails at sites with u
 
 ## The first result
 
-On 200 fresh draws of each of 26 worlds, with the sites' noise on. [Accuracy](../docs/accuracy.md) has the tables.
+On 200 fresh draws of each of 26 worlds, with the sites' noise on, at commit `1e228ea`. [The held-out run](held-out-worlds.md) supersedes these figures.
 
 | | 0.2.0 | Now | Target |
 |---|---|---|---|
@@ -125,7 +125,7 @@ third of its figure, from `blind-3`, whose bias is one and a half times it. Nor 
 with 0.1, so the correction splits the difference and is wrong for both. An interval that is not symmetric would let the estimate stay put, but every effect,
 contrast and curve would have to carry two allowances. It was not built.
 
-[Accuracy](../docs/accuracy.md) has the results, and [small studies](small-studies.md) their own test. There are more constants than before:
+[The held-out run](held-out-worlds.md) has the results, and [small studies](small-studies.md) their own test. There are more constants than before:
 18, from 9, beside the test's own. Every world but the `unseen` ones was tuned on.
 
 ## What is left

@@ -201,6 +201,10 @@ CASES: dict[str, list[Check]] = {
         *(Check((name,), (*_INTERVALS, *_profiles(name), *_widths(None))) for name in UNSEEN),
         Check(UNSEEN, _SHARPNESS),
     ],
+    "unseen-peers": [
+        *_each(UNSEEN, *_BESIDE_PEERS, _covers("pool's", _POOL, None), draws=20, peers=True),
+        Check(UNSEEN, (*_BESIDE_PEERS, _covers("pool's", _POOL, None)), draws=20, peers=True),
+    ],
     "unseen-large": [
         *_each(UNSEEN_60M, *_WITHOUT_PEERS, draws=5),
         Check(UNSEEN_60M, _WITHOUT_PEERS, draws=5),
