@@ -44,6 +44,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [bias-allowance](bias-allowance.md) | Can the bias that is left be measured, and how does an interval allow for the rest? |
 | [sharp-intervals](sharp-intervals.md) | Can the expected bias be taken out, so that intervals narrow? |
 | [small-studies](small-studies.md) | What can be done about bias that a study is too small to find? |
+| [held-out-worlds](held-out-worlds.md) | How do the intervals do in worlds that nobody tuned on? |
 | [honest-intervals](honest-intervals.md) | What keeps coverage with few events, heavy tails and poor overlap? |
 | [transfer-model](transfer-model.md) | Who borrows from whom? |
 | [restraint](restraint.md) | How far may small sites borrow, if only they differ? |
@@ -94,6 +95,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [reads-and-stalls](reads-and-stalls.md) | Where does a read's time go, and why did writes stall at a pause? |
 | [own-slowness](own-slowness.md) | Why did busy coordinators lose healthy sites? |
 | [thousand-machines](thousand-machines.md) | What happened on 1,000 machines? |
+| [reported-seconds](reported-seconds.md) | How is a slow site told from its peers when heartbeats are far apart? |
 | [large-estimates](large-estimates.md) | How does an estimate stay linear in its sites? |
 | [upgrades](upgrades.md) | What happens while nodes run different releases? |
 | [certificates](certificates.md) | Why two roots, and revocation in the ledger? |

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import shutil
-import socket
 
 import aiohttp
 import msgspec
@@ -12,6 +11,7 @@ import pytest
 from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.exact.message import sha256
 from fedeffect.identity.home import write_toml
+from fedeffect.local.ports import Ports
 from fedeffect.site import operator
 from fedeffect.site.home import SiteSettings
 from fedeffect.wire import api
@@ -304,9 +304,13 @@ async def test_a_second_node_in_one_home_is_refused(site):
         site.process = first
 
 
-async def test_registration_is_coarse_and_metrics_are_on_loopback(site):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+@pytest.fixture
+def port():
+    with Ports() as ports:
+        yield ports.claim()
+
+
+async def test_registration_is_coarse_and_metrics_are_on_loopback(site, port):
     write_toml(site.home.settings_file, SiteSettings(site.home.settings().source, port))
     site.start()
     await site.script.ask("s", PROFILE)
