@@ -261,7 +261,7 @@ blamed the table that had just been out of reach, and three such faults under lo
 ### On separate machines
 
 The first run, with five coordinators at `649b6bc`, came before the snapshot's mending and failed three checks. All were at one site and began after its
-disk was damaged: 10 versions of 446 had a wrong summary, and 3 lacked the site. [The manual](../docs/promises.md#results) has the two later runs.
+disk was damaged: 10 versions of 446 had a wrong summary, and 3 lacked the site. The two later runs are [below](#the-four-runs-with-noise).
 
 - **The same machines gave different waits.** In the first run a submission took 0.05 s at the median throughout, and no call took over 0.43 s while one
   coordinator was paused or cut off (10 faults). In the later two, the median rose from 0.06 s to between 0.1 and 0.2 s, and the longest such calls were 0.73 and 1.02 s.
@@ -270,6 +270,37 @@ disk was damaged: 10 versions of 446 had a wrong summary, and 3 lacked the site.
   That pause is left out of the figures for one coordinator.
 - **A partition took 3.1 s to apply,** and I had logged when it was ordered. `the_cut_off_do_not_answer` reported two reads, 1.6 and 1.8 s after the order. With
   the time at which it was confirmed, the record passes.
+
+### The four runs with noise
+
+Every run has etcd and the eight sites of `demo`. On separate machines, each coordinator and site has two cores of its own. The faults there were pauses,
+partitions, power cuts at coordinators and at sites, and those that run on loopback. The one machine has 32 cores, which other work shared.
+
+| | Separate machines | Separate machines | One machine | One machine |
+|---|---|---|---|---|
+| Coordinators | 5 | 3 | 5 | 3 |
+| Commit | `4d38f73` | `2edcce1` | `023eaba` | `f72efd6` |
+| Options | `--scale 0.2` | `--scale 0.2` | `--hosts --faults 24 --seed 7` | `--hosts --scale 4 --repeats --cold --probe-every 3 --faults 14 --seed 5` |
+| Seconds of load | 440 | 440 | 368 | 227 |
+| Faults on coordinators | 24 | 24 | 31 | 18 |
+| **Checks failed, of 32** | **None** | **None** | **None** | **None** |
+| Calls | 36,715 | 27,521 | 26,505 | 7,505 |
+| Versions, all audited; those with absent sites | 414; 83 | 381; 84 | 247; 59 | 47; 9 |
+| Summaries recomputed | 3,195 | 2,942 | 1,885 | 363 |
+| Versions compared with a twin's digest | 226 | 183 | 116 | 13 |
+| Summaries that a site's log lost and recovered | 3,544 | 3,461 | 517 | 0 |
+
+The next table gives the probe's longest call in seconds, in the first three runs.
+
+| Fault | Five, separate machines | Three, separate machines | Five, one machine |
+|---|---|---|---|
+| One coordinator is paused or cut off | 1.02 | 0.73 | 0.75 |
+| Those faults with a call over 0.5 s | 5 of 11 | 5 of 12 | 3 of 5 |
+| One dies, or returns with any disk | 2.16 | 1.02 | 0.69 |
+| All are down for some seconds | 9.6 | 7.8 | 11.1, when the client gives up |
+
+**The 0.5 s target is missed** in about half of those faults. On separate machines the slowest calls were writes, which took up to 0.75 s between faults too,
+and reads took at most 0.56 s. **The 2 s target was missed twice,** each time as a coordinator returned from a power cut: above, and by 2.09 s in the fourth run.
 
 ## Series, chosen sites and changing coordinators
 
@@ -299,3 +330,15 @@ These runs came before the release's own, which [the manual](../docs/promises.md
 | Only growing, moving, shrinking, old disks and power cuts | 3 | 288 | 18 | 234 | 22 series, 9 held studies | The first two above |
 | Every kind | 5 | 397 | 31 | 474 | 23 series, 22 held studies | The first above |
 | `--scenario layers --scale 30 --repeats`, at `b7d131e` | 3 | 212 | 16 | 56 | 32 studies trained a network; 6 series | None |
+
+### At the release's commit
+
+All four runs at `6786753` passed at their first try. So did the 19 scripted cases of faults, the 7 of disclosure, and 31 of the 33 of awkward data. The other two want an exact count of rows,
+and got 2,004 for 2,000 and 39,996 for 40,000. Their controls fail in the same way, since counts have noise. One of them stops there before it times a SAS file, so a copy that allows for the noise
+was run too: eight times the rows took 5.4 times as long.
+
+- **The large run compared no twins.** Its last phase, in which no site is away, lasts some 40 s, and a study there takes about as long. At `b7d131e` the same options compared 8. I did not find out whether the
+  damage alone kept so many sites out of planning in that phase. The run of repeats on 480,000 rows was added to test the caches, and compared 17 studies with new networks.
+- **Growing, moving and shrinking ran only on one machine,** though with a network namespace, disk and clock for each node.
+- **No check reads a kept registration itself.** A large site's restarts use it, and a wrong one would show only as a bound under the truth or as another digest.
+- **On separate machines the faults were ordered from outside,** and logged once confirmed. So each one's longest call is taken from 4 s before that until the calm after it had ended, which is a wider window than `check` prints.
