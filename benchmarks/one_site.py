@@ -1,6 +1,6 @@
 """Every figure for one site, side by side, each case on its own cores. It needs 28 of them.
 
-    python benchmarks/one_site.py TABLES KEPT --prepare --seed 31
+    python benchmarks/one_site.py TABLES KEPT --prepare --seed 43
     python benchmarks/one_site.py TABLES KEPT
 
 To time release 0.2.0, use this file as of commit b7d131e. Releases share TABLES, and each has its own KEPT.
@@ -84,12 +84,13 @@ def run(job: Job, tables: Path, kept: Path, cores: list[int], more: str = "") ->
 
 
 def shortened(output: str) -> str:
-    """A study's core-seconds, its seconds, and its core-seconds with the rounds that few sites are asked."""
-    if studies := re.findall(r"([\d,]+) (\w+) +study +([\d.]+) core-s +([\d.]+) s +\w+ (.*)", output):
-        return "; ".join(
-            f"{rows} {case} {used} {waited} {sum(map(float, steps.split()[1::2])):.2f}"
-            for rows, case, used, waited, steps in studies
-        )
+    """A study's core-seconds, seconds, core-seconds with the rounds that few sites are asked, and answer."""
+    if studies := re.findall(r"([\d,]+) (\w+) +study +([\d.]+) core-s +([\d.]+) s +(.*\)) (.*)", output):
+        figures = [
+            f"{rows} {case} {used} {waited} {sum(map(float, steps.split()[1::2])):.2f} {answer}"
+            for rows, case, used, waited, answer, steps in studies
+        ]
+        return "; ".join([*figures, output.splitlines()[-1]])
     if found := re.search(r"\((\S+) to (\S+)\), truth (\S+)\n.*rows: (.*)", output):
         return f"{found[4]}, {found[1]} to {found[2]} for {found[3]}"
     return " ".join(output.split(": ", 1)[-1].split())

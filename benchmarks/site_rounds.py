@@ -29,7 +29,7 @@ from fedeffect.estimation.planning.fit_cohort import first_step, next_step
 from fedeffect.estimation.site import answers
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message, sha256
-from fedeffect.local.inprocess import run_study
+from fedeffect.local.inprocess import Run, run_study
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks import memory
 from fedeffect.sources.source import Source
@@ -58,7 +58,7 @@ class Case:
 CASES = {
     "whole": Case(),
     "subgroup": Case(after="whole"),
-    "tenth": Case(changes={"cohort": "age >= 84 AND hospice = 0"}),
+    "tenth": Case(changes={"cohort": "age >= 87 AND hospice = 0"}),  # 10% of the table, with seed 43
     "features": Case(changes={"features": 4000}),
     "survival": Case("censored"),
     "proxies": Case("latent"),
@@ -113,18 +113,21 @@ def answer(request: Message, table: Snapshot, workspace: Workspace) -> Message:
 
 
 def replay(rounds: Iterable[Message], table: Snapshot, lasting: Workspace) -> str:
-    """Core-seconds by round, and then the study's total with its wall time and its last digest."""
-    used, waited, digest = dict[str, float](), 0.0, ""
+    """The study's core-seconds and wall time, its last digest and interval, and core-seconds by round."""
+    used, waited = dict[str, float](), 0.0
     with tempfile.TemporaryDirectory(dir=lasting.folder) as work:
         workspace = replace(lasting, folder=Path(work))
         for request in rounds:
             task, began, before = task_of(request), time.monotonic(), cpu_seconds()
-            digest = sha256(answer(request, table, workspace).encode())[:8]
+            summary = answer(request, table, workspace).encode()
+            digest = sha256(summary)[:8]
             used[task] = used.get(task, 0.0) + cpu_seconds() - before
             waited += (time.monotonic() - began) * (task not in IF_ASKED)
     whole = sum(seconds for task, seconds in used.items() if task not in IF_ASKED)
     steps = "  ".join(f"{task} {seconds:.3f}" for task, seconds in used.items())
-    return f"study {whole:6.3f} core-s {waited:6.3f} s  {digest}  {steps}"
+    effect = Run(request, {SITE: Message.decode(summary)}, ()).estimate.effect
+    interval = f"{effect.low:.4f} to {effect.high:.4f}"
+    return f"study {whole:6.3f} core-s {waited:6.3f} s  {digest} ({interval})  {steps}"
 
 
 def warm(case: Case, table: Snapshot, common: Path) -> None:
