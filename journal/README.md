@@ -26,6 +26,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [cold-path](cold-path.md) | Where does the time go between a file and its first study? |
 | [listed-columns](listed-columns.md) | What is the least work between a file and its first round? |
 | [small-runs](small-runs.md) | When does a second thread help a short pass? |
+| [one-site-figures](one-site-figures.md) | What does a study cost one site on a quiet machine, and where does it miss its targets? |
 
 ## The statistics
 

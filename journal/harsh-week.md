@@ -142,3 +142,24 @@ Curvature must come from the sites that send the gradient, so only the search ca
 
 Sparing nobody is a shade better in a burst, but puts the search on the sites whose slow spells and backlogs make the week's tail. Choosing sites by their real backlog would
 also even out slow machines. It was not built, since the same study would then have another digest each time.
+
+## The release, on real machines
+
+| | 0.2.0 | `b7d131e` | `6786753` | Target |
+|---|--:|--:|--:|--:|
+| The whole week, p95 and p99 beyond the rule, s | 1,385 (other machines) | 39; 108 | Not run | 20; 60 |
+| Studies that failed | 17 | 0 | | 0 |
+| Reads, p99 in ms; with one coordinator down | 75; 99 | 19; 21 | | 20; 20 |
+| A new study, s | 22.6 to 33.9, in six runs | 10.7, 10.0, 10.2 | 8.7, 8.2, 8.7 | 8, and 2.5 times |
+| 200 at once, s | 1,493 | 579 | 437 | 300, and 4 times |
+
+Between the two commits, Map got its second thread back and sites began to report their seconds. Those should not speed up a burst on busy cores, and each burst ran once, half an hour apart.
+So **we cannot say how much of 579 to 437 is the code and how much the machines.** In the first, the twelfth site used 964 core-seconds, where its neighbours in size used 650 to 810.
+
+Of the first 187 studies of the week to publish, 44 were over 20 s. Eighteen of those were in the backlog of an outage at one of the two largest sites, and took 20 to 29 s. Nine met an outage
+that began after submission, and those include four of the five longest. We did not trace the other 17. Seven of them came within a minute, just after the largest site's backlog of 13 minutes.
+
+The model had put the target at half its cost, which is a study of 2.5 s. A real one took 10 s: Profile 0.3, Map 3.2, curvature 2.2, the gradient 1.1 and Score 3.1, of which the coordinator's planning and combining were 1.4.
+The p95 is about where the model puts a 5 s study, since half of the week's cohorts are narrow and many studies repeat.
+
+Not built: closing the earlier rounds without a site that is far behind in a burst. It would take the planning off the slowest machine, but a healthy network under load would then give other digests than a quiet one.

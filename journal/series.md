@@ -67,3 +67,8 @@ network. In a large one the noise follows the sampling error, and hardly changes
 
 Two corrections came with it. Each subgroup was charged a quarter of the study, though all of them share that quarter ([since redone](budget-disguises.md)). And cohorts that share models count in full, not at 0.8, since no
 refitting blurs their difference.
+
+## At full size
+
+On Meridian's 40 two-core machines, at `6786753`, twenty cohorts took 31.7, 31.0 and 31.6 s through `submit --wait`, in turn with single studies of 12.4, 10.0 and 11.4 s.
+That is 2.8 times one study, since a lone study leaves most sites idle. In core-seconds on one machine it is 6.4 times, so the aim of five is met in waiting and missed in work.
