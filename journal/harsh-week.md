@@ -149,7 +149,7 @@ also even out slow machines. It was not built, since the same study would then h
 |---|--:|--:|--:|--:|
 | The whole week, p95 and p99 beyond the rule, s | 1,385 (other machines) | 39; 108 | Not run | 20; 60 |
 | Studies that failed | 17 | 0 | | 0 |
-| Reads, p99 in ms; with one coordinator down | 75; 99 | 19; 21 | | 20; 20 |
+| Reads, p99 in ms; with one coordinator down | 75; 99 | 21 (19 within the hour); 21 | | 20; 20 |
 | A new study, s | 22.6 to 33.9, in six runs | 10.7, 10.0, 10.2 | 8.7, 8.2, 8.7 | 8, and 2.5 times |
 | 200 at once, s | 1,493 | 579 | 437 | 300, and 4 times |
 
