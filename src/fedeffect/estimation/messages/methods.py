@@ -6,7 +6,7 @@ and the older ones stay computable. Code asks this table, and never compares a m
 
 from dataclasses import dataclass
 
-METHOD = 3
+METHOD = 4
 """The newest, which every new study uses."""
 
 
@@ -59,3 +59,5 @@ NOISE = MethodChange(3)
 """Every number of a Score summary has keyed noise, whose variance is in every interval."""
 DESCRIPTIONS = MethodChange(3)
 """An estimate has a Table 1, attrition by criterion, each subgroup's arms, and crude rates."""
+
+# Method 4
