@@ -11,7 +11,7 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, cos, exp, floats, log, total
@@ -58,13 +58,21 @@ class Noise:
         self._key = b"".join(hashlib.sha256(each).digest() for each in (limits.secret.encode(), *ingredients))
 
     def normal(self, shape: Shape) -> Floats:
-        """Standard normal draws. They come from SHAKE-256, so knowing one reveals nothing of the others."""
-        self._draws += 1
+        """Standard normal draws."""
         count = shape if isinstance(shape, int) else math.prod(shape)
-        stream = hashlib.shake_256(self._key + self._draws.to_bytes(8, "little")).digest(16 * count)
-        bits = np.frombuffer(stream, "<u8").reshape(2, count) >> np.uint64(12)
+        bits = self._words(2 * count).reshape(2, count) >> np.uint64(12)
         radius, turn = (bits.astype(np.float64) + 0.5) / 2**52
         return (np.sqrt(-2 * log(radius)) * cos(2 * math.pi * turn)).reshape(shape)
+
+    def dice(self, faces: int, count: int) -> NDArray[np.int64]:
+        """Whole numbers from 0 to `faces` - 1, each as likely."""
+        return (self._words(count) % np.uint64(faces)).astype(np.int64)
+
+    def _words(self, count: int) -> NDArray[np.uint64]:
+        """They come from SHAKE-256, so knowing one reveals nothing of the others."""
+        self._draws += 1
+        stream = hashlib.shake_256(self._key + self._draws.to_bytes(8, "little")).digest(8 * count)
+        return np.frombuffer(stream, "<u8")
 
     def allowed(self, share: Share) -> float:
         """The mu squared that a part may spend."""

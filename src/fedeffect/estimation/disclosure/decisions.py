@@ -1,0 +1,57 @@
+"""The one rule for a decision that leaves a site: whether it refuses, withholds a part, or raises a flag.
+
+A fixed threshold is an exact test of the patient who crosses it. So a decision compares a count of patients
+with a threshold that keyed noise has raised. Nobody and a few are then on the same side, no sum covers fewer
+than `min_cell` patients, and one patient changes the chance of either answer by a sixth at most.
+
+Each function takes `about`: JSON values that name the decision, and all in the question that decides who is
+counted. The same `about` gives the same threshold, so rounds agree and a repeat teaches nothing. Two
+different counts must never share one, or their answers could be compared exactly.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.exact.message import canonical_json
+from fedeffect.exact.random import Keys
+
+_FACES = 6
+"""At mu = 1 a threshold rises by the sum of two dice, 0 to 10. A judgement, between hiding a patient and
+leaving out groups of 11 to 20."""
+
+
+def is_enough(patients: int, limits: Limits, *about: object, least: float = 0) -> bool:
+    """Whether there are enough patients to act on. `least` is the decision's own threshold, if higher."""
+    return bool(are_enough(patients, limits, *about, least=least))
+
+
+def are_enough(patients: ArrayLike, limits: Limits, *about: object, least: float = 0) -> NDArray[np.bool_]:
+    """The same for several counts, each against a threshold of its own."""
+    counts = np.asarray(patients)
+    raised = margins(counts.size, limits, *about).reshape(counts.shape)
+    return counts >= max(least, limits.min_cell) + raised
+
+
+def margins(count: int, limits: Limits, *about: object) -> NDArray[np.int64]:
+    """The patients by which each of `count` thresholds is raised."""
+    noise = Noise(limits, b"decision", canonical_json(about))
+    return noise.dice(_faces(limits), 2 * count).reshape(count, 2).sum(1)
+
+
+def always_enough(limits: Limits) -> int:
+    """The count that passes every threshold, at which counting can stop."""
+    return limits.min_cell + 2 * (_faces(limits) - 1)
+
+
+def patients_among(marked: NDArray[np.bool_], keys: Keys) -> int:
+    """The patients with a marked row. `keys` are those of the same rows, in table order."""
+    own = keys[marked]
+    return int(np.count_nonzero(own[1:] != own[:-1])) + bool(len(own))
+
+
+def _faces(limits: Limits) -> int:
+    return 1 if Noise(limits).is_off else math.ceil(_FACES / limits.mu)
