@@ -17,6 +17,7 @@ def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
     if question.follow_up:
         models += [Model("censored", "logistic", by_arm=True)]
         models += [Model("competing", "logistic", by_arm=True)] * bool(question.follow_up.competing)
+        models += [Model("lived", "logistic", by_arm=True)]
     elif encoding.outcome.unknown:
         models += [Model("observed", "logistic", by_arm=True)]
     models += [Model(f"control {index}", "logistic") for index in range(len(question.negative_controls))]

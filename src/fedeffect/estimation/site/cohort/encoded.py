@@ -85,6 +85,7 @@ class Block:
             "observed": self.known,
             "censored": self.ending == Ending.CENSORED,
             "competing": self.ending == Ending.COMPETING,
+            "lived": self.outcome,
         }
         leading = [special[model.name] for model in models if model.name in special]
         blank = np.isnan(self.proxies)

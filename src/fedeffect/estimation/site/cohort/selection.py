@@ -23,7 +23,7 @@ from fedeffect.exact.rows import unpack
 from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import FollowUp, Question
-from fedeffect.study.table import Labels, Table, read_columns
+from fedeffect.study.table import Labels, Table, read_columns, to_precision
 
 
 class Ending(IntEnum):
@@ -161,16 +161,16 @@ def _followed_up(
     selection: Selection, event: Truth, plan: FollowUp, table: Table, span: blocks.Span
 ) -> Selection:
     """With a landmark, the arms are fixed there, and only those still followed up are compared."""
-    time = numbers(table, plan.time, *span)
+    time = numbers(table, plan.time, *span).astype(np.float64)
+    origin, horizon = to_precision([plan.landmark or 0.0, plan.horizon]).tolist()  # as the times are held
     ending = np.full(len(time), Ending.CENSORED, np.uint8)
     if plan.competing:
         ending[truth(plan.competing, table, *span).holds] = Ending.COMPETING
     ending[event.holds] = Ending.EVENT
-    ending[(time > plan.horizon) | ((time == plan.horizon) & (ending == Ending.CENSORED))] = Ending.HORIZON
-    recorded = (time >= 0) & (event.known | (time > plan.horizon))
+    ending[(time > horizon) | ((time == horizon) & (ending == Ending.CENSORED))] = Ending.HORIZON
+    recorded = (time >= 0) & (event.known | (time > horizon))
     ending[~recorded] = Ending.CENSORED
-    origin = plan.landmark or 0.0
-    lived = np.where(recorded, np.clip((time - origin) / (plan.horizon - origin), 0.0, 1.0), np.nan)
+    lived = np.where(recorded, np.clip((time - origin) / (horizon - origin), 0.0, 1.0), np.nan)
     selection = dataclasses.replace(selection, outcome=lived, ending=ending)
     if plan.treatment_time is None:
         return selection

@@ -1,8 +1,9 @@
 """A site's hazards of the event, the competing event and censoring: proportional within each arm.
 
-The shared models give each patient's chance of each ending by the horizon. Those chances imply a
-hazard for each cause if hazards were constant. A small Cox model on the implied log hazards then
-supplies the shape over time, and corrects them where hazards are not constant.
+The shared models give each patient's chance of each ending by the horizon, and the time that they can expect
+to be followed. A chance over that time is the cause's hazard if it is constant, whatever the other causes do.
+A small Cox model on the logs then supplies the shape over time, and corrects them where hazards are not
+constant.
 """
 
 from dataclasses import dataclass
@@ -23,6 +24,7 @@ CELLS = 1000
 _PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _NEWTON_STEPS = 4
 _MOST_LOG_RATIO = 6.0  # the limit on a log hazard ratio
+_LEAST_CHANCE = 1e-5
 
 Cells = NDArray[np.intp]
 
@@ -36,11 +38,10 @@ def last_at_risk_of_censoring(cells: Cells, ending: NDArray[np.uint8]) -> Cells:
     return cells - (ending <= Ending.COMPETING)
 
 
-def implied_log_hazards(chances: Floats) -> Floats:
-    """With constant hazards, the total is -log P(no ending), and it is shared as the chances are."""
-    floored = np.maximum(chances, 1e-9)
-    ended = tracing.total(floored, 0)
-    return log(floored * (-log(np.maximum(1 - ended, 0.02)) / ended))
+def implied_log_hazards(chances: Floats, lived: Floats) -> Floats:
+    """Endings over exposure for each cause, and then the exposure itself."""
+    logs = log(np.maximum(np.concatenate([chances, lived[None]]), _LEAST_CHANCE))
+    return np.concatenate([logs[:-1] - logs[-1], logs[-1:]])
 
 
 @dataclass(frozen=True)

@@ -59,7 +59,7 @@ def survival_scorer(cohort: EncodedCohort, fitted: list[Hazards], survey: Survey
 def _indices(means: Means) -> Floats:
     """The log hazards that the models imply: (causes, arms, rows)."""
     chances = [means[name] for name in _MODELS.values() if name in means]
-    return hazards.implied_log_hazards(np.stack(chances))
+    return hazards.implied_log_hazards(np.stack(chances), means["lived"])
 
 
 def fit_hazards(predictor: Predictor, cohort: EncodedCohort) -> list[Hazards]:
