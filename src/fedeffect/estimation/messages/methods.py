@@ -61,3 +61,6 @@ DESCRIPTIONS = MethodChange(3)
 """An estimate has a Table 1, attrition by criterion, each subgroup's arms, and crude rates."""
 
 # Method 4
+BIAS_ONLY_WIDENS = MethodChange(4)
+"""The evidence of the models' bias moves no estimate. Intervals allow for it, and for what a search of the
+study's size cannot find."""

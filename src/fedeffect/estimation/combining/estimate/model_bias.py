@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedeffect.estimation.combining.sums.types import SiteSums
-from fedeffect.estimation.messages.methods import SIGNED_BIAS
+from fedeffect.estimation.messages.methods import BIAS_ONLY_WIDENS, SIGNED_BIAS
 from fedeffect.estimation.messages.nuisance.design import DesignHeader
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.bias_evidence import (
@@ -46,7 +46,16 @@ that measure to twenty times it, so half of what the learned terms imply is take
 
 
 def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
-    """(site, 2): the bias, and a signed allowance for its error."""
+    """(site, 2): the bias to take out, and a signed allowance for what is left."""
+    found = _expected_bias(request, sites)
+    if not BIAS_ONLY_WIDENS.applies(request.method):
+        return found
+    rows = np.array([site.rows for site in sites])
+    bias, doubt = matvec(found.T, rows / total(rows)).tolist()
+    return np.full((len(sites), 2), [0.0, max(abs(bias), abs(doubt))])
+
+
+def _expected_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
     rows, signs = np.array([site.rows for site in sites]), np.array([site.bias for site in sites]).T
     learned, fixed, least, measured = signs[:SIZES]
     if measured.any():
