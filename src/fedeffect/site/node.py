@@ -37,6 +37,8 @@ from fedeffect.wire.endpoint import Rejected
 TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
+WITHDRAW_EVERY_S = 5.0
+"""A site that has withdrawn says so again, since a network that is restored from a backup may not know."""
 BREAK_S = 20.0
 """A gap between answered polls that counts as a break in contact. A poll is held for half of this at most."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
@@ -88,6 +90,7 @@ class SiteNode:
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = home.policy(), self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
+        self._entry, self._strange_entries, self._withdraw_at = api.Entry(), set[str](), 0.0
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
         self._is_behind = asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
@@ -168,7 +171,7 @@ class SiteNode:
             if rejoin == self._home.last_rejoin():
                 self._home.withdraw()
             return
-        self._told = offer
+        self._told, self._entry = offer, registered.entry
         self._events.log("registered")
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
         poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full")
@@ -204,7 +207,7 @@ class SiteNode:
 
     def _take(self, work: api.Work, asked_at: float) -> None:
         self._cursor = work.cursor
-        if not work.registered:
+        if not work.registered or self._is_forgotten(work.entry):
             self._told = None
         if self._ahead != (ahead := work.protocol < api.PROTOCOL):
             self._events.log(
@@ -227,6 +230,18 @@ class SiteNode:
         for state in ("queued", "computing", "sending", "held"):
             self._events.tasks.labels(state).set(len(self._scheduler.in_state(state)))
 
+    def _is_forgotten(self, held: api.Entry) -> bool:
+        """Whether the network holds another registration than this node's, as after it is restored.
+
+        A later one may be that of another copy of the site. It is replaced only once, or they would take
+        turns for ever.
+        """
+        if held.digest == self._entry.digest:
+            return False
+        is_new = held.digest not in self._strange_entries
+        self._strange_entries.add(held.digest)
+        return is_new or held.number < self._entry.number
+
     async def _look_for_decisions(self) -> None:
         if held := self._scheduler.in_state("held"):
             waiting = await asyncio.to_thread(self._responder.approvals.waiting)
@@ -239,8 +254,10 @@ class SiteNode:
         self._scheduler.update((), time.monotonic())
         self._finished.update(self._open_studies)
         self._open_studies.clear()
-        if self._told != Withdrawal():
+        if self._told != Withdrawal() or time.monotonic() >= self._withdraw_at:
             await self._tell(Withdrawal())
+            self._withdraw_at = time.monotonic() + WITHDRAW_EVERY_S
+        if self._told != Withdrawal():
             self._told, self._cursor = Withdrawal(), ""
             self._events.log("withdrawn")
         await asyncio.sleep(PAUSE_S)

@@ -99,6 +99,21 @@ def without_unused(study: Q) -> Q:
     )
 
 
+def selection_of(question: Question) -> Question:
+    """A question that reads only what decides who is in the cohort. Its treatment is its outcome too."""
+    treatment, cohort, derived = question.treatment, question.cohort, question.derived
+    return without_unused(
+        Question(
+            treatment=treatment,
+            outcome=treatment,
+            outcome_type="binary",
+            covariates=(),
+            cohort=cohort,
+            derived=derived,
+        )
+    )
+
+
 def every_test(question: Question) -> Iterator[tuple[Role, Test]]:
     """Every test of a column, in a condition or within a derived column."""
     yield from ((role, test) for role, condition in _as_written(question) for test in condition.tests())

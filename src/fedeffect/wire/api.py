@@ -92,7 +92,8 @@ class Registration(Wire, frozen=True):
 
     A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before.
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
-    `pairs` is its counts of rows that meet two conditions.
+    `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
+    `table` stands for this version of the table, and comes again with each answer that is computed from it.
     """
 
     rows: Count
@@ -101,12 +102,22 @@ class Registration(Wire, frozen=True):
     pairs: Any = None
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
+    most_rows: Count | None = None
+    table: Annotated[str, Meta(max_length=64)] | None = None
+
+
+class Entry(Wire, frozen=True):
+    """A site's latest record in the register: how many it has had, and a hash of that one."""
+
+    number: int = 0
+    digest: str = ""
 
 
 class Registered(Wire, frozen=True):
     """If `withdrawn`, the registration was discarded: the site withdrew, and has not chosen to rejoin."""
 
     withdrawn: bool = False
+    entry: Entry = Entry()
 
 
 class Activity(Wire, frozen=True):
@@ -171,6 +182,7 @@ class Work(Wire, frozen=True):
     Stop a task that is no longer listed. One that is listed again after its answer was accepted needs
     the same answer again. `finished` are the pinned studies that will never ask this site for more.
     `registered` is false if the network has no registration for the site, which should then send one.
+    So should a site whose `entry` is not the one that it was given, as after the network is restored.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.
     `requests` has, by hash, small requests of tasks that the poll did not name. Fetch any others.
@@ -180,6 +192,7 @@ class Work(Wire, frozen=True):
     tasks: tuple[Task, ...] = ()
     finished: tuple[str, ...] = ()
     registered: bool = True
+    entry: Entry = Entry()
     protocol: int = 1
     horizon: str | None = None
     requests: dict[str, bytes] = {}
@@ -208,8 +221,18 @@ class Received(Wire, frozen=True):
     next: str | None = None
 
 
+class Extract(Wire, frozen=True):
+    """The table behind an answer: the `table` of its registration, and its date."""
+
+    table: str | None = None
+    date: str | None = None
+
+
 class Refusal(Wire, frozen=True):
-    """A site's answer when it sends no summary. Without `cohort_rows` it counts at its table's size."""
+    """A site's answer when it sends no summary. `cohort_rows` is an upper bound on its cohort.
+
+    Without one, a site that is `not_estimable` counts at its table's size, unless it has told its cohort's.
+    """
 
     status: Literal["declined", "not_estimable"]
     reason: Sentence
@@ -463,9 +486,9 @@ REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
 SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
                 "Answer a round. Other bytes than were first sent get 409; a wrong shape gets 400.",
-                bytes, Receipt, ("pin", "computed_s"))
+                bytes, Receipt, ("pin", "table", "extract_date", "computed_s"))
 REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with a refusal.",
-               Refusal, Receipt, ("pin",))
+               Refusal, Receipt, ("pin", "table", "extract_date"))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
                  "Take a site out of the network: itself, until it chooses to rejoin; or any for an "
                  "operator, until it next registers.")
@@ -517,6 +540,8 @@ ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value,
 
 QUERY: dict[str, tuple[Any, str]] = {
     "pin": (Annotated[str, Meta(max_length=64)], "Stands for the version of the table behind this answer."),
+    "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
+    "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
     "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),
     "limit": (Annotated[int, Meta(ge=1, le=MAX_PAGE)], f"Studies on a page; {PAGE} unless given."),
     "before": (int, "The `before` of the previous page."),

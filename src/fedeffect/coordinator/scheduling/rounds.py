@@ -94,24 +94,21 @@ def version_gap_s(sites: int, version: int) -> float:
     return (sites / 100) ** 2 * (version - 1) * math.pow(1 + sites / 1000, version - 2)
 
 
-def close(
-    participants: Participants, answers: Mapping[str, Answer], extract_dates: Mapping[str, str | None]
-) -> Participants:
-    """The participant list after a round.
-
-    A site's extract date is the one that it had when it first answered.
-    """
+def close(participants: Participants, answers: Mapping[str, Answer]) -> Participants:
+    """The participant list after a round. A site's table is the one from which it first answered."""
     closed = {}
     for site, participant in participants.items():
-        if (answer := answers.get(site)) is None:
-            closed[site] = replace(participant, answer=None)
-            continue
-        date = (
-            participant.extract_date if participant.pin else extract_dates.get(site, participant.extract_date)
-        )
-        closed[site] = Participant(
-            _cohort_rows(participant, answer), date, participant.pin or answer.pin, answer
-        )
+        if (answer := answers.get(site)) is not None:
+            if answer.extract and not participant.pin:
+                date = answer.extract.date or participant.extract_date
+                participant = replace(participant, table=answer.extract.table, extract_date=date)
+            participant = replace(
+                participant,
+                rows=_cohort_rows(participant, answer),
+                pin=participant.pin or answer.pin,
+                table_rows=participant.table_rows if answer.cohort_rows is None else 0,
+            )
+        closed[site] = replace(participant, answer=answer)
     return closed
 
 

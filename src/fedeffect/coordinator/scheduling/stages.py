@@ -51,7 +51,7 @@ class Stages:
         self, active: ActiveStudy, answers: Mapping[str, Answer], outdated: Collection[str]
     ) -> None:
         """Close the open round with exactly these answers."""
-        participants = rounds.close(active.participants, answers, self._roster.extract_dates())
+        participants = rounds.close(active.participants, answers)
         round = active.stage.round
         assert round is not None
         _closing.set((now(), len(answers), len(active.silent - answers.keys())))

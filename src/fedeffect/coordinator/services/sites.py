@@ -61,6 +61,8 @@ class SiteService:
                 for column in registration.columns
             },
             rejoin=registration.rejoin,
+            most_rows=registration.most_rows,
+            table=registration.table,
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:
             raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
@@ -71,7 +73,7 @@ class SiteService:
         await self._record(
             site, lambda: roster.sites[site] if roster.keeps_out(site, member.rejoin) else member
         )
-        return api.Registered(withdrawn=site in roster.withdrawn)
+        return api.Registered(withdrawn=site in roster.withdrawn, entry=roster.entry(site))
 
     async def withdraw(self, site: str, *, by_operator: bool = False) -> None:
         await self._ledger_cache.sync()
@@ -141,7 +143,13 @@ class SiteService:
         return round.request
 
     async def summarise(
-        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None, computed_s: float
+        self,
+        site: str,
+        round: RoundKey,
+        content: AsyncIterable[bytes],
+        pin: str | None,
+        computed_s: float,
+        extract: api.Extract | None = None,
     ) -> api.Receipt:
         """Takes a summary. Its upload counts as the site's time, and the rest as this coordinator's."""
 
@@ -151,25 +159,35 @@ class SiteService:
             stack.enter_context(self._components.presence.attending(site, now()))
 
         with ExitStack() as stack:
-            return await self._take(site, round, arriving(), pin, computed_s)
+            return await self._take(site, round, arriving(), Answer(pin=pin, extract=extract), computed_s)
 
-    async def refuse(self, site: str, round: RoundKey, refusal: api.Refusal, pin: str | None) -> api.Receipt:
-        answer = Answer(None, refusal, refusal.cohort_rows, pin)
+    async def refuse(
+        self,
+        site: str,
+        round: RoundKey,
+        refusal: api.Refusal,
+        pin: str | None,
+        extract: api.Extract | None = None,
+    ) -> api.Receipt:
+        answer = Answer(None, refusal, None, pin, extract)
         with self._components.presence.attending(site, now()):
-            if await self._open_round(site, round) is None:
+            if (active := await self._open_round(site, round)) is None:
                 return await self._compare(site, round, answer)
+            if active.stage.round and active.stage.round.counts_cohorts:  # another may be of a wider cohort
+                answer = replace(answer, cohort_rows=refusal.cohort_rows)
             return await self._settle(site, round, answer)
 
     async def _take(
-        self, site: str, round: RoundKey, content: AsyncIterable[bytes], pin: str | None, computed_s: float
+        self, site: str, round: RoundKey, content: AsyncIterable[bytes], source: Answer, computed_s: float
     ) -> api.Receipt:
+        """`source` says only which table the summary is from."""
         active = await self._open_round(site, round)
         if active is None or active.stage.round is None or site in active.answers:
             digest = hashlib.sha256()
             async for chunk in _at_most(api.MAX_SUMMARY_BYTES, content, site):
                 digest.update(chunk)
             return await self._compare(site, round, Answer(summary=digest.hexdigest()))
-        if pin is not None and active.participants[site].pin not in (None, pin):
+        if source.pin is not None and active.participants[site].pin not in (None, source.pin):
             raise Denied(409, f"{site} answered earlier rounds from another version of its table.")
         limit = min(await self._compute.summary_bytes(active.stage.round, site), api.MAX_SUMMARY_BYTES)
         summary = await self._components.ledger.put_file(_at_most(limit, content, site))
@@ -179,7 +197,9 @@ class SiteService:
         except BadSummary as error:
             log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
-        return await self._settle(site, round, Answer(summary, None, cohort_rows, pin), computed_s)
+        return await self._settle(
+            site, round, replace(source, summary=summary, cohort_rows=cohort_rows), computed_s
+        )
 
     async def _record(self, site: str, wanted: Callable[[], SiteMembership]) -> None:
         """Writes the site's next membership record. `wanted` is called again if another wins the race."""
@@ -198,12 +218,14 @@ class SiteService:
         wanted = [active for active in wanted if active.stage.format == poll.protocol]
         tasks = tuple(active.task(site) for active in _listed(wanted, poll))
         finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
-        cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered))).hexdigest()[:16]
+        entry = ledger_cache.roster.entry(site)
+        cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered, entry))).hexdigest()[:16]
         return api.Work(
             cursor=cursor,
             tasks=tasks,
             finished=finished,
             registered=registered,
+            entry=entry,
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),
         )

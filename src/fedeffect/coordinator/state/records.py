@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.wire.api import PROTOCOL, Refusal, SiteCount, State
+from fedeffect.wire.api import PROTOCOL, Extract, Refusal, SiteCount, State
 
 if TYPE_CHECKING:  # workers read these records, and the ledger would bring them an HTTP server
     from fedeffect.ledger import View
@@ -57,6 +57,8 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     withdrawn: bool = False
     by_operator: bool = False
     rejoin: str | None = None
+    most_rows: int | None = None
+    table: str | None = None
 
 
 class Submitted(StoredRecord, frozen=True, kw_only=True):
@@ -81,6 +83,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     refusal: Refusal | None = None
     cohort_rows: int | None = None
     pin: str | None = None
+    extract: Extract | None = None
 
     def says_the_same(self, other: "Answer") -> bool:
         return (self.summary, self.refusal) == (other.summary, other.refusal)
@@ -95,6 +98,8 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     answer: Answer | None = None
     table_rows: int = 0
     """The rows of its whole table, for as long as `rows` is only a bound."""
+    table: str | None = None
+    """Names the registration of the table that its pin stands for."""
 
 
 Participants = dict[str, Participant]

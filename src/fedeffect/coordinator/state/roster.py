@@ -16,10 +16,11 @@ from fedeffect.estimation.messages.cohort.pairs import Pairs
 from fedeffect.estimation.messages.cohort.standing import ColumnProfile
 from fedeffect.estimation.planning.cohort.bound import bounding_columns, most_rows
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.exact.message import sha256
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.table import fold
-from fedeffect.wire.api import Catalogue, Column, OfferedColumn, Revocation
+from fedeffect.wire.api import Catalogue, Column, Entry, OfferedColumn, Revocation
 
 _QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
 """For `keep_ready`: the lull in registrations that it waits for, its rest after each column, and the most
@@ -113,6 +114,7 @@ class Roster:
         self.revoked: set[str] = set()
         self.on_revocation: Callable[[], None] = lambda: None
         self._numbers: dict[str, int] = {}
+        self._entries: dict[str, Entry] = {}
         self._rejoins: set[tuple[str, str | None]] = set()
         self._columns: OfferedColumns | None = None
         self._standing: dict[str, RegisteredSite] = {}
@@ -130,7 +132,10 @@ class Roster:
         self._rejoins.add((site, member.rejoin))
         if int(number) > self._numbers.get(site, 0):
             self._numbers[site] = int(number)
-            self.sites[site] = member
+            self.sites[site], self._entries[site] = (
+                member,
+                Entry(number=int(number), digest=sha256(value)[:16]),
+            )
             (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
             self._columns = None
             self._standing[site], self._registered = _standing(member), None
@@ -141,6 +146,9 @@ class Roster:
         old ones."""
         has_left = site in self.withdrawn and not self.sites[site].by_operator
         return has_left and (rejoin is None or (site, rejoin) in self._rejoins)
+
+    def entry(self, site: str) -> Entry:
+        return self._entries.get(site, Entry())
 
     def next_key(self, site: str) -> str:
         return f"{records.SITES}{site}/{self._numbers.get(site, 0) + 1:08d}"
@@ -188,9 +196,6 @@ class Roster:
                         await asyncio.sleep(_REST_S)
                 ready = registered
             seen = registered
-
-    def extract_dates(self) -> dict[str, str | None]:
-        return {site: member.extract_date for site, member in self.sites.items()}
 
     @property
     def columns(self) -> OfferedColumns:

@@ -136,11 +136,15 @@ class Handlers:
         if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
             raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
         pin, computed_s = call.query("pin"), call.query("computed_s", 0.0)
-        return await self._sites.summarise(call.caller.name, call.round, call.upload(), pin, computed_s)
+        return await self._sites.summarise(
+            call.caller.name, call.round, call.upload(), pin, computed_s, _extract(call)
+        )
 
     async def _refuse(self, call: Call) -> api.Receipt:
         refusal = await call.body(api.Refusal)
-        return await self._sites.refuse(call.caller.name, call.round, refusal, call.query("pin"))
+        return await self._sites.refuse(
+            call.caller.name, call.round, refusal, call.query("pin"), _extract(call)
+        )
 
     async def _withdraw(self, call: Call) -> None:
         site = call.request.match_info["site"]
@@ -224,3 +228,7 @@ async def _download(file: BinaryIO) -> AsyncIterator[bytes]:
     with file:
         while chunk := await asyncio.to_thread(file.read, SLICE_BYTES):
             yield chunk
+
+
+def _extract(call: Call) -> api.Extract:
+    return api.Extract(table=call.query("table"), date=call.query("extract_date"))

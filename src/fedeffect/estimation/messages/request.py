@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.messages.cohort.conventions import Convention
@@ -15,8 +16,11 @@ from fedeffect.estimation.messages.score.basis import Basis
 from fedeffect.estimation.messages.score.basis_plan import BasisPlan
 from fedeffect.exact.message import Message, sha256
 from fedeffect.study.model import Question
+from fedeffect.study.roles import without_unused
 
 CURVE_POINTS = 10  # times on a survival curve, by judgement: each adds an effect to every summary
+SHARED_STEPS = ("profile", "map", "fit")
+"""The rounds whose answers are computed from the request's core alone."""
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,28 +71,24 @@ def question_of(request: Message) -> Question:
 
 
 def essence(request: Message) -> str | None:
-    """A hash of all that a Profile, Map or Fit answer depends on, or None for another round.
+    """A hash of all that a Profile, Map or Fit answer is computed from, or None for another round."""
+    return sha256(core_of(request).encode()) if header_of(request).step in SHARED_STEPS else None
 
-    Studies that differ only in subgroups, modifiers or choice of sites share their Profile, Map and Fit
-    answers. Conventions can only turn an answer into a refusal, and Score checks them again.
+
+def core_of(request: Message) -> Message:
+    """The request, less all that the cohort's rows and the models must not depend on.
+
+    Studies that differ only in subgroups, modifiers or choice of sites have one core, and so share work.
+    Conventions can turn an answer into a refusal, so a site vets the whole request before it uses the core.
     """
-    return core_of(request) if header_of(request).step in ("profile", "map", "fit") else None
-
-
-def core_of(request: Message) -> str:
-    """A hash of all in a request that the cohort's rows and the models depend on."""
-    question = msgspec.structs.replace(question_of(request), subgroups={}, modifiers=(), sites=msgspec.UNSET)
-    if not header_of(request).dry_run:
-        question = msgspec.structs.replace(question, noise=msgspec.UNSET)
-    meta = {
-        **request.meta,
-        "question": msgspec.to_builtins(question),
-        "basis": None,
-        "gaps": None,
-        "conventions": None,
-    }
-    meta.pop("on_behalf_of", None)
-    return sha256(Message(meta, request.arrays).encode())
+    header = header_of(request)
+    question = replace(header.question, subgroups={}, modifiers=(), sites=msgspec.UNSET)
+    if not header.dry_run:
+        question = replace(question, noise=msgspec.UNSET)
+    question = without_unused(question)
+    return with_header(
+        request, replace(header, question=question, basis=None, gaps=(), conventions=(), on_behalf_of=None)
+    )
 
 
 @dataclass(frozen=True, eq=False)

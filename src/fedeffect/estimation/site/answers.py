@@ -2,7 +2,7 @@
 
 from fedeffect.estimation.disclosure.draft import Draft
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.messages.request import ScoreRequest, header_of
+from fedeffect.estimation.messages.request import SHARED_STEPS, ScoreRequest, core_of, header_of
 from fedeffect.estimation.site.cohort.encoded import encoded_cohort
 from fedeffect.estimation.site.cohort.exclusions import with_excluded
 from fedeffect.estimation.site.nuisance import map_and_fit
@@ -21,21 +21,33 @@ from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.table import Table
 
 
-def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
-    """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
+def vetted(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Table:
+    """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
     header = header_of(request)
     direction.check_named(header, site)
     table = WithBlanks(table, header.question, TableCache.of(table, workspace))
     try:
+        vet(header, table, limits, workspace.memo)
+    except ColumnMismatch as error:
+        raise NotEstimable(str(error)) from error
+    return table
+
+
+def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+    """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
+    table = vetted(request, site, table, limits, workspace)
+    if header_of(request).step in SHARED_STEPS:
+        request = core_of(request)
+    header = header_of(request)
+    try:
         if header.encoding is None:
-            vet(header, table, limits, workspace.memo)
             draft = profile_round.answer(header.question, header.counts_only, table, limits, workspace)
             return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 direction.check(request, cohort)
-                predictor = site_models(request, cohort, table, limits, workspace)
-                draft = scoring.answer(ScoreRequest.read(request), cohort, predictor, limits, workspace)
+                models = site_models(request, cohort, table, limits, workspace)
+                draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
                 return with_excluded(draft, header.question, table, limits)
             if header.step == "bridge":
                 return bridge_round.answer(request, cohort, limits)

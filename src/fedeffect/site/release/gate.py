@@ -56,6 +56,7 @@ class ProposedSummary:
     key: str
     draft: Draft | None
     computed_s: float = 0.0
+    extract: api.Extract | None = None
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,7 @@ class ProposedRefusal:
     reason: str
     question: Question | None = None
     cohort_rows: int | None = None
+    extract: api.Extract | None = None
 
 
 @dataclass(frozen=True)
@@ -98,7 +100,7 @@ class Gate:
     def release(self, outgoing: Outgoing, policy: Policy) -> Envelope:
         """If this raises, as on a full disk, there is nothing to send."""
         if isinstance(outgoing, ProposedSummary):
-            outgoing = self._protected(outgoing, policy)
+            outgoing = dataclasses.replace(self._protected(outgoing, policy), extract=outgoing.extract)
         envelope = self._pack(outgoing, policy)
         self._outbox.keep(envelope.body, outgoing.key if isinstance(outgoing, ProposedSummary) else None)
         with self._writing:
@@ -144,20 +146,20 @@ class Gate:
 
     def _pack(self, outgoing: Outgoing, policy: Policy) -> Envelope:
         match outgoing:
-            case ProposedSummary(task=task, pin=pin, draft=draft):
+            case ProposedSummary(task=task, draft=draft):
                 body = draft.summary.encode() if draft else self._outbox.answer(outgoing.key)
                 if body is None:
                     raise FileNotFoundError("the stored answer was dropped")
                 computed_s = coarse_s(outgoing.computed_s)
-                query = {"pin": pin, "computed_s": f"{computed_s:.8f}"[:10]}  # always of one length
+                query = {**_source(outgoing), "computed_s": f"{computed_s:.8f}"[:10]}  # always of one length
                 return Envelope("summary", api.SUMMARY, body, task.step, task, query, computed_s)
-            case ProposedRefusal(task=task, pin=pin, cohort_rows=rows):
+            case ProposedRefusal(task=task, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
                 # These rows count against the share of patients covered, so they are rounded up.
                 rows = None if rows is None else -_coarse(-rows, policy.release)
                 refusal = api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
                 body = _padded(refusal, replace(refusal, cohort_rows=_LONGEST_COUNT))
-                return Envelope("refusal", api.REFUSE, body, reason, task, {"pin": pin})
+                return Envelope("refusal", api.REFUSE, body, reason, task, _source(outgoing))
             case api.Registration():
                 offer = _offer(outgoing, policy)
                 note = f"about {offer.rows} rows, {len(offer.columns)} columns"
@@ -174,6 +176,12 @@ class Gate:
                 return Envelope("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)
             case Withdrawal():
                 return Envelope("withdrawal", api.WITHDRAW, b"", "left the network")
+
+
+def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:
+    """Which table an answer is from."""
+    extract = answer.extract or api.Extract()
+    return {"pin": answer.pin, "table": extract.table, "extract_date": extract.date}
 
 
 def denied_use(question: Question, policy: Policy) -> str | None:
@@ -215,7 +223,10 @@ def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
     pairs = (
         registration.pairs if all("cohort" in policy.columns.roles(each.column) for each in paired) else None
     )
-    return replace(registration, rows=rows, columns=columns, profile=profile, pairs=pairs)
+    most_rows = _coarse(registration.rows, policy.release) + policy.release.min_cell - 1
+    return replace(
+        registration, rows=rows, most_rows=most_rows, columns=columns, profile=profile, pairs=pairs
+    )
 
 
 def _coarse(count: int, release: Release) -> int:
@@ -234,7 +245,7 @@ def _padded_offer(offer: api.Registration) -> bytes:
     room = min(_LEVEL_BYTES_A_COLUMN * len(offer.columns), _LEVEL_BYTES)
     fits = len(msgspec.json.encode(offer)) <= len(msgspec.json.encode(bare)) + room
     longest_columns = tuple(replace(column, kind="number") for column in bare.columns)
-    longest = replace(bare, rows=_LONGEST_COUNT, columns=longest_columns)
+    longest = replace(bare, rows=_LONGEST_COUNT, most_rows=_LONGEST_COUNT, columns=longest_columns)
     left = max(_REGISTRATION_BYTES - room - len(msgspec.json.encode(longest)), 0)
     profile_room = min(_PROFILE_BYTES_A_COLUMN * (len(offer.columns) + 8), left)
     sizes = sorted((len(msgspec.json.encode({name: each})), name) for name, each in profile.items())

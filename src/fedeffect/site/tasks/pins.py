@@ -10,7 +10,7 @@ import hmac
 from fedeffect.site.database import Database
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.versions import LAYOUT
-from fedeffect.wire.api import Task
+from fedeffect.wire.api import Extract, Task
 
 
 class PinLost(Exception):
@@ -20,6 +20,12 @@ class PinLost(Exception):
 def token(study: str, version: str) -> str:
     """A study's pin. Only someone who has every cell of the table can compute it, or link two studies'."""
     return hmac.digest(version.encode(), f"pin {study}".encode(), "sha256")[:16].hex()
+
+
+def extract_of(snapshot: Snapshot, site_secret: bytes) -> Extract:
+    """How a snapshot is named in its registration and its answers. Only the site can compute that name."""
+    table = hmac.digest(site_secret, f"table {snapshot.version}".encode(), "sha256")[:16].hex()
+    return Extract(table=table, date=snapshot.extract_date.isoformat())
 
 
 class Pins:

@@ -3,11 +3,12 @@
 Only the thread that holds the turn, which is the lock in `threads`, may call it.
 """
 
+import dataclasses
 import json
 import shutil
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import lru_cache, partial
 
 from msgspec import UNSET
@@ -16,6 +17,8 @@ from msgspec.structs import replace
 from fedeffect.checked import Damaged
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.messages.request import essence, header_of, question_of
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.cohort.size import most_cohort_rows
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.site import catalogue
@@ -31,13 +34,14 @@ from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.child_process import Offloader
 from fedeffect.site.tasks.memory import MB, give_back
-from fedeffect.site.tasks.pins import PinLost, Pins, token
+from fedeffect.site.tasks.pins import PinLost, Pins, extract_of, token
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, threads
 from fedeffect.site.troubles import PASSING_FAULTS
 from fedeffect.sources.files import signature
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.nesting import wider
 from fedeffect.study.parse import parse_study
+from fedeffect.study.roles import selection_of
 from fedeffect.wire import api
 
 Aside = Callable[[], AbstractContextManager[None]]
@@ -107,7 +111,8 @@ class Responder:
             except OSError:  # the cached files only save time, and a full disk must not keep a site out
                 self._offers = {key: profiled(Workspace(lent.folder))}
             give_back()  # a new table has been read
-        return replace(self._offers[key], extract_date=table.extract_date.isoformat())
+        extract = extract_of(table, self._home.pin_secret())
+        return replace(self._offers[key], table=extract.table, extract_date=extract.date)
 
     @property
     def table_is_new(self) -> bool:
@@ -138,7 +143,7 @@ class Responder:
 
         `aside` is entered for any computing that may overlap with another task.
         """
-        question, pin = None, task.pin
+        question, pin, extract = None, task.pin, None
         try:
             request = Message.decode(body)
             question = _study_of(request)
@@ -148,14 +153,15 @@ class Responder:
                 self._await_approval(task, question)
             snapshot = self._pins.snapshot(task)
             pin = token(task.study, snapshot.version)
-            self._studied = snapshot.version if task.step == "profile" else self._studied
+            extract = extract_of(snapshot, self._home.pin_secret())
+            self._studied = self._studied if task.pin else snapshot.version
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
-            return self._answer(task, pin, request, snapshot, policy, workspace, aside)
+            answer = self._answer_or_refusal(task, pin, request, snapshot, policy, workspace, aside)
+            return dataclasses.replace(answer, extract=extract)
         except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):
             raise
-        except (NotEstimable, StudyError) as error:
-            rows = error.cohort_rows if isinstance(error, NotEstimable) else None
-            return ProposedRefusal(task, pin, "not_estimable", str(error), question, rows)
+        except StudyError as error:
+            return ProposedRefusal(task, pin, "not_estimable", str(error), question, extract=extract)
         except _Rejected:
             reason = "The hospital reviewed this study and declined it."
         except PinLost:
@@ -166,7 +172,7 @@ class Responder:
         except Exception as error:
             self._events.log("fault", study=task.study, round=task.round, **fault(error))
             reason = "The site met an unexpected fault, which its own log locates."
-        return ProposedRefusal(task, pin, "declined", reason, question)
+        return ProposedRefusal(task, pin, "declined", reason, question, extract=extract)
 
     @contextmanager
     def repairing(self) -> Iterator[None]:
@@ -223,6 +229,29 @@ class Responder:
         if (decision := self.approvals.ask(task, question)) != "approved":
             raise _Rejected if decision else Held
 
+    def _answer_or_refusal(
+        self,
+        task: api.Task,
+        pin: str,
+        request: Message,
+        snapshot: Snapshot,
+        policy: Policy,
+        workspace: Workspace,
+        aside: Aside,
+    ) -> ProposedSummary | ProposedRefusal:
+        """A site that has not told its cohort's size bounds it in its refusal, if it can."""
+        try:
+            return self._answer(task, pin, request, snapshot, policy, workspace, aside)
+        except (NotEstimable, StudyError) as error:
+            reason, rows = str(error), error.cohort_rows if isinstance(error, NotEstimable) else None
+        header = header_of(request)
+        if rows is None and task.step in ("profile", "score"):
+            limits = policy.release.limits(snapshot.version, self._home.pin_secret())
+            with suppress(NotEstimable, StudyError), aside():
+                table = Permitted(snapshot, selection_of(header.question))
+                rows = most_cohort_rows(header, table, limits, workspace)
+        return ProposedRefusal(task, pin, "not_estimable", reason, _study_of(request), rows)
+
     def _answer(
         self,
         task: api.Task,
@@ -235,9 +264,10 @@ class Responder:
     ) -> ProposedSummary:
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
-        if self._outbox.answer(key) is not None:
-            return ProposedSummary(task, pin, request, limits, key, None)
         question = question_of(request)
+        if self._outbox.answer(key) is not None:
+            answers.vetted(request, self._site, Permitted(snapshot, question), limits, workspace)
+            return ProposedSummary(task, pin, request, limits, key, None)
         header = header_of(request)
         with ExitStack() as stack:
             if header.step == "score" or header.dry_run:

@@ -187,7 +187,7 @@ class Worker:
     async def _deliver(self, job: Job, envelope: Envelope) -> None:
         """Sends the answer. Whatever the outcome, it is sent again only if its task is still listed later."""
         try:
-            if job.task.step == "profile":
+            if job.task.pin is None:
                 await self.declare()
             outcome = await self._send(job, envelope)
         except TROUBLE as error:

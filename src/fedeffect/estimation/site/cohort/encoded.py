@@ -132,6 +132,9 @@ class EncodedCohort:
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
+        self.is_rescaled = bool(note.encoder.moves)
+        self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
+        """Names all that the site has changed in the network's encoding."""
         self.models = problem(question, encoding).models
         self._question = question
         self._columns = columns = (
@@ -254,13 +257,12 @@ def encoded_cohort(
     """Raises NotEstimable for a site with too few patients, or with a column that cannot be used."""
     question, encoding = header.question, header.encoding
     assert encoding is not None
-    name = sha256(
-        canonical_json([_FORMAT, question, header.conventions, encoding, limits.min_cell, table.rows])
-    )
+    vetted = vet(header, table, limits, workspace.memo)
+    faults = sorted(vetted.miscoded), sorted(vetted.unrecorded)
+    name = sha256(canonical_json([_FORMAT, question, faults, encoding, limits, table.rows]))
     path = workspace.folder / f"cohort-{name[:32]}"
     packer = None
     if not path.exists():
-        vetted = vet(header, table, limits, workspace.memo)
         members = CohortMembership(question, table)
         (census := members.census()).check(limits)
         sample = PatientSample.of(question, table, CHECKED_PATIENTS)

@@ -103,6 +103,11 @@ class Encoder:
             encoding, moves, tuple(sorted(odd)), fence, filled, vetted.miscoded | vetted.unrecorded, rates
         )
 
+    @property
+    def adjustments(self) -> tuple[object, ...]:
+        """All that the rows' codes and outcomes depend on, beside the network's encoding."""
+        return self.moves, self.fence, self.rates
+
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]
         if isinstance(column, Category):

@@ -24,10 +24,12 @@ from fedeffect.estimation.site.score.kept_predictions import KeptPredictions
 from fedeffect.estimation.site.score.row_pass import RowPass
 from fedeffect.estimation.site.score.row_sums import RowSums
 from fedeffect.estimation.site.score.scores import plain_scorer
+from fedeffect.estimation.site.score.site_models import SiteModels
 from fedeffect.estimation.site.score.survey import Survey, take_survey
 from fedeffect.estimation.site.score.survival import fit_hazards, survival_scorer
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import sha256
 from fedeffect.exact.program import ONE
 
 T = TypeVar("T")
@@ -37,15 +39,16 @@ _Job = Callable[[], list[dict[str, Integers]]]
 def answer(
     request: ScoreRequest,
     cohort: EncodedCohort,
-    predictor: Predictor,
+    models: SiteModels,
     limits: Limits,
     workspace: Workspace,
 ) -> Draft:
     survey = take_survey(request, cohort, limits, workspace)
-    core = core_of(request.message), limits, tuple(sorted(cohort.miscoded))
+    predictor = models.predictor
+    core = sha256(core_of(request.message).encode()), cohort.coding, models.key
 
     def recall(name: str, make: Callable[[], T]) -> T:
-        """For what depends on no subgroup or modifier."""
+        """For what depends on the rows and the models alone, and on no subgroup or modifier."""
         return workspace.memo.recall((name, core), make)
 
     if request.question.proxies:  # the bridges are fitted to the folds' own errors

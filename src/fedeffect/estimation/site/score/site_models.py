@@ -1,6 +1,7 @@
 """The models with which a site scores a cohort: fitted on its rows, or on those of its `fit_cohort`."""
 
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -11,42 +12,46 @@ from fedeffect.estimation.site.nuisance import correction
 from fedeffect.estimation.site.nuisance.merging import for_rows
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.workspace import Workspace
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.study.nesting import wider
 from fedeffect.study.table import Table
 
 
+class SiteModels(NamedTuple):
+    predictor: Predictor
+    key: str
+    """Names all that the predictor was fitted from, apart from the table."""
+
+
 def site_models(
     request: Message, cohort: EncodedCohort, table: Table, limits: Limits, workspace: Workspace
-) -> Predictor:
+) -> SiteModels:
     """The wider cohort's models if the study names one, and otherwise this cohort's own.
 
     A site that rescales a column does so by each cohort's own spread, so it cannot share models between them.
     """
-    header = header_of(request)
-    if header.fit_encoding is None or cohort.odd_columns:
-        return _fitted(request, cohort, limits, workspace)
-    header = replace(
-        header,
-        question=wider(header.question),
-        encoding=header.fit_encoding,
-        fit_encoding=None,
-        conventions=(),
-    )
-    asked = with_header(request, header)
+    core = core_of(request)
+    header = header_of(core)
+    if header.fit_encoding is None or cohort.is_rescaled:
+        return _fitted(core, cohort, limits, workspace)
+    header = replace(header, question=wider(header.question), encoding=header.fit_encoding, fit_encoding=None)
+    asked = with_header(core, header)
 
-    def fit_wider() -> Predictor | None:
+    def fit_wider() -> SiteModels | None:
         with suppress(NotEstimable), encoded_cohort(header, table, limits, workspace) as rows:
-            if not rows.odd_columns:
+            if not rows.is_rescaled:
                 return _fitted(asked, rows, limits, workspace)
         return None
 
-    shared = workspace.memo.recall(
-        ("wider models", core_of(asked), limits, *header.question.modifiers), fit_wider
-    )
-    return for_rows(shared, cohort.rows) if shared else _fitted(request, cohort, limits, workspace)
+    if shared := workspace.memo.recall(("wider models", _key(asked, limits)), fit_wider):
+        return SiteModels(for_rows(shared.predictor, cohort.rows), shared.key)
+    return _fitted(core, cohort, limits, workspace)
 
 
-def _fitted(request: Message, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Predictor:
-    key = "models", core_of(request), limits, tuple(sorted(cohort.miscoded))
-    return workspace.memo.recall(key, lambda: correction.correct(request, cohort))
+def _fitted(core: Message, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> SiteModels:
+    key = _key(core, limits, cohort.coding)
+    return SiteModels(workspace.memo.recall(("models", key), lambda: correction.correct(core, cohort)), key)
+
+
+def _key(core: Message, *others: object) -> str:
+    return sha256(core.encode() + canonical_json(others))

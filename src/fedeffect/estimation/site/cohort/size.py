@@ -1,0 +1,32 @@
+"""The size of the cohort at a site that cannot contribute, which counts against the coverage rule."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedeffect.estimation.disclosure.decisions import always_enough
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import Header
+from fedeffect.estimation.site.cohort.selection import select
+from fedeffect.estimation.site.table.absent_columns import WithBlanks
+from fedeffect.estimation.site.table.cache import TableCache
+from fedeffect.estimation.site.vetting.columns import vet
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.study.roles import selection_of, uses
+from fedeffect.study.table import Table, spans
+
+
+def most_cohort_rows(header: Header, table: Table, limits: Limits, workspace: Workspace) -> int:
+    """An upper bound, whatever is wrong with other columns. It is the same for none and for a few.
+
+    Raises as vetting does if a column that selects the cohort is at fault, since the count is then false.
+    """
+    question = selection_of(header.question)
+    columns = {column for _, column in uses(question)}
+    conventions = tuple(each for each in header.conventions if each.column in columns)
+    table = WithBlanks(table, question, TableCache.of(table, workspace))
+    vet(replace(header, question=question, conventions=conventions), table, limits, workspace.memo)
+    rows = 0
+    for span in spans(table):
+        workspace.checkpoint()
+        rows += int(np.count_nonzero(select(question, table, *span).kept))
+    return max(rows, always_enough(limits))
