@@ -259,7 +259,7 @@ def encoded_cohort(
     assert encoding is not None
     vetted = vet(header, table, limits, workspace.memo)
     faults = sorted(vetted.miscoded), sorted(vetted.unrecorded)
-    name = sha256(canonical_json([_FORMAT, question, faults, encoding, limits, table.rows]))
+    name = sha256(canonical_json([_FORMAT, question, faults, encoding, repr(limits), table.rows]))
     path = workspace.folder / f"cohort-{name[:32]}"
     packer = None
     if not path.exists():

@@ -12,7 +12,7 @@ from fedeffect.estimation.site.nuisance import correction
 from fedeffect.estimation.site.nuisance.merging import for_rows
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.workspace import Workspace
-from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.exact.message import Message, sha256
 from fedeffect.study.nesting import wider
 from fedeffect.study.table import Table
 
@@ -54,4 +54,4 @@ def _fitted(core: Message, cohort: EncodedCohort, limits: Limits, workspace: Wor
 
 
 def _key(core: Message, *others: object) -> str:
-    return sha256(core.encode() + canonical_json(others))
+    return sha256(core.encode() + repr(others).encode())
