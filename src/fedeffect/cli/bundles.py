@@ -50,7 +50,7 @@ def predict(file: Path, profiles: Path, site: str | None, as_json: bool) -> None
         bundle = bundles.read_bundle(file)
     except bundles.AuditError as error:
         raise Failure(error, BAD_INPUT) from error
-    patients = read_profiles(profiles)
+    patients = read_profiles(profiles, bundle)
     found = answers(bundle, patients, site)
     for cause in causes(found):
         click.echo(cause, err=True)

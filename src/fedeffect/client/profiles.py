@@ -9,21 +9,31 @@ import pyarrow as pa
 from fedeffect.estimation.combining.bundle import Bundle
 from fedeffect.estimation.combining.estimate.assemble import PredictionError, effects_or_causes, intervals_of
 from fedeffect.estimation.combining.estimate.types import Interval
-from fedeffect.estimation.messages.request import question_of
+from fedeffect.estimation.messages.cohort.encoding import Category
+from fedeffect.estimation.messages.request import ScoreRequest, question_of
+from fedeffect.sources.datetimes import from_typed
 from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
 from fedeffect.sources.source import Source
+from fedeffect.study.codes import are_spelt_numbers
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.memory import MemoryTable
-from fedeffect.study.roles import formulas
+from fedeffect.study.roles import every_test, formulas
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Table
 
 _POSITION = "\0position"
 
 
-def read_profiles(path: Path) -> pa.Table:
-    """Reads a file of profiles as a hospital's table is read, so that the same text gives the same values."""
-    source = MappedSource(Source(path=str(path)))
+def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
+    """Reads a file of profiles as a hospital's table is read, so that the same text gives the same values.
+
+    Codes that were text in the study stay text, though a short file may hold only those that are numerals.
+    """
+    request = ScoreRequest.read(bundle.request)
+    quoted = {test.column for _, test in every_test(request.question) if test.constants and test.is_of_text}
+    categories = (column for column in request.encoding.columns if isinstance(column, Category))
+    coded = {each.name for each in categories if each.name in quoted or not are_spelt_numbers(each.levels)}
+    source = MappedSource(Source(path=str(path)), coded)
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column, problem in source.problems.items():
         raise PredictionError(f"Column {column!r} of {path} {problem}.")
@@ -67,6 +77,10 @@ def _completed(bundle: Bundle, profiles: Table) -> Table:
 
 
 def _cells(column: pa.ChunkedArray) -> np.ndarray:
+    if pa.types.is_time(column.type):
+        return from_typed(column.combine_chunks()).to_numpy(zero_copy_only=False)
+    if pa.types.is_timestamp(column.type):
+        return from_typed(column).to_numpy()
     if pa.types.is_temporal(column.type):
         return column.to_numpy()
     is_number = (pa.types.is_integer, pa.types.is_floating, pa.types.is_boolean, pa.types.is_null)

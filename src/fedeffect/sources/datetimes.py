@@ -6,7 +6,6 @@ A date comes out as a timestamp with no zone, and a time of day as the duration 
 import re
 from collections.abc import Iterable
 from contextlib import suppress
-from datetime import datetime
 from typing import Any
 
 import pyarrow as pa
@@ -76,14 +75,15 @@ def from_text(texts: Any, order: str | None) -> Any:
     return pc.if_else(afternoon, pc.add(moments, pa.scalar(12 * 3600, pa.duration("s"))), moments)
 
 
-def dates_among(texts: Iterable[str]) -> Any:
-    """Those of the texts that are ISO dates, as timestamps."""
+def dates_among(texts: Iterable[str], order: str | None) -> Any:
+    """The folded texts that are dates. With no `order`, one such as 31/12/9999 is read either way."""
     dates = []
     for text in texts:
-        if re.match(r"\d{4}-", text):
-            with suppress(ValueError):
-                dates.append(datetime.fromisoformat(text))
-    return pa.array(dates, DATE)
+        if re.match(LOOKS_LIKE, text) and not re.fullmatch(_CLOCK, text):
+            for each in [order] if order else _ORDERS:
+                with suppress(pa.ArrowInvalid):
+                    dates.append(from_text(pa.array([text]), each))
+    return pa.concat_arrays([pa.array([], DATE), *dates])
 
 
 def as_text(cells: Any) -> Any:

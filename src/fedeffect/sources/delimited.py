@@ -13,19 +13,28 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from fedeffect.sources import headers, stray_quotes
+from fedeffect.sources.files import check_tail
 from fedeffect.sources.source import Source, TableError
+from fedeffect.study.keys import fold_texts
 from fedeffect.study.table import fold
 
 _SEPARATORS = ",;\t|"
 _SAMPLE_LINES = 200  # read to find the separator and the header; by judgement, more than any title takes
+_MOST_ZEROS = 4096  # at the file's end: a fixed-width export may pad its last cell with them
+_LONGEST_CELL = 1 << 30
+_TOTALS = ("total", "totals", "grand total", "sum")
+_MOST_TOTALS = 0.05  # in a larger share of rows, such a word is a category; a judgement
 _latest_options: deque[Any] = deque(maxlen=1)
 """Keeps the row handler alive. If Arrow's own thread frees it while Python is exiting, the process aborts."""
 
 
-def read_cells(path: Path, source: Source) -> Iterator[Any]:
-    lines = _first_lines(path, source)
+def read_cells(path: Path, source: Source, keep_blank_rows: bool) -> Iterator[Any]:
+    csv.field_size_limit(_LONGEST_CELL)
+    check_tail(path, _MOST_ZEROS)
+    lines = list(itertools.islice(_lines(path, source), _SAMPLE_LINES + (source.skip_lines or 0)))
     separator = source.separator or max(_SEPARATORS, key=lambda each: _usual_width(lines, each))
-    skipped, header = _find_header(path, lines, separator, source.skip_lines)
+    skipped, header = _find_header(path, lines, separator, source)
     ragged: list[Any] = []
 
     def on_ragged_row(row: Any) -> str:
@@ -35,12 +44,15 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
         return "error"
 
     options = pyarrow.csv.ParseOptions(
-        delimiter=separator, newlines_in_values=True, invalid_row_handler=on_ragged_row
+        delimiter=separator,
+        newlines_in_values=True,
+        ignore_empty_lines=not (keep_blank_rows and len(header) == 1),  # as a lone blank cell is saved
+        invalid_row_handler=on_ragged_row,
     )
     _latest_options.append(options)
     names = [str(position) for position in range(len(header))]
     yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
-    last_cell, rows = "", skipped
+    rows, totals, ends_in_total, has_line_breaks = skipped, 0, False, False
     try:
         for batch in pyarrow.csv.open_csv(
             _bytes(path),
@@ -54,11 +66,12 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
             options,
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
         ):
-            if (row := _row_with_open_quote(batch, separator)) is not None:
-                raise _open_quote(path, f"in row {rows + row + 1}")
+            has_line_breaks = has_line_breaks or stray_quotes.has_line_breaks(batch)
             rows += len(batch)
             yield batch.rename_columns(header)
-            last_cell = batch.column(0)[-1].as_py() if len(batch) else last_cell
+            if len(batch):
+                is_total = pc.is_in(fold_texts(batch.column(0)), pa.array(_TOTALS))
+                totals, ends_in_total = totals + is_total.true_count, is_total[-1].as_py()
     except (pa.ArrowInvalid, UnicodeError) as error:
         if ragged:
             raise TableError(
@@ -70,30 +83,17 @@ def read_cells(path: Path, source: Source) -> Iterator[Any]:
             raise _open_quote(path, f"after row {rows}") from None
         if "Empty CSV" not in str(error):
             raise _not_text(path, source) if "UTF" in str(error).upper() else error from None
-    if fold(last_cell) in ("total", "totals", "grand total", "sum"):
+    if has_line_breaks:
+        body = itertools.islice(_lines(path, source), skipped, None)
+        if line := stray_quotes.first_line(body, separator, len(header)):
+            raise _open_quote(path, f"in row {skipped + line}")
+    if ends_in_total and totals <= max(_MOST_TOTALS * rows, 1):
         raise TableError(f"The last row of {path} is a total, not a patient. Remove it.")
 
 
 def _bytes(path: Path) -> Any:
     """The file's bytes, decompressed. Arrow itself would recognise only a lower-case suffix."""
     return pa.input_stream(path, compression="gzip" if path.suffix.lower() == ".gz" else None)
-
-
-def _row_with_open_quote(batch: Any, separator: str) -> int | None:
-    """The position of a row in which one cell holds whole further rows.
-
-    Arrow lets a stray quote run on to the next quote or the end of the file, with no error. Such a cell
-    has a row's separators for each of its line breaks, which a note on several lines has not.
-    """
-    for cells in batch.columns:
-        content = bytes(cells.buffers()[2] or b"")
-        if b"\n" in content or b"\r" in content:
-            breaks = pc.count_substring_regex(cells, r"[\r\n][^\r\n]").to_numpy()
-            separators = pc.count_substring(cells, separator).to_numpy()
-            swallowing = (breaks > 0) & (separators >= breaks * (batch.num_columns - 1))
-            if swallowing.any():
-                return int(swallowing.argmax())
-    return None
 
 
 def _open_quote(path: Path, where: str) -> TableError:
@@ -107,11 +107,11 @@ def _not_text(path: Path, source: Source) -> TableError:
     )
 
 
-def _first_lines(path: Path, source: Source) -> list[str]:
+def _lines(path: Path, source: Source) -> Iterator[str]:
     try:
         encoding = "utf-8-sig" if codecs.lookup(source.encoding).name == "utf-8" else source.encoding
         with io.TextIOWrapper(_bytes(path), encoding, newline="") as text:
-            return list(itertools.islice(text, _SAMPLE_LINES + (source.skip_lines or 0)))
+            yield from text
     except (UnicodeError, LookupError):
         raise _not_text(path, source) from None
 
@@ -122,18 +122,20 @@ def _usual_width(lines: list[str], separator: str) -> tuple[int, int]:
     return max(widths.items(), key=lambda entry: entry[::-1], default=(0, 0))
 
 
-def _find_header(
-    path: Path, lines: list[str], separator: str, skip_lines: int | None
-) -> tuple[int, list[str]]:
+def _find_header(path: Path, lines: list[str], separator: str, source: Source) -> tuple[int, list[str]]:
     """The line on which the header ends, and the header: the first row that names most of the columns."""
-    start = skip_lines or 0
+    start, is_placed = source.skip_lines or 0, source.skip_lines is not None
     rows = list(csv.reader(lines[start:], delimiter=separator))
     width = max((sum(bool(cell.strip()) for cell in row) for row in rows), default=0)
     reader = csv.reader(lines[start:], delimiter=separator)
-    for row in reader:
-        names = [cell.strip() for cell in row if cell.strip()]
-        if names and (skip_lines is not None or 2 * len(names) > width):
-            if skip_lines is None and all(name.lstrip("-").replace(".", "", 1).isdigit() for name in names):
+    for at, row in enumerate(reader):
+        names = {fold(cell) for cell in row} - {""}
+        if names and (is_placed or 2 * sum(bool(cell.strip()) for cell in row) > width):
+            is_named = is_placed and source.columns and names >= {*map(fold, source.columns.values())}
+            if not is_named and headers.is_a_row(row, rows[at + 1 :]):
                 break
             return start + reader.line_num, row
-    raise TableError(f"{path} has no header row of column names. Add one, or set `skip_lines`.")
+    raise TableError(
+        f"{path} has no header row of column names. Add one, or set `skip_lines`. If its names do look like "
+        "a patient's values, also list one of them under [columns]."
+    )

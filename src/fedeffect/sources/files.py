@@ -3,6 +3,7 @@
 import datetime
 from pathlib import Path
 
+from fedeffect.sources import folders
 from fedeffect.sources.source import Source, TableError
 
 
@@ -12,7 +13,7 @@ def signature(source: Source) -> object:
         from fedeffect.sources import postgres
 
         return postgres.checksum(source)
-    states = ((file.name, file.stat()) for file in files(source))
+    states = ((str(file), file.stat()) for file in files(source))
     return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
 
 
@@ -20,7 +21,7 @@ def files(source: Source) -> list[Path]:
     if source.postgres is not None:
         return []
     path = existing(source)
-    return sorted(file for file in path.rglob("*") if file.is_file()) if path.is_dir() else [path]
+    return list(folders.walk(path)) if path.is_dir() else [path]
 
 
 def existing(source: Source) -> Path:
@@ -29,6 +30,14 @@ def existing(source: Source) -> Path:
     if not Path(source.path).exists():
         raise TableError(f"{source.path} does not exist.")
     return Path(source.path)
+
+
+def check_tail(path: Path, most_zeros: int) -> None:
+    """Refuses a file that ends in more zero bytes than its format has a use for."""
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - most_zeros - 1, 0))
+        if file.read() == bytes(most_zeros + 1):
+            raise TableError(f"{path} ends in zero bytes, as an unfinished copy does. Copy it again.")
 
 
 def last_change(source: Source) -> datetime.date:

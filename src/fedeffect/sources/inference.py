@@ -15,6 +15,7 @@ _FORMATTED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$�
 """A number with thousands separators, a currency sign, a percent sign or the like."""
 _WITH_UNIT = r"^[-<> ]*\d+(\.\d+ ?|[ ])[\pL°][\pL\pN/^.%]*$"
 _PADDED, _LETTERED = r"^0\d", r"^[a-z]\d"
+_MOST_NOTES = 3  # different words, such as "not done", that may outnumber a measurement's own values
 _MOST_CODES = 20
 """A column with more distinct numbers than this is a measurement, and not a set of codes. It is a judgement.
 """
@@ -67,6 +68,7 @@ class TypeTally:
     coded: bool = False
     distinct_numbers: set[str] = field(default_factory=set)
     distinct_quantities: set[str] = field(default_factory=set)
+    distinct_words: set[str] = field(default_factory=set)
     quantities: int = 0
     types: set[Any] = field(default_factory=set)
 
@@ -96,6 +98,7 @@ class TypeTally:
             formatted = _rows(pc.and_(others, pc.match_substring_regex(cells, _FORMATTED_NUMBER)), counts)
             self.formatted += formatted
             self.words += _rows(others, counts) - formatted
+            _note_some(self.distinct_words, cells.filter(others))
             self.coded |= self.typed and _any(cells, _LETTERED)
             if len(cells) > _MOST_CODES:  # a few, such as doses, serve as categories
                 with_unit = pc.match_substring_regex(cells, _WITH_UNIT)
@@ -127,7 +130,8 @@ class TypeTally:
             return self._doubt_of_dates()
         if len(self.distinct_quantities) > _MOST_CODES and 2 * self.quantities > self.words:
             return "has numbers written with their units. Write plain numbers, or list it under `text`"
-        many_numbers = len(self.distinct_numbers) > _MOST_CODES and self.numbers > self.words
+        are_notes = len(self.distinct_words) <= _MOST_NOTES and not self.coded
+        many_numbers = len(self.distinct_numbers) > _MOST_CODES and (self.numbers > self.words or are_notes)
         if self.typed and not self.scaled:
             if many_numbers and not self.coded:
                 return "holds numbers that are saved as text. Save them as numbers, or list it under `text`"

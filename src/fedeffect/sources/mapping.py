@@ -1,8 +1,10 @@
 """Gives a source's columns the network's names, codes and units, as numbers, dates, times and folded text."""
 
+import difflib
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -12,19 +14,22 @@ from numpy.typing import NDArray
 
 from fedeffect.sources import datetimes, identifier_names
 from fedeffect.sources.inference import TypeTally
-from fedeffect.sources.readers import RowRange, is_number, is_text, read_parts
+from fedeffect.sources.readers import RowRange, is_number, read_parts
 from fedeffect.sources.source import Source, TableError
-from fedeffect.study.keys import fold_texts
+from fedeffect.sources.texts import as_text, count_rounded, without_zero_decimals
+from fedeffect.sources.unusable import is_bytes, problem_of
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold, to_precision
 
 _SAVED_INDEXES = ("", "__index_level_0__", "unnamed: 0")
 AS_IDENTIFIER = "\0"
-"""Prefixes the name of a column that is read as an identifier. Except for `patient_id`, such a column is also
-read as ordinary values, under its plain name."""
+"""Prefixes the name of a column that is read as an identifier. If its name may mean something else, as `id`
+may, it is also read as ordinary values, under its plain name."""
 
 _CODE = r"-?\d+(\.\d+)?"
+_NEAR = 0.8  # a judgement: a misspelling, and no chance likeness
+_UNREADABLE = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, UnicodeError)
 
 T = TypeVar("T")
 MappedColumns = Mapping[str, Iterator[Any]]
@@ -32,20 +37,26 @@ MappedColumns = Mapping[str, Iterator[Any]]
 
 
 class MappedSource:
-    def __init__(self, source: Source) -> None:
-        self._source = source
+    def __init__(self, source: Source, coded: Collection[str] = ()) -> None:
+        """The `coded` columns are read as if they were under `text`, but need not be there."""
+        self._source, self._coded = source, set(coded)
         blanks = ["", *map(fold, source.missing)]
         self._blanks = pa.array(blanks)
         self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(_CODE, blank)])
         self._blank_numbers = [float(blank) for blank in blanks if re.fullmatch(_CODE, blank)]
-        self._blank_dates = datetimes.dates_among(blanks)
+        self._blank_dates = datetimes.dates_among(blanks, source.date_order)
         self._text = set(map(fold, source.text))
         self._codes = {fold(name): codes for name, codes in source.codes.items()}
         self._scale = {fold(name): factor for name, factor in source.scale.items()}
         self._tallies: dict[str, TypeTally] = {}
         self._converted: set[str] = set()
+        self._untyped: set[str] = set()
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
+        self.identifying: set[str] = set()
+        """The columns that no study is offered, since their names say that they identify patients."""
+        self.signature: object = None
+        """Of a query's rows, as they were read."""
 
     def read(self, consume: Callable[[Iterator[MappedColumns]], T], keep_blank_rows: bool = False) -> T:
         """What `consume` makes of the table's parts.
@@ -64,20 +75,22 @@ class MappedSource:
     def _parts(self, keep_blank_rows: bool) -> Iterator[MappedColumns]:
         positions: Mapping[str, int] = {}
         header, self._tallies = None, {}
-        for part in read_parts(self._source):
+        for part in read_parts(self._source, keep_blank_rows, partial(setattr, self, "signature")):
             if part.names != header:
                 header, earlier, positions = part.names, positions, self._positions(part.names)
                 if earlier and (differing := earlier.keys() ^ positions.keys()):
                     raise TableError(f"Column {min(differing)!r} is in only some of the table's files.")
-                untyped = positions.keys() - self._text - self._codes.keys()
-                self._tallies = self._tallies or {name: self._tally(name) for name in untyped}
+                self._text |= self._coded & positions.keys()
+                self._untyped = {name for name, at in positions.items() if part.names[at] in part.untyped}
+                inferred = positions.keys() - self._text - self._codes.keys()
+                self._tallies = self._tallies or {name: self._tally(name) for name in inferred}
             blank = np.zeros(0, np.intp) if keep_blank_rows else self._blank_rows(part, positions)
             yield {name: self._column(name, part.column(at), blank) for name, at in positions.items()}
 
     def _tally(self, name: str) -> TypeTally:
         source = self._source
         return TypeTally(
-            source.decimal, source.date_order, typed=not is_text(source), scaled=name in self._scale
+            source.decimal, source.date_order, typed=name not in self._untyped, scaled=name in self._scale
         )
 
     def _blank_rows(self, part: RowRange, positions: Mapping[str, int]) -> NDArray[np.intp]:
@@ -86,7 +99,7 @@ class MappedSource:
         for name, position in positions.items():
             found = [np.zeros(0, np.intp)]
             for start, given in _with_starts(part.column(position)):
-                cells = self._clean(name, given, self._tally(name))
+                cells = self._clean(name, given, self._tally(name), recode=False)
                 cells = cells.dictionary_decode() if pa.types.is_dictionary(cells.type) else cells
                 if cells.null_count:
                     rows = start + np.flatnonzero(cells.is_null().to_numpy(zero_copy_only=False))
@@ -105,17 +118,14 @@ class MappedSource:
 
     def _positions(self, header: list[str]) -> dict[str, int]:
         own = [_column_name(name) for name in header]
-        for name, count in Counter(own).items():
-            if count > 1 and name not in _SAVED_INDEXES:
-                raise TableError(f"The table has two columns named {name!r}.")
         renamed = {fold(ours): _column_name(theirs) for ours, theirs in self._source.columns.items()}
         for theirs in set(renamed.values()) - set(own):
-            raise TableError(unknown("column in [columns]", theirs, own))
+            raise _unknown("column in [columns]", theirs, own)
         dropped = {*_SAVED_INDEXES, *renamed.values()}
         positions = {name: position for position, name in enumerate(own) if name not in dropped}
         positions |= {ours: own.index(theirs) for ours, theirs in renamed.items()}
         for name in {*self._text, *self._codes, *self._scale} - {IDENTIFIER, *positions}:
-            raise TableError(unknown("column in the source's settings", name, positions))
+            raise _unknown("column in the source's settings", name, positions)
         usual = (
             []
             if IDENTIFIER in renamed
@@ -124,32 +134,52 @@ class MappedSource:
         as_identifiers = {
             AS_IDENTIFIER + name: positions[name] for name in {*usual, IDENTIFIER} & positions.keys()
         }
+        repeated = {name for name, count in Counter(own).items() if count > 1}
+        for name, position in (as_identifiers | positions).items():
+            if own[position] in repeated and name.startswith(AS_IDENTIFIER):
+                raise TableError(f"The table has two columns named {own[position]!r}.")
+            if own[position] in repeated:
+                self.problems[name] = "is one of two columns with the same name. Rename the other"
         positions.pop(IDENTIFIER, None)
+        self.identifying = set(filter(identifier_names.is_sure, positions))
+        positions = {name: at for name, at in positions.items() if name not in self.identifying}
         if not positions:
             raise TableError("The table has no columns to study.")
         return as_identifiers | positions
 
-    def _clean(self, name: str, cells: Any, tally: TypeTally | None) -> Any:
+    def _clean(self, name: str, cells: Any, tally: TypeTally | None, recode: bool = True) -> Any:
         if name.startswith(AS_IDENTIFIER):
-            return self._identifiers(cells)
-        if problem := _unusable(cells.type):
-            self.problems[name] = problem
-            return pa.nulls(len(cells))
+            return self._identifiers(cells, name in self._untyped)
+        if problem := problem_of(cells.type):
+            return self._set_aside(name, problem, cells)
+        try:
+            return self._values(name, cells, tally, recode)
+        except _UNREADABLE:
+            return self._set_aside(name, "has cells that cannot be read, as when text is not UTF-8", cells)
+
+    def _set_aside(self, name: str, problem: str, cells: Any) -> Any:
+        self.problems[name] = problem
+        return pa.nulls(len(cells))
+
+    def _values(self, name: str, cells: Any, tally: TypeTally | None, recode: bool) -> Any:
         if pa.types.is_dictionary(cells.type) and not _is_string(cells.type.value_type):
             cells = cells.dictionary_decode()
-        if name in self._codes:
-            cells = self._recoded(name, self._folded(cells))
-        elif name in self._text or not tally:
-            return self._folded(cells)
+        if name in self._codes and recode:
+            cells = self._recoded(name, as_text(cells))
+        elif name in self._text or name in self._codes or not tally:
+            texts = self._folded(cells)
+            if pa.types.is_floating(cells.type) and count_rounded(texts):
+                return self._set_aside(name, "holds codes too long for its numbers. Save them as text", cells)
+            return texts
         elif datetimes.is_moment(cells.type):
             cells = self._blanked_moments(datetimes.from_typed(cells))
         else:
             cells = self._blanked(cells) if is_number(cells.type) else self._inferred(name, cells, tally)
-        if name in self._scale:
-            if not is_number(cells.type):
-                raise TableError(f"Column {name!r} does not hold numbers, so it cannot have a `scale`.")
-            cells = pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
-        return cells
+        if name not in self._scale:
+            return cells
+        if not is_number(cells.type):
+            return self._set_aside(name, "does not hold only numbers, so it cannot have a `scale`", cells)
+        return pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
 
     def _inferred(self, name: str, cells: Any, tally: TypeTally) -> Any:
         """Most columns repeat a few values, so each different cell is looked at once."""
@@ -163,9 +193,11 @@ class MappedSource:
         if read is None:
             return pa.DictionaryArray.from_arrays(coded.indices, levels, safe=False)
         self._converted.add(name)
-        return (self._blanked(read) if is_number(read.type) else read).take(coded.indices)
+        return (self._blanked(read) if is_number(read.type) else self._blanked_moments(read)).take(
+            coded.indices
+        )
 
-    def _identifiers(self, cells: Any) -> Any:
+    def _identifiers(self, cells: Any, untyped: bool) -> Any:
         """A column as identifiers. Numeric codes for blanks do not apply: 999 may be a patient's number."""
         if isinstance(cells.type, pa.BaseExtensionType):
             cells = cells.storage
@@ -173,13 +205,19 @@ class MappedSource:
             return cells
         if pa.types.is_nested(cells.type):
             return pa.nulls(len(cells))
-        texts = _in_hexadecimal(cells) if _is_bytes(cells.type) else fold_texts(cells)
+        texts = _in_hexadecimal(cells) if is_bytes(cells.type) else as_text(cells)
         texts = pc.if_else(pc.is_in(texts, self._blank_words), None, texts)
-        return _without_zero_decimals(texts) if is_text(self._source) else texts
+        return without_zero_decimals(texts) if untyped else texts
 
     def _folded(self, cells: Any) -> Any:
-        texts = datetimes.as_text(cells) if pa.types.is_timestamp(cells.type) else fold_texts(cells)
-        return pc.if_else(pc.is_in(texts, self._blanks), None, texts)
+        texts = as_text(cells)
+        return pc.if_else(self._is_missing(texts), None, texts)
+
+    def _is_missing(self, texts: Any) -> Any:
+        listed = pc.is_in(texts, self._blanks)
+        if self._blank_numbers:
+            return pc.or_(listed, pc.is_in(without_zero_decimals(texts), self._blanks))
+        return listed
 
     def _blanked(self, numbers: Any) -> Any:
         """A code under `missing` is a blank in a column of numbers too, however it is stored."""
@@ -190,21 +228,33 @@ class MappedSource:
         return pc.if_else(is_code, None, numbers) if is_code.any() else numbers
 
     def _blanked_moments(self, cells: Any) -> Any:
-        """A date under `missing`, such as 9999-12-31, is a blank in a column of dates too."""
+        """A date under `missing`, such as 9999-12-31, is a blank in a column of dates too, at any time of
+        that day."""
         if cells.type != datetimes.DATE or not len(self._blank_dates):
             return cells
-        return pc.if_else(pc.is_in(cells, self._blank_dates), None, cells)
+        days = pc.floor_temporal(cells, unit="day")
+        return pc.if_else(pc.or_(*(pc.is_in(each, self._blank_dates) for each in (cells, days))), None, cells)
 
-    def _recoded(self, name: str, cells: Any) -> Any:
-        codes = self._codes[name]
+    def _recoded(self, name: str, texts: Any) -> Any:
+        """A listed code comes before `missing`, and "" stands for an empty cell of any type."""
+        codes, texts = self._codes[name], texts.fill_null("")
         theirs = pa.array([fold(code) for code in codes], pa.string())
-        position = pc.coalesce(pc.index_in(cells, theirs), pc.index_in(_without_zero_decimals(cells), theirs))
-        if position.null_count > cells.null_count:
+        whole = pc.index_in(without_zero_decimals(texts), without_zero_decimals(theirs))
+        position = pc.coalesce(pc.index_in(texts, theirs), whole)
+        if pc.and_not(position.is_null(), self._is_missing(texts)).true_count:
             self.problems[name] = f"has values that [codes.{name}] does not list"
         ours = [code if code != "" else None for code in codes.values()]
         if any(isinstance(code, str) for code in ours):
-            ours = [f"{code:g}" if isinstance(code, float) else code and fold(code) for code in ours]
+            ours = [code if code is None else as_text(pa.array([code]))[0].as_py() for code in ours]
         return pa.array(ours).take(position)
+
+
+def _unknown(what: str, name: str, names: Collection[str]) -> TableError:
+    """The names may be a patient's values, if the table has lost its header. A near match is not."""
+    if near := difflib.get_close_matches(name, names, 1, _NEAR):
+        return TableError(unknown(what, name, near))
+    sentence = unknown(what, name, ())
+    return TableError(sentence, unknown(what, name, names).removeprefix(sentence).strip())
 
 
 def _with_starts(pieces: Iterable[Any]) -> Iterator[tuple[int, Any]]:
@@ -221,27 +271,6 @@ def _column_name(written: str) -> str:
 
 def _is_string(kind: Any) -> bool:
     return kind in (pa.string(), pa.large_string())
-
-
-def _is_bytes(kind: Any) -> bool:
-    return bool(kind in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(kind))
-
-
-def _unusable(kind: Any) -> str | None:
-    if pa.types.is_dictionary(kind):
-        return _unusable(kind.value_type)
-    if pa.types.is_duration(kind) or pa.types.is_interval(kind):
-        return "holds lengths of time. Save it as a number, such as of days"
-    if _is_bytes(kind):
-        return "holds bytes. Save it as text"
-    if pa.types.is_nested(kind) or isinstance(kind, pa.BaseExtensionType):
-        return "holds neither numbers nor text"
-    return None
-
-
-def _without_zero_decimals(texts: Any) -> Any:
-    """pandas writes 1 as 1.0 in a column that has a blank."""
-    return pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
 
 
 def _in_hexadecimal(cells: Any) -> Any:

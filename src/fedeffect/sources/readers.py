@@ -6,7 +6,8 @@ Larger pieces spread each one's fixed cost, and take more memory. journal/readin
 
 import itertools
 import threading
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
@@ -14,8 +15,8 @@ from typing import Any, Protocol
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedeffect.sources import delimited, identifier_names, postgres, statistical
-from fedeffect.sources.files import existing
+from fedeffect.sources import delimited, folders, identifier_names, postgres, statistical
+from fedeffect.sources.files import existing, files
 from fedeffect.sources.source import PARQUET_SUFFIXES, STATISTICAL_SUFFIXES, TEXT_SUFFIXES, Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
@@ -24,7 +25,9 @@ _PART_BYTES = 32 << 20
 _PIECE_ROWS = 1 << 19
 _PIECE_ROWS_OF_TEXT = 1 << 16  # a cell may be a long note
 _FEW_VALUES = 4096
-_TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
+_PIECE_BYTES = 16 << 20
+_INDEX_BYTES, _DICTIONARY_BYTES = 4, 1 << 20
+"""Text that takes more than these, for each row and for each row group, is not all dictionary-encoded."""
 
 
 class RowRange(Protocol):
@@ -33,29 +36,37 @@ class RowRange(Protocol):
     @property
     def names(self) -> list[str]: ...
 
+    @property
+    def untyped(self) -> Collection[str]:
+        """The columns that come as text only because their source has no types."""
+
     def column(self, position: int) -> Iterator[Any]:
         """One column, in consecutive pieces. Each of several threads may read one."""
 
 
-def read_parts(source: Source) -> Iterator[RowRange]:
-    """The source's rows, in at least one part, so that an empty table still has its columns."""
+def read_parts(source: Source, keep_blank_rows: bool, sign: Callable[[object], None]) -> Iterator[RowRange]:
+    """The source's rows, in at least one part, so that an empty table still has its columns.
+
+    A query calls `sign` with the signature of the rows that it gave.
+    """
     if source.postgres is not None:
-        return _gathered(postgres.read_batches(source, partial(_may_identify, source)))
+        return _gathered(postgres.read_batches(source, partial(_holds_codes, source), sign))
     path = existing(source)
     if path.is_dir():
-        return _parquet_folder(path)
+        return _parquet_folder(path, files(source))
     if path.name.lower().endswith(PARQUET_SUFFIXES):
         return iter([_ParquetFile(path, {})])
-    if is_text(source):
-        return _gathered(delimited.read_cells(path, source))
+    if path.name.lower().endswith(TEXT_SUFFIXES):
+        return _gathered(delimited.read_cells(path, source, keep_blank_rows), typed=False)
     if path.suffix.lower() in STATISTICAL_SUFFIXES:
         return _gathered(statistical.read_batches(path, source))
     raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")
 
 
-def is_text(source: Source) -> bool:
-    """Whether the source's cells all come as text, with no types of their own."""
-    return (source.path or "").lower().endswith(TEXT_SUFFIXES)
+def is_parquet(source: Source) -> bool:
+    return source.path is not None and (
+        source.path.lower().endswith(PARQUET_SUFFIXES) or Path(source.path).is_dir()
+    )
 
 
 def is_number(kind: Any) -> bool:
@@ -69,15 +80,17 @@ def is_number(kind: Any) -> bool:
     return any(test(kind) for test in tests)
 
 
-def _may_identify(source: Source, column: str) -> bool:
-    stated = [fold(theirs) for ours, theirs in source.columns.items() if fold(ours) == IDENTIFIER]
-    return fold(column) in stated or identifier_names.is_sure(fold(column))
+def _holds_codes(source: Source, column: str) -> bool:
+    names = {fold(ours) for ours, theirs in source.columns.items() if fold(theirs) == fold(column)}
+    coded = {IDENTIFIER, *map(fold, (*source.text, *source.codes))}
+    return any(name in coded or identifier_names.is_sure(name) for name in names or [fold(column)])
 
 
 class _Batches:
-    def __init__(self, batches: Sequence[Any]) -> None:
+    def __init__(self, batches: Sequence[Any], typed: bool) -> None:
         self._batches = batches
         self.names: list[str] = batches[0].schema.names
+        self.untyped = set() if typed else set(self.names)
 
     def column(self, position: int) -> Iterator[Any]:
         for _, alike in itertools.groupby(
@@ -86,23 +99,23 @@ class _Batches:
             yield pa.concat_arrays(alike)
 
 
-def _gathered(batches: Iterable[Any]) -> Iterator[RowRange]:
+def _gathered(batches: Iterable[Any], typed: bool = True) -> Iterator[RowRange]:
     """Joins batches into parts. A wide table's batches are short, and each has a fixed cost a column."""
     waiting, size = [], 0
     for batch in batches:
         waiting.append(batch)
         size += batch.get_total_buffer_size()
         if size >= _PART_BYTES:
-            yield _Batches(waiting)
+            yield _Batches(waiting, typed)
             waiting, size = [], 0
     if waiting:
-        yield _Batches(waiting)
+        yield _Batches(waiting, typed)
 
 
 class _ParquetFile:
     """Read a column at a time, so that pieces are long and memory is small however wide the table is."""
 
-    def __init__(self, path: Path, partition: Mapping[str, object]) -> None:
+    def __init__(self, path: Path, partition: Mapping[str, str | None]) -> None:
         self._file, self._threads = pa.OSFile(str(path)), threading.local()
         self._metadata = pq.read_metadata(self._file)
         schema, texts = self._metadata.schema.to_arrow_schema(), (pa.string(), pa.large_string())
@@ -111,18 +124,26 @@ class _ParquetFile:
             for each in schema
             if each.type in texts and not identifier_names.is_sure(fold(each.name))
         }
-        self._labels = sorted(labels - _delta_encoded(self._metadata, labels))
+        self._labels = sorted(labels - _not_in_a_dictionary(self._metadata, labels))
         self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
         self._numbers = {each.name for each in schema if is_number(each.type)}
+        self._nested = {each.name for each in schema if pa.types.is_nested(each.type)}
+        self._row_bytes = _row_bytes(self._metadata, set(schema.names) - self._numbers - set(self._labels))
         self.names: list[str] = [*schema.names, *self._constants]
+        self.untyped = self._constants.keys()
 
     def column(self, position: int) -> Iterator[Any]:
         name, rows = self.names[position], self._metadata.num_rows
         if name in self._constants:
             for start in range(0, rows, _PIECE_ROWS):
-                yield pa.repeat(self._constants[name], min(_PIECE_ROWS, rows - start))
+                places = pa.repeat(pa.scalar(0, pa.int32()), min(_PIECE_ROWS, rows - start))
+                yield pa.DictionaryArray.from_arrays(places, pa.array([self._constants[name]], pa.string()))
+        elif name in self._nested:  # no study can use it, so it is not read
+            for start in range(0, rows, _PIECE_ROWS_OF_TEXT):
+                yield pa.nulls(min(_PIECE_ROWS_OF_TEXT, rows - start), pa.struct([]))
         else:
             length = _PIECE_ROWS if name in self._numbers else _PIECE_ROWS_OF_TEXT
+            length = min(length, _PIECE_BYTES // max(self._row_bytes[name], 1) + 1)
             batches = self._reader().iter_batches(length, columns=[name], use_threads=False)
             yield from _joined(batch.column(batch.schema.names.index(name)) for batch in batches)
 
@@ -136,6 +157,7 @@ class _ParquetFile:
                 buffer_size=1 << 16,
                 read_dictionary=self._labels,
                 page_checksum_verification=True,
+                coerce_int96_timestamp_unit="us",  # in nanoseconds, 9999-12-31 would wrap round to 1816
             )
         return self._threads.reader
 
@@ -159,24 +181,31 @@ def _as_one(pieces: list[Any]) -> list[Any]:
     )
 
 
-def _delta_encoded(metadata: Any, names: set[str]) -> set[str]:
-    """The named columns that are delta-encoded, which Arrow cannot read straight into a dictionary."""
+def _chunks(metadata: Any, names: set[str]) -> Iterator[Any]:
     places = [at for at in range(metadata.num_columns) if metadata.schema.column(at).path in names]
-    groups = map(metadata.row_group, range(metadata.num_row_groups))
-    chunks = (group.column(at) for group in groups for at in places)
-    return {chunk.path_in_schema for chunk in chunks if "DELTA" in "".join(chunk.encodings)}
+    groups = map(metadata.row_group, range(metadata.num_row_groups if places else 0))
+    return (group.column(at) for group in groups for at in places)
 
 
-def _parquet_folder(folder: Path) -> Iterator[RowRange]:
-    import pyarrow.dataset as ds
+def _not_in_a_dictionary(metadata: Any, names: set[str]) -> set[str]:
+    """Those of the columns that Arrow cannot read into a dictionary, or whose dictionary would be huge."""
+    return {
+        chunk.path_in_schema
+        for chunk in _chunks(metadata, names)
+        if "DELTA" in "".join(chunk.encodings)
+        or chunk.total_uncompressed_size > _INDEX_BYTES * chunk.num_values + _DICTIONARY_BYTES
+    }
 
-    if any(next(folder.glob(mark), None) for mark in _TABLE_FORMAT_MARKS):
-        raise TableError(
-            f"{folder} is a Delta, Hudi or Iceberg table, whose files also hold deleted and replaced rows. "
-            "Export its current rows as plain Parquet."
-        )
-    fragments = list(ds.dataset(folder, format="parquet", partitioning="hive").get_fragments())
-    if not fragments:
-        raise TableError(f"{folder} holds no Parquet file.")
-    for fragment in fragments:
-        yield _ParquetFile(Path(fragment.path), ds.get_partition_keys(fragment.partition_expression))
+
+def _row_bytes(metadata: Any, names: set[str]) -> Counter[str]:
+    """The bytes of a row in each of the columns, in the row group where they are most."""
+    most = Counter[str]()
+    for chunk in _chunks(metadata, names):
+        most |= Counter({chunk.path_in_schema: chunk.total_uncompressed_size // max(chunk.num_values, 1)})
+    return most
+
+
+def _parquet_folder(folder: Path, files: Sequence[Path]) -> Iterator[RowRange]:
+    folders.check(folder, files)
+    for file in files:
+        yield _ParquetFile(file, folders.partition(file.relative_to(folder)))

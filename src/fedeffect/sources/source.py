@@ -2,6 +2,7 @@
 
 import datetime
 import importlib
+import os
 from pathlib import Path
 from types import ModuleType
 from typing import Literal
@@ -18,7 +19,18 @@ SETTINGS_SUFFIX = ".source.toml"
 
 
 class TableError(ValueError):
-    """A table that cannot be read. The message is for the hospital's operator, and must not be released."""
+    """A table that cannot be read. The message is for the hospital's operator, and must not be released.
+
+    It may be logged, so it holds no patient's value. Words that might are `private`, for `site check` alone.
+    """
+
+    def __init__(self, message: str, private: str = "") -> None:
+        super().__init__(f"{message} `fedeffect site check` says more." if private else message)
+        self.in_full = f"{message} {private}".rstrip()
+
+
+class TableLocked(TableError):
+    """Another user of the database holds a lock that the query needs."""
 
 
 class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -93,4 +105,5 @@ def _site_name(path: Path) -> str | None:
     for suffix in (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES):
         if path.name.lower().endswith(suffix):
             return path.name[: -len(suffix)]
-    return path.name if path.is_dir() and any(path.rglob("*.parquet")) else None
+    names = (name for _, _, files in os.walk(path, followlinks=True) for name in files)
+    return path.name if any(name.endswith(".parquet") for name in names) else None

@@ -9,6 +9,8 @@ from typing import Any
 
 import pyarrow as pa
 
+from fedeffect.sources.display_formats import from_sas, from_stata
+from fedeffect.sources.files import check_tail
 from fedeffect.sources.sas_pages import SasPages
 from fedeffect.sources.source import Source, TableError, optional
 
@@ -19,6 +21,7 @@ _OLDEST_PYREADSTAT = (1, 3, 6)
 _BATCH_CELLS = 750_000
 _MAX_BATCH_ROWS = 65_536
 _RECORD_BYTES = 80
+_MOST_ZEROS = 512  # a sector; a sound file may end in a few rows of zeros and empty text
 _HEADER = b"HEADER RECORD*******"
 
 Read = Callable[..., tuple[dict[str, Any], Any]]
@@ -29,13 +32,18 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
     if tuple(map(int, version("pyreadstat").split(".")[:3])) < _OLDEST_PYREADSTAT:
         raise TableError("This pyreadstat would read deleted rows. Upgrade it: pip install -U '.[sas]'.")
     encoding = None if source.encoding == "utf-8" else source.encoding
-    read = partial(getattr(pyreadstat, _READERS[suffix]), output_format="dict", encoding=encoding)
+    reader, dated = getattr(pyreadstat, _READERS[suffix]), from_stata if suffix == ".dta" else from_sas
+    read = partial(reader, output_format="dict", encoding=encoding, disable_datetime_conversion=True)
     try:
         _, metadata = read(path, metadataonly=True)
         rows = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1))
         batches = {".xpt": _transported, ".sas7bdat": _paged, ".dta": _by_offset}[suffix]
+        if suffix != ".sas7bdat":  # whose pages are padded with zeros, and state how many rows they hold
+            check_tail(path, max(2 * sum(metadata.variable_storage_width.values()), _MOST_ZEROS))
+        formats = metadata.original_variable_types
         for cells in batches(read, path, metadata, rows):
-            yield pa.record_batch({name: pa.array(each, from_pandas=True) for name, each in cells.items()})
+            arrays = {name: pa.array(each, from_pandas=True) for name, each in cells.items()}
+            yield pa.record_batch({name: dated(each, formats[name] or "") for name, each in arrays.items()})
     except UnicodeError:
         raise TableError(f'{path} is not {source.encoding} text. Set `encoding`, such as "cp1252".') from None
     except (pyreadstat.ReadstatError, pyreadstat.PyreadstatError) as error:
@@ -63,12 +71,14 @@ def _paged(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[st
 def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
     """Reads a SAS transport file. The library cannot seek, so each batch is handed over as its own file.
 
-    A transport file is a header and then rows of one width, all in records of 80 bytes.
+    A transport file is a header and then rows of one width, all in records of 80 bytes. Version 5 does not
+    count its rows, so one that is cut where both a row and a record end is a sound file of fewer rows.
     """
     cut = TableError(f"{path} is cut short, or is no SAS transport file. Copy it again.")
     if path.stat().st_size % _RECORD_BYTES:
         raise cut
-    size = sum(metadata.variable_storage_width.values()) * (rows // _RECORD_BYTES + 1) * _RECORD_BYTES
+    width = sum(metadata.variable_storage_width.values())
+    size = width * (rows // _RECORD_BYTES + 1) * _RECORD_BYTES
     with path.open("rb") as file:
         header = bytearray()
         for record in iter(partial(file.read, _RECORD_BYTES), b""):
@@ -85,5 +95,6 @@ def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[d
             left -= len(next(iter(cells.values())))
             if not file.peek(1):
                 break
-    if left > 0:
+    padding = body[len(body) - len(body) % width :]
+    if left > 0 or len(padding) >= _RECORD_BYTES or padding.strip(b" \0"):
         raise cut

@@ -125,7 +125,8 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
     if test.operator not in ("=", "in") or not levels or not test.is_of_text:
         return
     # A value too rare to be named is still a fair member of a list, so there one known value is enough.
-    unknown_values = [str(constant) for constant in test.constants if constant not in levels]
+    sought = zip(map(str, test.constants), test.sought(tuple(sorted(levels))), strict=True)
+    unknown_values = [written for written, value in sought if value not in levels]
     if unknown_values and (complete or len(unknown_values) == len(test.constants)):
         if unknown_values[0] in map(fold, USUAL_BLANKS):
             raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")

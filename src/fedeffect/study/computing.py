@@ -109,15 +109,20 @@ class WithDerived:
 
 
 def typed_operands(operation: Operation, kind_of: Callable[[str], Kind]) -> list[Typed]:
-    """Quoted text takes the kind of the dates or times beside it."""
+    """Quoted text takes the kind of the dates or times beside it. Beside blanks alone, its form tells."""
     given = {
         at: typed(each, kind_of) for at, each in enumerate(operation.operands) if not isinstance(each, str)
     }
     kinds = {each.kind for each in given.values()}
 
     def constant(text: Formula) -> Typed:
-        if not (temporal := sorted(kinds & TEMPORAL.keys())):
-            return _BLANK if "blank" in kinds else typed(text, kind_of)
+        temporal = sorted(kinds & TEMPORAL.keys())
+        if not temporal and "blank" in kinds:
+            if operation.operator not in _CHOOSING:
+                return _BLANK
+            temporal = ["time" if ":" in str(text)[:3] else "date"]
+        if not temporal:
+            return typed(text, kind_of)
         try:
             moment = np.float64(TEMPORAL[temporal[0]].parse(str(text)))
         except ValueError:

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.study import codes
 from fedeffect.study.dates import TEMPORAL, Temporal, kind_of
 from fedeffect.study.model import StudyError
 from fedeffect.study.table import Kind, Labels, Values, is_blank, to_precision
@@ -30,7 +31,8 @@ COMPARISONS: Mapping[str, Callable[[Any, Any], Any]] = {
 }
 _NUMERAL = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)")
 _LETTERED_CODE = re.compile(r"[a-z]\d")
-_NUMERIC_CODE = re.compile(r"[\d*?]*(\.[\d?]*[1-9]\*)?")  # a number keeps no zeros or point at its end
+_NUMERIC_CODE = re.compile(r"(?!0[\d*?])[\d*?]*(\.[\d?]*[1-9]\*)?")
+"""A pattern that numbers can match. They keep no zeros at their start, and no zeros or point at their end."""
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 
 
@@ -97,7 +99,8 @@ class Test(Condition):
         elif isinstance(values, Labels):
             self._check_dates(values.levels)
             self._check_order(values.levels)
-            holds = self._compare(np.array(values.levels, dtype=object), self.constants)[values.codes]
+            holds = self._compare(np.array(values.levels, dtype=object), self.sought(values.levels))
+            holds = holds[values.codes]
         elif isinstance(values, Temporal):
             holds = self._compare(np.asarray(values), tuple(values.parse(str(c)) for c in self.constants))
         elif self.operator == "flag":
@@ -118,10 +121,12 @@ class Test(Condition):
         if isinstance(values, Labels):
             return np.array([*map(self.matches, values.levels), False])[values.codes]
         numbers, places = np.unique(to_precision(values), return_inverse=True)
-        codes = (
-            np.format_float_positional(np.float32(x) if np.float32(x) == x else x, trim="-") for x in numbers
-        )
-        return np.array([*map(self.matches, codes)])[places]
+        return np.array([self.matches(codes.as_text(number)) for number in numbers])[places]
+
+    def sought(self, levels: tuple[str, ...]) -> tuple[str, ...]:
+        """Its constants, as a text column with these levels spells them."""
+        texts = map(str, self.constants)
+        return codes.among(texts, levels) if self.operator in ("=", "in") else tuple(texts)
 
     @property
     def is_of_text(self) -> bool:
@@ -150,8 +155,8 @@ class Test(Condition):
         if kind == "number" and self.operator == "like":
             if not _NUMERIC_CODE.fullmatch(str(self.constants[0])):
                 raise self._mismatch(
-                    "numbers, which cannot be matched with that pattern. If they are codes, list it under "
-                    "`text` in the site's mapping"
+                    "numbers, which cannot be matched with that pattern. If they are codes, export them with "
+                    "all their zeros, and list it under `text` in the site's mapping"
                 )
         elif kind == "number":
             try:  # '250' is text at a site that also has 'V70', and a number at one that does not

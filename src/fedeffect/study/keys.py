@@ -13,6 +13,7 @@ from fedeffect.exact.random import GOLDEN, Keys, hash64, mix
 from fedeffect.study.table import Labels, Values, fold
 
 _IN_CACHE = 1 << 15  # rows at a time, so that the temporaries stay in cache
+_SHORT_BYTES = 64
 _POWERS = 10 ** np.arange(17)
 _KEPT_BYTES = np.array([(1 << 8 * n) - 1 for n in range(9)], np.uint64)
 
@@ -59,7 +60,19 @@ def _hashes(words: Sequence[Keys]) -> Keys:
 
 
 def text_hashes(texts: Any) -> Keys:
-    """A hash of each string of an Arrow array. Padding is skipped, so none depends on the others' lengths."""
+    """A hash of each string of an Arrow array. Strings of like length are hashed together, so that one long
+    note does not make all as long."""
+    lengths = pc.binary_length(texts).to_numpy()
+    if lengths.max(initial=0) < _SHORT_BYTES:
+        return _padded_hashes(texts)
+    hashes, bands = np.zeros(len(texts), np.uint64), np.frexp(lengths // _SHORT_BYTES)[1]
+    for band in np.unique(bands):
+        hashes[bands == band] = _padded_hashes(texts.filter(bands == band))
+    return hashes
+
+
+def _padded_hashes(texts: Any) -> Keys:
+    """Padding is skipped, so no hash depends on the other strings' lengths."""
     if len(texts) == 0:
         return np.zeros(0, np.uint64)
     width = 8 * (pc.max(pc.binary_length(texts)).as_py() // 8 + 1)

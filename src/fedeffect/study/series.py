@@ -66,11 +66,14 @@ def parse_series(document: Document) -> list[SeriesMember]:
     if (count := (1 + len(outcomes)) * (1 + len(variants))) > MAX_MEMBERS:
         raise StudyError(f"The file makes {count:,} studies, but a series may have at most {MAX_MEMBERS}.")
     members: dict[str, SeriesMember] = {}
+    is_followed = main.follow_up or any("follow_up" in each for each in outcomes.values())
     for outcome, of_outcome in {"": {}, **outcomes}.items():
         for variant, of_variant in {"": {}, **variants}.items():
             name = ", ".join(filter(None, (outcome, variant))) or MAIN
             has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
-            if main.follow_up and not has_follow_up and of_variant.keys() - {"title"} == {"follow_up"}:
+            if is_followed and not has_follow_up and of_variant.keys() - {"title"} == {"follow_up"}:
+                continue
+            if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
                 continue
             if fold(name) in members:
                 raise StudyError(f"Two studies of the series would be called {name!r}. Rename one.")
@@ -86,7 +89,7 @@ def parse_series(document: Document) -> list[SeriesMember]:
             title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
             differences = tuple(_differences(parent.study if parent else main, study))
-            members[fold(name)] = SeriesMember(name, study, differences, _measure(study, parent), shares)
+            members[fold(name)] = SeriesMember(name, study, differences, measure_of(study), shares)
     return list(members.values())
 
 
@@ -140,12 +143,9 @@ def _as_criterion(condition: str) -> str:
     return f"({text})" if "OR" in text else text
 
 
-def _measure(study: Study, parent: SeriesMember | None) -> str:
-    """The label of its forest plot. A variant that only redefines the event stays on its outcome's."""
-    if study.outcome_type == "continuous":
-        return f"Mean difference in {study.outcome}"
-    is_alike = parent and parent.study.outcome_type != "continuous"
-    return parent.measure if parent and is_alike else f"Risk difference in {study.outcome}"
+def measure_of(study: Study) -> str:
+    """The label of its forest plot."""
+    return f"{'Mean' if study.outcome_type == 'continuous' else 'Risk'} difference in {study.outcome}"
 
 
 def _noise(variants: int) -> int | UnsetType:

@@ -60,7 +60,7 @@ def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, 
     version = stored_snapshot(tmp_path, layout).name
     snapshots, pins = upgraded_site(tmp_path, version)
     pinned, fresh = pins.snapshot(SimpleNamespace(study="s", pin=token("s", version))), snapshots.current()
-    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 3)
+    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 4)
     assert_same_rows(pinned, fresh)
     assert pins.snapshot(SimpleNamespace(study="s", pin=None)).version == fresh.version
 

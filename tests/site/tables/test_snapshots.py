@@ -169,7 +169,7 @@ def test_a_stray_word_among_numbers_spoils_only_its_column(tmp_path):
     ("name", "content", "cause"),
     [
         ("t.csv", b"a,b,c\n1,2,3\n4,5,6\n7,8\n", "Row 4 .* has 2 cells"),
-        ("t.csv", b"a,A\n1,2\n", "two columns named 'a'"),
+        ("t.csv", b"mrn,b,MRN\n1,2,3\n", "two columns named 'mrn'"),
         ("t.csv", b"1,2\n3,4\n", "no header"),
         ("t.csv", b"a,b\nx,1\nTotal,1\n", "is a total"),
         ("t.csv", b"", "no header"),

@@ -13,8 +13,8 @@ from fedeffect.coordinator.services.studies import StudyService
 from fedeffect.coordinator.state import records
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
-from fedeffect.study.model import StudyError
-from fedeffect.study.series import SeriesMember, parse_series
+from fedeffect.study.model import Study, StudyError
+from fedeffect.study.series import SeriesMember, measure_of, parse_series
 from fedeffect.study.spelling import some_of
 from fedeffect.wire import api
 
@@ -116,7 +116,10 @@ class SeriesService:
                 measure=entry.measure,
             )
             if view.get(records.STUDIES + study) is not None:
-                stage = self._studies.found(view, study).latest
+                found = self._studies.found(view, study)
+                asked = msgspec.json.decode(found.submitted.study, type=Study)
+                member = msgspec.structs.replace(member, measure=measure_of(asked))
+                stage = found.latest
                 figures = await self._read(stage.result, listed.dry_run) if stage.result else None
                 member = msgspec.structs.replace(
                     member, state=stage.state, reason=stage.reason, version=stage.version, figures=figures

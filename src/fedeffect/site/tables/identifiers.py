@@ -10,12 +10,15 @@ from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.sources.identifier_names import is_sure, rank
 from fedeffect.sources.source import TableError
+from fedeffect.sources.texts import count_rounded
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import IDENTIFIER
 
 _FEWEST_PATIENTS = 50
 """By judgement, a column with fewer values is more likely a flag, a ward or a trial's name than a list of
 people."""
+
+_MOST_ROUND = 10  # rows whose identifier may truly end in many zeros; a judgement
 
 _REMEDY = (
     f'Under [columns], set {IDENTIFIER} = "{{}}" if it identifies patients, or else give it another name.'
@@ -33,6 +36,7 @@ class Candidate:
     """The first blank row, counted from 1. It is reported last, as a reader's error for it says more."""
     rows: int = 0
     filled: int = 0
+    rounded: int = 0
 
     def __post_init__(self) -> None:
         self.scratch.create(self.file)
@@ -43,6 +47,7 @@ class Candidate:
         hashes = identifier_hashes(cells.drop_null())
         self.scratch.append(self.file, hashes)
         self.filled += len(hashes)
+        self.rounded += count_rounded(cells)
         self.rows += len(cells)
 
     def count(self) -> tuple[int, int]:
@@ -55,6 +60,16 @@ class Candidate:
 
 def choose(candidates: Iterable[Candidate]) -> Candidate | None:
     """The identifier column, or None if there is none. Raises if rows repeat patients ambiguously."""
+    chosen = _surest(candidates)
+    if chosen and chosen.rounded > _MOST_ROUND and chosen.count()[1]:
+        raise TableError(
+            f"{chosen.name} holds long numbers that have lost their last digits, as 1.23457E+12 has, so "
+            "different patients share one. Export it again as text."
+        )
+    return chosen
+
+
+def _surest(candidates: Iterable[Candidate]) -> Candidate | None:
     named = {each.name: each for each in candidates}
     stated = named.pop(IDENTIFIER, None)
     others = sorted(named.values(), key=lambda each: (rank(each.name), each.name))

@@ -1,6 +1,5 @@
 """Builds one snapshot from a source, and says what it holds."""
 
-import csv
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
 from dataclasses import dataclass
@@ -18,8 +17,10 @@ from fedeffect.site.tables.manifest import SnapshotManifest
 from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
+from fedeffect.site.tables.versions import LAYOUT
 from fedeffect.sources.files import last_change
 from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
+from fedeffect.sources.readers import is_parquet
 from fedeffect.sources.source import Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
@@ -27,14 +28,15 @@ from fedeffect.study.table import fold
 _WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # judgements; journal/small-runs.md has the reason
 
 
-def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest:
+def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotManifest, object]:
+    """Also gives the signature of the rows that were read, if the source is a query."""
     mapped = MappedSource(source)
     try:
         spilled = mapped.read(partial(_spill, scratch, pool))
-    except Damaged:
+    except (Damaged, MemoryError, TableError):
         raise
-    except (pa.ArrowException, csv.Error, OSError) as error:
-        raise TableError(f"Cannot read {source.path or 'the query'}: {error}") from None
+    except Exception as error:
+        raise _unreadable(source, error) from None
     finally:
         pa.default_memory_pool().release_unused()
     rows, writers = spilled.rows, spilled.writers
@@ -63,8 +65,12 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest
         notes.append(f"There is no {IDENTIFIER} column, so every row counts as a different patient.")
     elif identifier.name != IDENTIFIER:
         notes.append(f"Column {identifier.name!r} is taken for the {IDENTIFIER}, so no study can use it.")
-    return SnapshotManifest(
-        layout=3,
+    notes += [
+        f"Column {name!r} identifies patients, so no study can use it. If not, rename it under [columns]."
+        for name in sorted(mapped.identifying - {identifier and identifier.name})
+    ]
+    manifest = SnapshotManifest(
+        layout=LAYOUT,
         rows=rows,
         columns=columns,
         problems={name: f"Column {name!r} {problem}." for name, problem in sorted(problems.items())},
@@ -74,6 +80,15 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest
         settings=sha256(canonical_json(source)),
         blanks=tuple(sorted(map(fold, source.missing))),
     )
+    return manifest, mapped.signature
+
+
+def _unreadable(source: Source, error: Exception) -> TableError:
+    """A library's complaint may quote a cell, unless it is about the disk or a Parquet file's structure."""
+    where = source.path or "the query"
+    if isinstance(error, OSError) or (isinstance(error, pa.ArrowException) and is_parquet(source)):
+        return TableError(f"Cannot read {where}: {error}")
+    return TableError(f"Cannot read {where}: {type(error).__name__}.", str(error))
 
 
 @dataclass

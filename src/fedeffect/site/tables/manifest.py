@@ -13,7 +13,7 @@ from fedeffect.sources.source import Source
 
 
 class SnapshotManifest(Struct, frozen=True, kw_only=True):
-    layout: Literal[1, 2, 3] = 1
+    layout: Literal[1, 2, 3, 4] = 1
     """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
     rows: int
     columns: dict[str, StoredColumn]

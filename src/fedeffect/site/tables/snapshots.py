@@ -23,9 +23,9 @@ from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import KEYS, StoredColumn
 from fedeffect.site.tables.manifest import SnapshotManifest, redated
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.site.tables.versions import LAYOUT, Map, measure
+from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
 from fedeffect.sources.files import signature
-from fedeffect.sources.source import Source, TableError
+from fedeffect.sources.source import Source, TableError, TableLocked
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Listed, Values, fold
@@ -45,7 +45,7 @@ def _read_manifest(folder: Path) -> SnapshotManifest:
         manifest = msgspec.json.decode(sums.read(path, 0, sums.size).data, type=SnapshotManifest)
     except (msgspec.DecodeError, UnicodeDecodeError):
         raise Damaged(path) from None
-    if (manifest.seal or manifest.layout == LAYOUT) and manifest != manifest.sealed():
+    if (manifest.seal or manifest.layout >= CHECKSUMMED) and manifest != manifest.sealed():
         raise Damaged(path)
     return manifest
 
@@ -104,7 +104,7 @@ class Snapshot:
         return self.manifest.columns[name]
 
 
-def ingest(source: Source, scratch: Scratch, pool: Executor) -> SnapshotManifest:
+def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotManifest, object]:
     """Imports Arrow only now. It is an eighth of a site's imports, and an existing snapshot needs none."""
     from fedeffect.site.tables import ingest as reading
 
@@ -124,10 +124,27 @@ class Snapshots:
         self._checked_at = 0.0
         self._looking_since = math.inf
         self._building = threading.Lock()
+        self._is_stopping = False
         folder.mkdir(parents=True, exist_ok=True, mode=0o700)
 
     def current(self) -> Snapshot:
         """The source's rows as they are now. Reads the source again only if it has changed."""
+        while True:
+            try:
+                return self._current()
+            except TableLocked:  # with no snapshot there is no other work, so waiting holds up nothing
+                if self.versions():
+                    raise
+
+    def stop(self) -> None:
+        """Ends any query that another thread is running, so that the node can stop."""
+        self._is_stopping = True
+        if self._source.postgres:
+            from fedeffect.sources import postgres
+
+            postgres.cancel()
+
+    def _current(self) -> Snapshot:
         with self._building:
             state = self._state()
             known = self._latest[1] if self._latest and self._latest[0] == state else self._recorded(state)
@@ -180,13 +197,18 @@ class Snapshots:
         return not self._source.postgres and time.monotonic() > self._looking_since + HUNG_S
 
     def _state(self) -> str:
+        if self._is_stopping:
+            raise TableError("The site is stopping.")
         self._looking_since = time.monotonic()
         try:
-            return sha256(canonical_json([LAYOUT, self._source, signature(self._source)]))
+            return self._state_of(signature(self._source))
         except OSError as error:
             raise TableError(f"Cannot read {self._source.path}: {error.strerror}.") from None
         finally:
             self._looking_since = math.inf
+
+    def _state_of(self, signed: object) -> str:
+        return sha256(canonical_json([LAYOUT, self._source, signed]))
 
     def _recorded(self, state: str) -> str | None:
         record = self._folder / f"{state}.state"
@@ -202,10 +224,10 @@ class Snapshots:
             ):
                 scratch = Scratch(Path(parent) / "snapshot")
                 scratch.folder.mkdir()
-                manifest = ingest(self._source, scratch, pool)
-                before, state = state, self._state()
-                if state == before or self._source.postgres:  # one query sees one version
-                    return before, self._keep(scratch, manifest, pool)
+                manifest, signed = ingest(self._source, scratch, pool)
+                before, state = state, self._state_of(signed) if signed else self._state()
+                if signed or state == before:
+                    return state, self._keep(scratch, manifest, pool)
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
     def _manifests(self) -> Iterator[tuple[str, SnapshotManifest]]:

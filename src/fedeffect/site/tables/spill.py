@@ -1,7 +1,9 @@
 """Writes columns to disk as their pieces arrive."""
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -15,6 +17,9 @@ from fedeffect.study.dates import as_numbers, kind_of
 from fedeffect.study.table import Kind, to_precision
 
 MAX_LEVELS = 32_767  # codes are 16-bit
+MAX_CHARACTERS, LONGEST_TEXT = 4_000_000, 10_000
+"""Of a column's different text values in all, and of any one. Both are judgements, to bound memory."""
+_POINT_ZERO = re.compile(r"-?(0|[1-9]\d*)\.0")
 MOST_LISTED, LEAST_LISTED_ROWS = 4096, 50_000
 """A column with at most this many distinct numbers, in at least this many rows, is dictionary-encoded: each
 row holds its number's index, or "place", in a list. journal/listed-columns.md gives both."""
@@ -36,6 +41,7 @@ class ColumnWriter:
         self._held, self._spilled = np.zeros(0, np.uint8), 0  # a flag's last bytes, and how many are on disk
         self._kind: Kind = "blank"
         self._codes: dict[str, int] = {}
+        self._characters = 0
         self._numbering: Numbering | None = None  # while the file holds places
         self._is_varied = False  # it has too many numbers for that
         self.problem: str | None = None
@@ -70,6 +76,8 @@ class ColumnWriter:
             if len(np.unique(self._numbering.values)) <= MOST_LISTED:
                 return self._finish_places(self._numbering)
             self._store_as(self._dtype)
+        if all(map(_POINT_ZERO.fullmatch, self._codes)):  # as pandas writes whole numbers beside a blank
+            self._codes = {level.removesuffix(".0"): code for level, code in self._codes.items()}
         levels, dtype = tuple(sorted(self._codes)), np.promote_types(self._dtype, np.int8)
         if levels:
             table = np.full(1 << len(levels).bit_length(), -1, np.int16)
@@ -180,13 +188,16 @@ class ColumnWriter:
 
     def _coded(self, cells: Any) -> NDArray[Any]:
         """Text as integer codes. The caller must have made null any dictionary value that no row has."""
-        cells = cells.dictionary_encode()
+        cells, known = cells.dictionary_encode(), len(self._codes)
         codes = [
             -1 if level is None else self._codes.setdefault(level, len(self._codes))
             for level in cells.dictionary.to_pylist()
         ]
-        if len(self._codes) > MAX_LEVELS:
-            self.problem = f"has more than {MAX_LEVELS:,} different text values"
+        lengths = [*map(len, islice(reversed(self._codes), len(self._codes) - known))]
+        self._characters += sum(lengths)
+        is_long = self._characters > MAX_CHARACTERS or max(lengths, default=0) > LONGEST_TEXT
+        if is_long or len(self._codes) > MAX_LEVELS:
+            self.problem = f"has more than {MAX_LEVELS:,} different text values, or long ones such as notes"
             self._codes.clear()
         table = np.array(codes, np.int64).astype(np.int8 if len(self._codes) <= 127 else np.int16)
         return pa.array(table).take(cells.indices).fill_null(-1).to_numpy()

@@ -4,15 +4,17 @@ import hashlib
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Final
 
 from fedeffect.checked import Checksums
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables.columns import KEYS
 from fedeffect.site.tables.manifest import SnapshotManifest
 
-LAYOUT = 3
-"""The snapshot layout. In it a version hashes the files' block checksums; in layouts 1 and 2, the files."""
+LAYOUT: Final = 4
+"""The snapshot layout. No study begins on an earlier one, whose release may have misread the table."""
+CHECKSUMMED = 3
+"""From this layout a manifest is sealed, and a version hashes the files' block checksums, not the files."""
 
 Map = Callable[..., Iterable[Any]]
 
@@ -35,7 +37,7 @@ def measure(
 
 def _measure(folder: Path, layout: int, read: Callable[[str], Checksums], file: str) -> tuple[str, Checksums]:
     sums = read(file)
-    if layout == LAYOUT:
+    if layout >= CHECKSUMMED:
         return sha256(sums.blocks), sums
     digest = hashlib.sha256()
     for start in range(0, sums.size, _PIECE_BYTES):

@@ -12,10 +12,13 @@ from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.exact.maths import Floats, normal_quantile
-from fedeffect.study.conditions import All, Mask
+from fedeffect.study.conditions import Mask, conjuncts
+from fedeffect.study.derived import Formulas
+from fedeffect.study.formulas import names
 from fedeffect.study.grammar import parse_condition
+from fedeffect.study.roles import condition_of, formulas
 from fedeffect.study.spelling import some_of
-from fedeffect.study.table import Labels, Table, Values, is_blank
+from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
 _MOST_NAMED = 12
 
@@ -87,16 +90,26 @@ def _out_of_range(column: Number, values: Floats, margin: int) -> tuple[Mask, st
 
 def _cohort(request: ScoreRequest, profiles: Table) -> Findings:
     """The profiles that fail one of the cohort's conditions, of those that read the modifiers alone."""
-    if (text := request.question.cohort) is None:
+    question = request.question
+    if (text := question.cohort) is None:
         return
-    whole = parse_condition(text)
-    for part in whole.operands if isinstance(whole, All) else (whole,):
-        if set(names := part.columns()) <= set(request.question.modifiers):
-            holds = part.evaluate({name: profiles.read(name, 0, profiles.rows) for name in names}).holds
+    given = _given_by(question.modifiers, formulas(question))
+    for part in dict.fromkeys([*conjuncts(condition_of(question, text)), *conjuncts(parse_condition(text))]):
+        if set(read := part.columns()) <= given.keys() & profiles.kinds.keys():
+            modifiers = sorted({modifier for name in read for modifier in given[name]})
             yield (
-                ~holds,
-                f"The study's cohort excludes such a value of {some_of(map(repr, names), _MOST_NAMED)}.",
+                ~part.evaluate(read_columns(profiles, read, 0, profiles.rows)).holds,
+                f"The study's cohort excludes such a value of {some_of(map(repr, modifiers), _MOST_NAMED)}.",
             )
+
+
+def _given_by(modifiers: tuple[str, ...], derived: Formulas) -> dict[str, set[str]]:
+    """The columns that the modifiers alone decide, each with the modifiers behind it."""
+    given = {name: {name} for name in modifiers}
+    for name, formula in derived.items():
+        if given.keys() >= set(read := names(formula)):
+            given.setdefault(name, {modifier for each in read for modifier in given[each]})
+    return given
 
 
 def _terms(request: ScoreRequest, psi: Floats, gram: Floats) -> Findings:
@@ -107,8 +120,8 @@ def _terms(request: ScoreRequest, psi: Floats, gram: Floats) -> Findings:
     """
     if request.basis.by_arm:
         return
-    scaling, names = choose_scaling(gram, 1.0), request.basis.names
+    scaling, terms = choose_scaling(gram, 1.0), request.basis.names
     for column in range(1, 1 + len(request.basis.terms)):
         if scaling.scale[column] == 0:
             differs = np.abs(psi[:, column] - scaling.centre[column]) > 0.5
-            yield differs, f"No site could release how the effect varies with {names[column]!r}."
+            yield differs, f"No site could release how the effect varies with {terms[column]!r}."

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 
 from fedeffect.estimation.messages import layout
 from fedeffect.exact.maths import Floats, floats, normal_cdf
+from fedeffect.study.codes import as_text
 
 NORMAL_SCORES = np.arange(-14, 15) / 4  # where quantiles are taken: steps of a quarter, from -3.5 to 3.5
 PROBABILITIES = normal_cdf(NORMAL_SCORES)
@@ -83,7 +84,7 @@ class Description(Struct, frozen=True, omit_defaults=True):
 
 
 def level_of(number: float) -> str:
-    return f"{number:.9g}"
+    return as_text(number)
 
 
 def flag(patients: int, blanks: int, ones: int) -> Description:

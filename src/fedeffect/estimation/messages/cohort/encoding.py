@@ -4,7 +4,6 @@ journal/encoding.md gives the design. The limits on other units are judgements, 
 against mistaking an unusual hospital for one.
 """
 
-import math
 from bisect import bisect_left
 
 import numpy as np
@@ -15,6 +14,7 @@ from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, Covariate
 from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import look_up
+from fedeffect.study.codes import among, as_number
 from fedeffect.study.table import Labels, Values
 
 LARGEST_OUTCOME = 1e18
@@ -101,7 +101,8 @@ class Category(Struct, frozen=True, tag=True):
         if isinstance(values, Labels):
             table = np.full(1 << len(values.levels).bit_length(), other, np.int16)
             table[-1] += 1
-            for position, level in enumerate(self.levels):
+            spelt = enumerate(among(self.levels, values.levels))
+            for position, level in sorted(spelt, key=lambda each: each[1] == self.levels[each[0]]):
                 if values.levels[(at := bisect_left(values.levels, level)) : at + 1] == (level,):
                     table[at] = position
             return (
@@ -111,7 +112,7 @@ class Category(Struct, frozen=True, tag=True):
             )
         positions = np.isnan(values) + np.int16(other)
         for position, level in enumerate(self.levels):
-            positions[values == _as_number(level)] = position
+            positions[values == as_number(level)] = position
         return positions
 
     def encode(self, values: Values) -> Codes:
@@ -121,14 +122,6 @@ class Category(Struct, frozen=True, tag=True):
         table = np.zeros(1 << (other + 1).bit_length(), np.int16)
         table[: other + 2] = *range(other), other * self.other, (other + self.other) * self.blanks
         return look_up(table, self.positions(values))
-
-
-def _as_number(level: str) -> float:
-    """A level as a number, or NaN. '250' is text at a site that also has 'V70', and a number elsewhere."""
-    try:
-        return float(level)
-    except ValueError:
-        return math.nan
 
 
 class Outcome(Struct, frozen=True):

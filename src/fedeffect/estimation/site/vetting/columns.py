@@ -19,7 +19,7 @@ from fedeffect.estimation.site.cohort.selection import numbers, truth
 from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.profile.describing import describe
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample
-from fedeffect.estimation.site.vetting import missing_codes
+from fedeffect.estimation.site.vetting import deciding_blanks, lost_text, missing_codes
 from fedeffect.estimation.site.vetting.unrecorded import is_unrecorded
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.conditions import Condition, Mask
@@ -63,6 +63,8 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
             _check_filled(table, column)
     for role, condition in conditions(question):
         _check_condition(role, condition, table, stop, limits)
+    lost_text.check(question, table, limits)
+    deciding_blanks.check(question, table, limits)
     missing_codes.check(question, table, {each.column for each in conventions if isinstance(each, Positive)})
     if question.follow_up:
         _check_follow_up(question, question.follow_up, table, stop, limits)

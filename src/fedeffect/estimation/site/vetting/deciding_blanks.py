@@ -1,0 +1,77 @@
+"""Refuses an outcome whose own value decides whether it is known.
+
+Where `b` is blank, `a OR b` is known only for the patients who had `a`. Such an outcome is not missing at
+random, and no weighting can mend that.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.decisions import is_enough, patients_among
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.site.cohort.selection import truth
+from fedeffect.study.conditions import All, Condition, Mask
+from fedeffect.study.derived import behind
+from fedeffect.study.formulas import ColumnReference, Formula, names, nodes, spelt
+from fedeffect.study.model import Question
+from fedeffect.study.roles import Role, conditions, formulas
+from fedeffect.study.table import Table, Values, is_blank, read_columns, spans
+
+_LOST_SHARE = 0.02
+"""The share of one answer's patients that may be unknown for this cause. An effect is wrong by about that
+share of itself at most. It is a judgement."""
+_ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
+
+
+def check(question: Question, table: Table, limits: Limits) -> None:
+    derived = formulas(question)
+    events: list[tuple[Role, Formula]] = [
+        (role, each) for role, each in conditions(question) if role in ("outcome", "negative_control")
+    ]
+    if question.outcome_type == "continuous":
+        events.append(("outcome", ColumnReference(question.outcome)))
+    for role, event in events:
+        within = [derived[each] for name in names(event) for each in behind(name, derived) if each in derived]
+        joins = (node for formula in (event, *within) for node in nodes(formula) if isinstance(node, All))
+        for join in dict.fromkeys(join for join in joins if len(join.columns()) > 1):
+            if column := _deciding(join, event, question, table, limits):
+                raise NotEstimable(
+                    f"Where {column!r} is blank, the {role.replace('_', ' ')} is known for one answer and "
+                    "unknown for the other, which would bias it. If a blank means no, write that part as "
+                    f"({column} IS NOT NULL AND ...). If it means unknown, add {column} IS NOT NULL to the "
+                    "cohort."
+                )
+
+
+def _deciding(join: All, event: Formula, question: Question, table: Table, limits: Limits) -> str | None:
+    """The column whose blanks leave too many patients unknown, whom another value would have made known."""
+    lost, kept, rows, blanks = 0, 0, 0, Counter[str]()
+    for span in spans(table):
+        keys, columns = table.keys(*span), read_columns(table, {*join.columns(), *names(event)}, *span)
+        cohort = truth(question.cohort, table, *span).holds if question.cohort else np.ones(len(keys), bool)
+        holds, known = join.evaluate(columns)
+        marked = cohort & ~known & _is_unknown(event, columns) & _has_a_known_part(join, columns)
+        lost, kept = lost + patients_among(marked, keys), kept + patients_among(cohort & holds, keys)
+        blanks.update({name: np.count_nonzero(is_blank(columns[name]) & marked) for name in join.columns()})
+        if (rows := rows + int(cohort.sum())) >= _ENOUGH_ROWS:
+            break
+    about = "deciding blanks", spelt(join), spelt(event), question.cohort, question.derived or {}
+    is_biased = is_enough(lost, limits, *about, least=_LOST_SHARE * (lost + kept))
+    return blanks.most_common(1)[0][0] if is_biased else None
+
+
+def _is_unknown(event: Formula, columns: Mapping[str, Values]) -> Mask:
+    if isinstance(event, Condition):
+        return ~event.evaluate(columns).known
+    return is_blank(columns[names(event)[0]])
+
+
+def _has_a_known_part(join: All, columns: Mapping[str, Values]) -> Mask:
+    """Where a part holds by a recorded value. A patient with nothing recorded is merely lost."""
+    found = [
+        part.evaluate(columns).holds & ~np.all([is_blank(columns[name]) for name in part.columns()], 0)
+        for part in join.operands
+    ]
+    return np.logical_or.reduce(found)

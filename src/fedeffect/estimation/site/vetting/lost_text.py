@@ -1,0 +1,88 @@
+"""Refuses a test of a code's text, where the site has only its number and the two give different answers."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.decisions import always_enough, is_enough, patients_among
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.study import codes
+from fedeffect.study.conditions import COMPARISONS, Test
+from fedeffect.study.formulas import spelt
+from fedeffect.study.model import Question
+from fedeffect.study.roles import every_test, formulas
+from fedeffect.study.table import Labels, Table, spans
+
+Doubts = Callable[[Test, Sequence[str]], list[bool]]
+"""For each of a column's codes, whether the test's answer is in doubt."""
+
+
+def check(question: Question, table: Table, limits: Limits) -> None:
+    own, tests = table.kinds.keys() - formulas(question).keys(), dict[str, list[Test]]()
+    for test in dict.fromkeys(test for _, test in every_test(question)):
+        if test.column in own and test.is_of_text and test.operator not in ("=", "in", "blank"):
+            tests.setdefault(test.column, []).append(test)
+    for column, of_column in tests.items():
+        likes = [test for test in of_column if test.operator == "like"]
+        orders = [test for test in of_column if test not in likes and table.kinds[column] == "number"]
+        if _are_doubtful(_order_differs, orders, table, limits):
+            raise NotEstimable(
+                f"Column {column!r} holds numbers here, which do not sort as the quoted text beside them "
+                "does. Write a number without quotes. If they are codes, list it under `text` in the site's "
+                "mapping."
+            )
+        if _are_doubtful(_zeros_matter, likes, table, limits):
+            raise NotEstimable(
+                f"Column {column!r} holds codes that seem to have lost zeros at their start or end, on which "
+                "a LIKE depends. Export them as text, with their zeros, or list the codes with IN."
+            )
+
+
+def _are_doubtful(doubts: Doubts, tests: Sequence[Test], table: Table, limits: Limits) -> bool:
+    if not tests or table.kinds[column := tests[0].column] not in ("number", "text"):
+        return False
+    patients, known, marked = 0, None, np.zeros(0, bool)
+    for start, stop in spans(table):
+        if isinstance(values := table.read(column, start, stop), Labels):
+            if not codes.are_spelt_numbers(values.levels):
+                return False
+            levels, places = values.levels, values.codes.astype(np.intp)
+        else:
+            numbers, places = np.unique(values, return_inverse=True)
+            levels = tuple(map(codes.as_text, numbers[~np.isnan(numbers)]))
+        if levels != known:
+            known, marked = levels, np.any([[*doubts(test, levels), False] for test in tests], 0)
+        patients += patients_among(marked[places], table.keys(start, stop))
+        if patients >= always_enough(limits):
+            break
+    return is_enough(patients, limits, "lost text", [*map(spelt, tests)])
+
+
+def _order_differs(test: Test, levels: Sequence[str]) -> list[bool]:
+    compare, text = COMPARISONS[test.operator], str(test.constants[0])
+    number, whole = codes.as_number(text), _padded(levels) if _have_points(levels) else levels
+    return [
+        compare(level, text) == compare(padded, text) != compare(codes.as_number(level), number)
+        for level, padded in zip(levels, whole, strict=True)
+    ]
+
+
+def _zeros_matter(test: Test, levels: Sequence[str]) -> list[bool]:
+    has_points, doubts = _have_points(levels) or "." in str(test.constants[0]), []
+    for level, padded in zip(levels, _padded(levels), strict=True):
+        endings = ("", "0") if "." in level else ("", ".0", ".00") if has_points else ("",)
+        restored = any(test.matches(padded + ending) for ending in endings)
+        doubts.append(restored != test.matches(level) and (restored or has_points))
+    return doubts
+
+
+def _have_points(levels: Sequence[str]) -> bool:
+    """Codes with a point have one width before it. Others may differ in width, as 436 and 42731 do."""
+    return any("." in level for level in levels)
+
+
+def _padded(levels: Sequence[str]) -> list[str]:
+    """With the zeros that would give all one width before the point."""
+    widths = [len(level.partition(".")[0]) for level in levels]
+    most = max(widths, default=0)
+    return ["0" * (most - width) + level for level, width in zip(levels, widths, strict=True)]

@@ -1,0 +1,59 @@
+"""Which files of a folder are its table. The same list is signed and read."""
+
+import os
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from urllib.parse import unquote
+
+from fedeffect.sources.source import PARQUET_SUFFIXES, TableError
+
+_TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
+_COPY_MARK = re.compile(
+    r"[ ._-]*(?<![^ ._/-])(copy of|bak|backup|copy|old|orig|new|tmp|\(\d+\))(?![^ ._/-]) ?|~", re.IGNORECASE
+)
+_BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
+
+def walk(folder: Path, within: tuple[str, ...] = ()) -> Iterator[Path]:
+    """Every file, through links, but for those that writers hide with a leading full stop or underscore."""
+    if (real := os.path.realpath(folder)) in within:
+        raise TableError(f"{folder} is a link to a folder that holds it. Remove the link.")
+    for path in sorted(folder.iterdir()):
+        if not path.name.startswith((".", "_")) or (path.name[0] == "_" and "=" in path.name):
+            yield from walk(path, (*within, real)) if path.is_dir() else [path]
+
+
+def check(folder: Path, files: Sequence[Path]) -> None:
+    """Refuses a folder whose files are not each a different part of the table as it now is."""
+    paths = [file.relative_to(folder) for file in files]
+    for inner in {Path(), *(parent for path in paths for parent in path.parents)}:
+        if any(next((folder / inner).glob(mark), None) for mark in _TABLE_FORMAT_MARKS):
+            raise TableError(
+                f"{folder / inner} is a Delta, Hudi or Iceberg table, whose files also hold deleted and "
+                "replaced rows. Export its current rows as plain Parquet."
+            )
+    if not files:
+        raise TableError(f"{folder} holds no Parquet file.")
+    known, seen = {*paths}, dict[str, Path]()
+    has_suffixes = any(path.suffix.lower() in PARQUET_SUFFIXES for path in paths)  # Hive's files have none
+    for path in paths:
+        original = Path(_COPY_MARK.sub("", path.as_posix()).lstrip("/"))
+        if original == path or original not in known:
+            original = seen.setdefault(os.path.realpath(folder / path), path)
+        if original != path:
+            raise TableError(
+                f"{folder / path} seems to be a copy of {original}, whose patients it would repeat. Move it "
+                "out of the folder, or rename it if it has other patients."
+            )
+        if has_suffixes and path.suffix.lower() not in PARQUET_SUFFIXES:
+            raise TableError(
+                f"{folder / path} does not end in .parquet, as the table's other files do. Move it out of "
+                "the folder, or begin its name with an underscore."
+            )
+
+
+def partition(path: Path) -> dict[str, str | None]:
+    """The text of each Hive key, such as year=2025, on a file's path within its table."""
+    keys = (name.split("=", 1) for name in path.parent.parts if "=" in name)
+    return {unquote(key): None if value == _BLANK_PARTITION else unquote(value) for key, value in keys}

@@ -1,0 +1,49 @@
+"""Tells a CSV file's header from a patient's row, which must never be taken for the columns' names."""
+
+import re
+from collections.abc import Sequence
+
+from fedeffect.sources import datetimes
+from fedeffect.study.codes import as_number
+from fedeffect.study.table import USUAL_BLANKS, fold
+
+_FIGURE = re.compile(rf"[-+<>=$€£ ]*[.,]?\d[\d.,' ]*(e[-+]?\d+)?%?|true|false|{datetimes.LOOKS_LIKE}")
+_BLANKS = {*map(fold, USUAL_BLANKS), "\\n"}  # the last is PostgreSQL's and MySQL's
+
+
+def is_figure(cell: str) -> bool:
+    """Whether a cell is a number, a flag, a date or a time."""
+    return bool(_FIGURE.fullmatch(fold(cell)))
+
+
+def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
+    """Whether the supposed header is like the rows below it.
+
+    A true header has words above its columns of figures. Some of its names may be figures, such as codes or
+    years, but seldom ones that their own columns could hold.
+    """
+    rows = [row for row in rows if len(row) == len(header) and row != header]
+    words_above_figures = figures = figures_alike = words_alike = 0
+    for at, name in enumerate(map(fold, header)):
+        below = [cell for row in rows if (cell := fold(row[at])) not in _BLANKS]
+        if name in _BLANKS:
+            continue
+        if is_figure(name):
+            figures += 1
+            figures_alike += _could_be_among(name, below)
+        elif name in below:
+            words_alike += 1
+        elif 2 * sum(map(is_figure, below)) > len(below):
+            words_above_figures += 1
+    if words_above_figures:
+        return figures_alike > words_above_figures
+    names = sum(fold(name) not in _BLANKS for name in header)
+    return figures_alike > 0 or words_alike > 1 or figures == names or (figures > 0 and words_alike > 0)
+
+
+def _could_be_among(figure: str, cells: Sequence[str]) -> bool:
+    numbers = [number for number in map(as_number, cells) if number == number]
+    if not numbers or (number := as_number(figure)) != number:
+        return any(map(is_figure, cells))
+    spread = max(numbers) - min(numbers)
+    return min(numbers) - spread <= number <= max(numbers) + spread

@@ -1,0 +1,57 @@
+"""How a number and its text compare. A code may be text at one site, and a number at another.
+
+Text equals the number that it reads as. A number is spelt in its fewest digits, so the zeros of '038.9' or
+'428.0' are lost to it.
+"""
+
+import functools
+import math
+import re
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from fedeffect.study.table import to_precision
+
+_SPELT = re.compile(r"-?(0|[1-9]\d*)(\.\d*[1-9]|\.0)?")  # pandas ends a whole number with .0
+_ZEROS = re.compile(r"(-?)0*(\d+)(?:(\.\d*[1-9])0*|\.0*)?")
+_IN_DIGITS = 1e-9, 1e22  # the sizes of number that are spelt with no exponent; a judgement
+
+
+def as_number(text: str) -> float:
+    """The number as a table would hold it, or NaN."""
+    try:
+        return float(to_precision(float(text)))
+    except ValueError:
+        return math.nan
+
+
+def as_text(number: float) -> str:
+    """The fewest digits that `as_number` reads as the same number."""
+    held = to_precision([number])[0]
+    if held and not _IN_DIGITS[0] < abs(held) < _IN_DIGITS[1]:
+        return str(held)
+    return np.format_float_positional(held, trim="-")
+
+
+def are_spelt_numbers(levels: tuple[str, ...]) -> bool:
+    """Whether text is as numbers are spelt, so that it may have been saved as numbers once."""
+    return bool(_by_number(levels))
+
+
+def among(texts: Iterable[str], levels: tuple[str, ...]) -> tuple[str, ...]:
+    """The texts as a column with these levels has them. If it may have been numbers, it equals as they do."""
+    if not (spellings := _by_number(levels)):
+        return tuple(texts)
+    exact = set(levels)
+    return tuple(text if text in exact else spellings.get(_without_zeros(text), text) for text in texts)
+
+
+@functools.lru_cache(maxsize=64)
+def _by_number(levels: tuple[str, ...]) -> Mapping[str, str]:
+    return {_without_zeros(level): level for level in levels} if all(map(_SPELT.fullmatch, levels)) else {}
+
+
+def _without_zeros(text: str) -> str:
+    """A numeral without the zeros that a number does not keep. Other text is unchanged."""
+    return "".join(parts.groups("")) if (parts := _ZEROS.fullmatch(text)) else text
