@@ -16,12 +16,12 @@ from fedeffect.estimation.site.cohort.selection import first_rows
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.home import SiteHome
-from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.workspaces import threads
 from fedeffect.sources.source import TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import Labels, Table, spans
+from fedeffect.study.table import Labels, spans
 
 SAMPLE_ROWS = 200_000
 """The rows that are checked, by judgement. A snapshot is in hash order, so its first rows are a random
@@ -47,11 +47,13 @@ def check_table(path: Path) -> list[Finding]:
         with tempfile.TemporaryDirectory(prefix="check-", dir=home.data) as scratch:
             table = Snapshots(Path(scratch), source, threads(policy.resources)).current()
             return [*(Finding("note", None, note) for note in table.notes), *findings(table, policy)]
-    except (HomeError, PolicyError, TableError) as error:
+    except TableError as error:
+        return [Finding("error", None, error.in_full)]
+    except (HomeError, PolicyError) as error:
         return [Finding("error", None, str(error))]
 
 
-def findings(table: Table, policy: Policy) -> Iterator[Finding]:
+def findings(table: Snapshot, policy: Policy) -> Iterator[Finding]:
     allowed = [column for column in sorted(table.kinds) if policy.columns.roles(column)]
     patients = sum(np.count_nonzero(first_rows(table.keys(*span))) for span in spans(table))
     size = f"{table.rows:,} rows of {patients:,} patients, and {len(table.kinds)} columns"
@@ -67,7 +69,7 @@ def findings(table: Table, policy: Policy) -> Iterator[Finding]:
             yield Finding("error", None, f"No column is allowed as a study's {role}. {remedy}")
     for column in sorted(policy.columns.named() - {*table.kinds, IDENTIFIER}):
         yield Finding("warning", column, f"In policy.toml: {unknown('column', column, table.kinds)}")
-    for column in allowed:
+    for column in sorted({*allowed} - table.problems.keys()):  # the notes name those that are set aside
         values = table.read(column, 0, SAMPLE_ROWS)
         if table.kinds[column] == "blank":
             problem: str | None = "It is blank in every row."

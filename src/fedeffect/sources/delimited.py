@@ -20,7 +20,6 @@ from fedeffect.study.keys import fold_texts
 from fedeffect.study.table import fold
 
 _SEPARATORS = ",;\t|"
-_SAMPLE_LINES = 200  # read to find the separator and the header; by judgement, more than any title takes
 _MOST_ZEROS = 4096  # at the file's end: a fixed-width export may pad its last cell with them
 _LONGEST_CELL = 1 << 30
 _TOTALS = ("total", "totals", "grand total", "sum")
@@ -32,7 +31,7 @@ _latest_options: deque[Any] = deque(maxlen=1)
 def read_cells(path: Path, source: Source, keep_blank_rows: bool) -> Iterator[Any]:
     csv.field_size_limit(_LONGEST_CELL)
     check_tail(path, _MOST_ZEROS)
-    lines = list(itertools.islice(_lines(path, source), _SAMPLE_LINES + (source.skip_lines or 0)))
+    lines = list(itertools.islice(_lines(path, source), headers.SAMPLE_ROWS + (source.skip_lines or 0)))
     separator = source.separator or max(_SEPARATORS, key=lambda each: _usual_width(lines, each))
     skipped, header = _find_header(path, lines, separator, source)
     ragged: list[Any] = []
@@ -129,13 +128,13 @@ def _find_header(path: Path, lines: list[str], separator: str, source: Source) -
     width = max((sum(bool(cell.strip()) for cell in row) for row in rows), default=0)
     reader = csv.reader(lines[start:], delimiter=separator)
     for at, row in enumerate(reader):
-        names = {fold(cell) for cell in row} - {""}
-        if names and (is_placed or 2 * sum(bool(cell.strip()) for cell in row) > width):
-            is_named = is_placed and source.columns and names >= {*map(fold, source.columns.values())}
+        names = [fold(cell) for cell in row if cell.strip()]
+        if names and (is_placed or 2 * len(names) > width):
+            is_named = source.columns and {*names} >= {*map(fold, source.columns.values())}
             if not is_named and headers.is_a_row(row, rows[at + 1 :]):
                 break
             return start + reader.line_num, row
     raise TableError(
         f"{path} has no header row of column names. Add one, or set `skip_lines`. If its names do look like "
-        "a patient's values, also list one of them under [columns]."
+        "a patient's values, list one of them under [columns]."
     )

@@ -15,9 +15,11 @@ from typing import Any, Protocol
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedeffect.sources import delimited, folders, identifier_names, postgres, statistical
+from fedeffect.sources import delimited, folders, headers, identifier_names, postgres, statistical
 from fedeffect.sources.files import existing, files
 from fedeffect.sources.source import PARQUET_SUFFIXES, STATISTICAL_SUFFIXES, TEXT_SUFFIXES, Source, TableError
+from fedeffect.sources.texts import as_text
+from fedeffect.sources.unusable import problem_of
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
 
@@ -53,9 +55,9 @@ def read_parts(source: Source, keep_blank_rows: bool, sign: Callable[[object], N
         return _gathered(postgres.read_batches(source, partial(_holds_codes, source), sign))
     path = existing(source)
     if path.is_dir():
-        return _parquet_folder(path, files(source))
+        return _named(_parquet_folder(path, files(source)), source)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
-        return iter([_ParquetFile(path, {})])
+        return _named(iter([_ParquetFile(path, {})]), source)
     if path.name.lower().endswith(TEXT_SUFFIXES):
         return _gathered(delimited.read_cells(path, source, keep_blank_rows), typed=False)
     if path.suffix.lower() in STATISTICAL_SUFFIXES:
@@ -84,6 +86,21 @@ def _holds_codes(source: Source, column: str) -> bool:
     names = {fold(ours) for ours, theirs in source.columns.items() if fold(theirs) == fold(column)}
     coded = {IDENTIFIER, *map(fold, (*source.text, *source.codes))}
     return any(name in coded or identifier_names.is_sure(name) for name in names or [fold(column)])
+
+
+def _named(parts: Iterator[RowRange], source: Source) -> Iterator[RowRange]:
+    """Refuses a table whose names are a patient's row, as when it was made from a CSV file with no header."""
+    first = next(parts)
+    if not source.columns and any(map(headers.is_figure, first.names)):
+        heads = [next(first.column(at), pa.nulls(0))[: headers.SAMPLE_ROWS] for at in range(len(first.names))]
+        usable = (pa.nulls(0) if problem_of(head.type) else head for head in heads)
+        texts = [as_text(head).fill_null("").to_pylist() for head in usable]
+        if headers.is_a_row(first.names, [*itertools.zip_longest(*texts, fillvalue="")]):
+            raise TableError(
+                f"The names of the columns of {source.path} look like a patient's values. Save it with its "
+                "header. If they are its names, list one of them under [columns]."
+            )
+    return itertools.chain([first], parts)
 
 
 class _Batches:

@@ -38,6 +38,7 @@ from fedeffect.site.tasks.pins import PinLost, Pins, extract_of, token
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, threads
 from fedeffect.site.troubles import PASSING_FAULTS
 from fedeffect.sources.files import signature
+from fedeffect.sources.source import TableError
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.nesting import wider
 from fedeffect.study.parse import parse_study
@@ -78,6 +79,14 @@ def _study_of(request: Message) -> Question:
     return question
 
 
+def _check_names(names: Collection[str], policy: Policy) -> None:
+    """A table that has lost its header has a patient's values for names, which `*` would let out."""
+    roles = {role for name in names for role in policy.columns.roles(name)}
+    named = policy.columns.named()
+    if roles and named and named.isdisjoint(names) and not roles >= {"treatment", "outcome"}:
+        raise TableError("The table has none of the columns that the policy names. Has it lost its header?")
+
+
 class Responder:
     def __init__(self, home: SiteHome, site: str, database: Database, events: Events) -> None:
         self._site, self._events = site, events
@@ -99,6 +108,7 @@ class Responder:
         allowed = tuple(
             name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
         )
+        _check_names(table.kinds, policy)
         selecting = tuple(name for name in allowed if "cohort" in policy.columns.roles(name))
         key = (table.version, limits, allowed, selecting)
         if key not in self._offers:
@@ -123,6 +133,10 @@ class Responder:
     def table_hangs(self) -> bool:
         """Whether the table's file system has stopped answering. Safe to ask without the turn."""
         return self._snapshots.source_hangs
+
+    def stop_reading(self) -> None:
+        """Safe to call without the turn."""
+        self._snapshots.stop()
 
     def table_is_there(self) -> bool:
         try:

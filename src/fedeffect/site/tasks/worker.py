@@ -70,6 +70,7 @@ class Worker:
                     tasks.create_task(self._do(job))
         finally:
             self.scheduler.update((), time.monotonic())
+            await asyncio.to_thread(self.responder.stop_reading)
             await asyncio.to_thread(self._task_threads.close)
             self.responder.cores.rest(0)
 
