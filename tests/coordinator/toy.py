@@ -159,7 +159,7 @@ class ToySite(Caller):
         self._stirred, self._answered_at, self._computed_s = asyncio.Event(), {}, 0.0
 
     async def register(self):
-        registration = api.Registration(rows=self.rows, columns=COLUMNS)
+        registration = api.Registration(rows=self.rows, most_rows=self.rows, columns=COLUMNS)
         await self.call(lambda c: c.sites.register(self.name, registration))
 
     def start(self):

@@ -8,6 +8,7 @@ from fedeffect.coordinator.cluster.health import HealthMonitor
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
+from fedeffect.coordinator.scheduling.ages import keep_ages
 from fedeffect.coordinator.scheduling.driver import Driver
 from fedeffect.coordinator.scheduling.retention import keep_tidy
 from fedeffect.coordinator.scheduling.stages import Stages
@@ -64,6 +65,7 @@ class Coordinator:
             group.create_task(self.components.ledger_cache.follow())
             group.create_task(self._driver.run())
             group.create_task(keep_tidy(self.components))
+            group.create_task(keep_ages(self.components))
             group.create_task(self.components.ledger_cache.roster.keep_ready())
             group.create_task(self.gossip.run(self.components.ledger_cache.is_over))
 

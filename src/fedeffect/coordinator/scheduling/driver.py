@@ -18,6 +18,7 @@ from fedeffect.coordinator.cluster.presence import task_name
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.scheduling import admission, rounds
 from fedeffect.coordinator.scheduling.shared_models import awaits_models
+from fedeffect.coordinator.scheduling.stages import Closing
 from fedeffect.coordinator.scheduling.stragglers import UNABLE
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.waiting import Signals, now
@@ -109,12 +110,12 @@ class Driver:
             elif active.published and active.stage.format < PROTOCOL:
                 action = partial(components.stages.end, active)  # no site answers its request any more
             elif active.stage.round is None or active.stage.format < PROTOCOL:
-                queued += [active] * (not awaits_models(active, components.ledger_cache.active))
+                queued += [active] * self._can_begin(active)
                 continue
             elif active.published:
                 action = self._after_publishing(active, time)
             elif not self._expects_more(active, time) and active.bound_unknown(
-                components.ledger_cache.roster.bounded
+                components.ledger_cache.roster
             ):
                 action = self._at_end_of_round(active, time)
                 active.has_place &= action is not None
@@ -129,6 +130,13 @@ class Driver:
             due.append((active, partial(components.stages.begin, active)))
         self._take_turns(due, time)
         components.answer_store.prune(components.ledger_cache.is_over, time)
+
+    def _can_begin(self, active: ActiveStudy) -> bool:
+        """Most of its sites must have standing profiles, or a few would set the units for all."""
+        ledger_cache = self._components.ledger_cache
+        unprofiled = len(active.participants.keys() & ledger_cache.roster.unprofiled)
+        is_known = active.submitted.dry_run or 2 * unprofiled < len(active.participants)
+        return is_known and not awaits_models(active, ledger_cache.active)
 
     def _expects_more(self, active: ActiveStudy, time: float) -> bool:
         if active.silent and _is_resting(active, active.expected_at, time):
@@ -164,15 +172,17 @@ class Driver:
         return frozenset(active.silent & self._components.ledger_cache.roster.withdrawn)
 
     def _at_end_of_round(self, active: ActiveStudy, time: float) -> Action | None:
-        verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(self._withdrawn(active), time)
-        if verdict.action == "fail":
-            return partial(self._components.stages.end, active, verdict.reason)
-        return self._advance(active) if verdict.action == "close" else None
+        basis = active.basis(self._components.ledger_cache.roster)
+        verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(basis, time)
+        return None if verdict.action == "wait" else self._advance(active, verdict.reason)
 
     def _after_publishing(self, active: ActiveStudy, time: float) -> Action | None:
         # Timing its late work keeps a slow site known as slow, so no round waits behind it.
         expects_more = self._expects_more(active, time)
-        if not active.has_news:
+        roster = self._components.ledger_cache.roster
+        if active.has_news and not active.bound_unknown(roster):
+            return None
+        if not active.has_news or active.basis(roster) == active.held_on:
             return partial(self._components.stages.end, active) if self._has_expired(active, time) else None
         if active.silent and time - active.seen < rounds.version_gap_s(
             len(active.participants), active.stage.version
@@ -182,10 +192,13 @@ class Driver:
             return None
         return self._advance(active)
 
-    def _advance(self, active: ActiveStudy) -> Action:
+    def _advance(self, active: ActiveStudy, failure: str | None = None) -> Action:
         """The answers are fixed here, so they are exactly those that the rule was checked against."""
-        answers = active.answers_with(self._withdrawn(active))
-        return partial(self._components.stages.advance, active, answers, self._outdated(active))
+        basis = active.basis(self._components.ledger_cache.roster)
+        closing = Closing(
+            basis, active.participants, active.answers_on(basis), self._outdated(active), failure
+        )
+        return partial(self._components.stages.advance, active, closing)
 
     def _has_expired(self, active: ActiveStudy, time: float) -> bool:
         age_s = time - active.born

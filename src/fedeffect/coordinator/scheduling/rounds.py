@@ -49,7 +49,7 @@ def asked(round: Round, participants: Participants) -> Collection[str]:
 def decide(
     rule: Coverage, round: Round, participants: Participants, answers: Mapping[str, Answer], age_s: float
 ) -> Verdict:
-    """What to do about an open round that no healthy site is still working on.
+    """What to do about an open round that no healthy site is still working on. It judges every version.
 
     Only the first and the last round can fail a study. A refusal in between says that the site is
     too small for that round, and it may still be scored.
@@ -82,6 +82,11 @@ def need(
         return "usual"
     hoped = {**answers, **dict.fromkeys(able, Answer())}
     return "spare" if decide(rule, round, participants, hoped, math.inf) == WAIT else "blocking"
+
+
+def withdrawal(answer: Answer | None) -> Answer:
+    """What stands for the answer of a site that has withdrawn. A cohort that it told still counts."""
+    return replace(answer or WITHDRAWN, summary=None, refusal=WITHDRAWN.refusal)
 
 
 def version_gap_s(sites: int, version: int) -> float:
@@ -164,8 +169,8 @@ def _rows(participants: Participants, answers: Mapping[str, Answer]) -> dict[str
 
 
 def _cohort_rows(participant: Participant, answer: Answer | None) -> int:
-    """The rows that a site counts for in the coverage rule. One that cannot count its cohort may code its
-    columns otherwise, which would make its bound false, so its whole table counts."""
+    """The rows that a site counts for in the coverage rule. One that cannot count its cohort has found
+    fault with the columns that select it, which makes its bound false, so its whole table counts."""
     if answer is not None and answer.cohort_rows is not None:
         return answer.cohort_rows
     is_unsound = (

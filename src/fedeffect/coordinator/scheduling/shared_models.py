@@ -14,9 +14,9 @@ from fedeffect.wire.api import PROTOCOL
 
 
 def awaits_models(active: ActiveStudy, others: Mapping[str, ActiveStudy]) -> bool:
-    """Whether the wider study is still planning."""
+    """Whether the wider study is getting on with its planning. If it only waits, this one's rule may not."""
     wider = others.get(active.submitted.wider or "")
-    return wider is not None and not (wider.stage.round and wider.stage.round.final)
+    return wider is not None and wider.has_place and not (wider.stage.round and wider.stage.round.final)
 
 
 async def wider_stage(ledger: Ledger, active: ActiveStudy) -> Stage | None:

@@ -10,6 +10,7 @@ import math
 from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -18,10 +19,18 @@ from fedeffect.coordinator.compute.interface import Compute, ComputeError, Encod
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.shared_models import wider_stage
 from fedeffect.coordinator.state import records
-from fedeffect.coordinator.state.active_study import ActiveStudy
-from fedeffect.coordinator.state.records import Answer, ParticipantList, Participants, Round, Stage
-from fedeffect.coordinator.state.roster import Roster
+from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
+from fedeffect.coordinator.state.records import (
+    Answer,
+    ParticipantList,
+    Participants,
+    Round,
+    SiteMembership,
+    Stage,
+)
+from fedeffect.coordinator.state.roster import Roster, standing_of
 from fedeffect.coordinator.waiting import now
+from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.estimation.planning.fit_cohort import WIDER_SCORE
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Ledger
@@ -36,6 +45,16 @@ _closing: ContextVar[tuple[float, int, int]] = ContextVar("closing")
 """For the log: when this task began to close a round, how many sites had answered, and how many had not."""
 
 
+class Closing(NamedTuple):
+    """All that an open round is to be closed with. `failure` says why its rule cannot be met, if so."""
+
+    basis: Basis
+    participants: Participants
+    answers: Mapping[str, Answer]
+    outdated: Collection[str]
+    failure: str | None
+
+
 class Stages:
     def __init__(self, ledger: Ledger, compute: Compute, roster: Roster) -> None:
         self._ledger, self._compute, self._roster = ledger, compute, roster
@@ -43,23 +62,25 @@ class Stages:
     async def begin(self, active: ActiveStudy) -> None:
         """Open the first round, of a queued study or of one that an earlier release left unfinished."""
         async with self._failing(active):
-            question = active.study.question()
-            plan = await self._compute.first(question, self._roster.registered, active.submitted.dry_run)
+            listed = await self._ledger.read_file(active.submitted.participant_list)
+            plan = await self._first(active, msgspec.json.decode(listed, type=ParticipantList).participants)
             await self._open(active, active.submitted.participant_list, plan)
 
-    async def advance(
-        self, active: ActiveStudy, answers: Mapping[str, Answer], outdated: Collection[str]
-    ) -> None:
+    async def advance(self, active: ActiveStudy, closing: Closing) -> None:
         """Close the open round with exactly these answers."""
-        participants = rounds.close(active.participants, answers)
-        round = active.stage.round
+        participants = rounds.close(closing.participants, closing.answers)
+        round, silent = active.stage.round, active.silent - closing.answers.keys()
         assert round is not None
-        _closing.set((now(), len(answers), len(active.silent - answers.keys())))
+        _closing.set((now(), len(closing.answers), len(silent)))
         async with self._failing(active):
-            if active.submitted.dry_run:
-                await self._count(active, participants, outdated)
+            if round.step == "profile" and not (round := await self._renewed(active, round, participants)):
+                return
+            if closing.failure:
+                await self._fall_short(active, closing, closing.failure, silent & self._roster.unprofiled)
+            elif active.submitted.dry_run:
+                await self._count(active, participants, closing.outdated)
             elif round.final:
-                await self._publish(active, round, participants, outdated)
+                await self._publish(active, round, participants, closing)
             elif round.number >= MAX_ROUNDS:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
@@ -71,22 +92,53 @@ class Stages:
                 if wider and wider.round:
                     files[WIDER_SCORE] = wider.round.request
                     missed.update(wider.missed_planning)
-                plan = self._compute.next(await self._renewed(active, round), files)
+                plan = self._compute.next(round, files)
                 await self._open(
                     active, *await asyncio.gather(self._put_participant_list(participants), plan), missed
                 )
 
-    async def _renewed(self, active: ActiveStudy, round: Round) -> Round:
-        """The Profile round with a fresh memo. A site registers a new table before it answers, so the plan
-        then goes by the rows that are studied."""
-        if round.step != "profile":
-            return round
-        memo = (await self._compute.first(active.study.question(), self._roster.registered)).memo
-        return (
-            round
-            if round.memo.startswith(sha256(memo))
-            else replace(round, memo=await self._ledger.put_file(memo))
+    async def _first(
+        self, active: ActiveStudy, participants: Participants, unheard: Collection[str] = ()
+    ) -> EncodedStep:
+        """The Profile round, planned from the registration of the table that each participant will score."""
+        registered = self._roster.among(participants)
+        if earlier := self._roster.superseded(participants):
+            view, sites = await self._ledger.view_of(records.SITES), dict(registered.sites)
+            for site in earlier.keys() & sites.keys():
+                sites[site] = standing_of(
+                    msgspec.json.decode(view.get(earlier[site]) or b"", type=SiteMembership)
+                )
+            registered = RegisteredSites(sites)
+        question = active.study.question()
+        return await self._compute.first(
+            question, registered.without_word_from(unheard), active.submitted.dry_run
         )
+
+    async def _renewed(self, active: ActiveStudy, round: Round, participants: Participants) -> Round | None:
+        """The Profile round with a fresh memo, since a site registers a new table before it answers.
+
+        If that changes what the round should have asked, its answers are void. It is opened again, and the
+        result is None.
+        """
+        plan = await self._first(
+            active, participants, [s for s, each in participants.items() if not each.answer]
+        )
+        if not round.request.startswith(sha256(plan.request)):
+            uncounted = {site: self._roster.uncounted(site, each) for site, each in participants.items()}
+            await self._open(active, await self._put_participant_list(uncounted), plan)
+            return None
+        if round.memo.startswith(sha256(plan.memo)):
+            return round
+        return replace(round, memo=await self._ledger.put_file(plan.memo))
+
+    async def _fall_short(
+        self, active: ActiveStudy, closing: Closing, reason: str | None, awaited: Collection[str]
+    ) -> None:
+        """These answers give no estimate. End the study, unless an `awaited` site may yet change that."""
+        if awaited:
+            active.held_on = closing.basis
+        else:
+            await self.end(active, reason)
 
     @asynccontextmanager
     async def _failing(self, active: ActiveStudy) -> AsyncIterator[None]:
@@ -152,37 +204,39 @@ class Stages:
         await self.write(active.id, active.number, stage)
 
     async def _publish(
-        self, active: ActiveStudy, round: Round, participants: Participants, outdated: Collection[str]
+        self, active: ActiveStudy, round: Round, participants: Participants, closing: Closing
     ) -> None:
-        summaries = rounds.summaries(participants)
-        estimate = await self._compute.combine(
-            round, summaries, rounds.non_contributors(participants, outdated)
-        )
-        if not await self._meets_rule(active, round, participants, estimate):
-            return
-        complete = all(participant.answer is not None for participant in participants.values())
-        stage = await self._published(active, participants, estimate, closed=complete)
-        await self.write(
-            active.id, active.number, replace(stage, version=active.stage.version + 1), summaries
-        )
+        """Every version must meet the rule, with the sites that the combiner sets aside counted against it.
 
-    async def _meets_rule(
-        self, active: ActiveStudy, round: Round, participants: Participants, estimate: bytes
-    ) -> bool:
-        """Sites that the combiner set aside count against the rule. If it is then unmet, wait or end."""
-        answers = {
-            site: participant.answer
-            for site, participant in participants.items()
-            if participant.answer is not None
-        }
-        if not (unused := rounds.set_aside(answers, estimate)):
-            return True
-        verdict = rounds.decide(active.rule, round, participants, answers | unused, math.inf)
-        if verdict.action == "wait" and not active.published:
-            active.wait_for_more()
-        elif verdict.action != "close":
-            await self.end(active, None if active.published else verdict.reason)
-        return verdict.action == "close"
+        A silent site may hold what those lack, so nothing is given up while there is one.
+        """
+        summaries, silent = rounds.summaries(participants), participants.keys() - closing.answers.keys()
+        others = rounds.non_contributors(participants, closing.outdated)
+        try:
+            estimate = await self._compute.combine(round, summaries, others)
+        except StudyError as error:
+            await self._fall_short(active, closing, str(error), silent)
+            return
+        usable = {**closing.answers, **rounds.set_aside(closing.answers, estimate)}
+        verdict = rounds.decide(active.rule, round, participants, usable, math.inf)
+        if verdict.action != "close":
+            await self._fall_short(active, closing, verdict.reason, silent)
+            return
+        stage = await self._published(active, participants, estimate, closed=not silent)
+        if await self._still_holds(active, closing):
+            await self.write(
+                active.id, active.number, replace(stage, version=active.stage.version + 1), summaries
+            )
+
+    async def _still_holds(self, active: ActiveStudy, closing: Closing) -> bool:
+        """Whether no site has withdrawn, and no bound has changed, while the estimate was worked out."""
+        view, roster = await self._ledger.view_of(records.SITES), self._roster
+        return (
+            all(view.get(roster.next_key(site)) is None for site in closing.participants)
+            and active.basis(roster).withdrawn == closing.basis.withdrawn
+            and active.participants is closing.participants
+            and not active.unbounded(roster)
+        )
 
     async def _count(
         self, active: ActiveStudy, participants: Participants, outdated: Collection[str]

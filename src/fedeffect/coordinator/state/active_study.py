@@ -1,20 +1,28 @@
 """One stage of a study that can still change, with the answers that its open round has so far."""
 
 import math
-from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from fedeffect.coordinator.cluster.presence import Presence, task_name
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.stragglers import StragglerDetector
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
-from fedeffect.coordinator.state.records import Answer, Participant, Participants, Stage, Submitted
-from fedeffect.study.model import Question, Study
+from fedeffect.coordinator.state.records import Answer, Participants, Stage, Submitted
+from fedeffect.coordinator.state.roster import Roster
+from fedeffect.study.model import Study
 from fedeffect.wire.api import Need, Task
 
 BOUNDS_AT_ONCE = 50
 """Cohorts that are bounded in one step. Each takes about a millisecond of the event loop
 (journal/own-slowness.md)."""
 _UNTOLD = Answer()
+
+
+class Basis(NamedTuple):
+    """Stands for all that a verdict on the open round rests on, apart from time."""
+
+    changes: int  # to its answers and its bounds
+    withdrawn: frozenset[str]
 
 
 class ActiveStudy:
@@ -64,7 +72,12 @@ class ActiveStudy:
         """The silent sites that could answer, as of `weighed_at`."""
         self.weighed_at = -math.inf
         self._need_for: object = None
-        self._unbounded = {*participants} if stage.round and stage.round.step == "profile" else set()
+        untold = (site for site, each in participants.items() if each.table_rows or not each.pin)
+        self._bounded_by = dict.fromkeys(untold if stage.round and stage.round.counts_cohorts else (), 0)
+        """For each site that has not told its cohort's size, the number of the registration in use."""
+        self._asked, self._changes = asked.keys(), 0
+        self.held_on: Basis | None = None
+        """The round could not close on this basis, though it had seemed to, and waits for another."""
         self._counted = frozenset(self.answers)
         self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 
@@ -75,27 +88,41 @@ class ActiveStudy:
         if self.key == before.key:
             self.stragglers = before.stragglers
 
-    def answers_with(self, withdrawn: Iterable[str]) -> dict[str, Answer]:
-        return self.answers | dict.fromkeys(withdrawn, rounds.WITHDRAWN)
+    def basis(self, roster: Roster) -> Basis:
+        return Basis(self._changes, frozenset(self._asked & roster.withdrawn))
 
-    def bound_unknown(self, bounded: Callable[[Question, str], Participant]) -> bool:
-        """Bound some more of the cohorts that Profile has not been told, and say whether that was all.
+    def answers_on(self, basis: Basis) -> dict[str, Answer]:
+        """The answers, with none from a site that has withdrawn, even if it had answered."""
+        return self.answers | {site: rounds.withdrawal(self.answers.get(site)) for site in basis.withdrawn}
+
+    def unbounded(self, roster: Roster) -> list[str]:
+        """The sites that have not told their cohorts' sizes, and have no bound from their latest tables."""
+        return sorted(
+            site
+            for site, number in self._bounded_by.items()
+            if self.answers.get(site, _UNTOLD).cohort_rows is None and number != roster.entry(site).number
+        )
+
+    def bound_unknown(self, roster: Roster) -> bool:
+        """Bound some more of those, and say whether that was all.
 
         Doing it for every site, on submission, would take a second at 1,000 sites.
         """
-        unknown = sorted(s for s in self._unbounded if self.answers.get(s, _UNTOLD).cohort_rows is None)
+        unknown = self.unbounded(roster)
         if batch := unknown[:BOUNDS_AT_ONCE]:
-            question = self.study.question()
-            self.participants = self.participants | {site: bounded(question, site) for site in batch}
-            self._unbounded.difference_update(batch)
+            bounded = roster.bounded(self.study.question(), batch, self.participants)
+            self.participants, self._changes = self.participants | bounded, self._changes + 1
+            self._bounded_by.update((site, roster.entry(site).number) for site in batch)
         return batch == unknown
 
-    def verdict(self, withdrawn: frozenset[str], now: float) -> rounds.Verdict:
+    def verdict(self, basis: Basis, now: float) -> rounds.Verdict:
         """`rounds.decide`, cached, since hundreds of studies may be asked five times a second for days."""
         assert self.stage.round is not None
+        if basis == self.held_on:
+            return rounds.WAIT
         age_s = now - self.born
-        if self._verdict[0] != (case := (withdrawn, age_s >= self.rule.wait_s)):
-            answers = self.answers_with(withdrawn)
+        if self._verdict[0] != (case := (basis, age_s >= self.rule.wait_s)):
+            answers = self.answers_on(basis)
             self._verdict = (
                 case,
                 rounds.decide(self.rule, self.stage.round, self.participants, answers, age_s),
@@ -106,21 +133,17 @@ class ActiveStudy:
         """Work out `need` from the silent sites that can answer, and say whether it has changed."""
         assert self.stage.round is not None
         before = self.need
-        if self._need_for != (case := (able, len(self.answers))):
+        if self._need_for != (case := (able, self._changes)):
             self._need_for = case
             self.need = rounds.need(self.rule, self.stage.round, self.participants, self.answers, able)
         return self.need != before
-
-    def wait_for_more(self) -> None:
-        """The answers so far seemed to meet the rule, but too few of them could be used."""
-        self._verdict = self._verdict[0], rounds.WAIT
 
     def hear(self, entry: AnswerEntry, presence: Presence, now: float) -> None:
         """Takes in a change to the answer store. What a published version has counted never changes."""
         site = entry.site
         if site in self._counted or not (site in self.silent or site in self.answers):
             return
-        self._verdict = None, rounds.WAIT
+        self._changes += 1
         if entry.answer is None:
             self.answers.pop(site, None)
             self.silent.add(site)

@@ -5,6 +5,7 @@
     study/ID         a submission
     series/ID        the studies that were submitted in one file
     stage/ID/N       the study's Nth stage
+    age/ID/SECONDS   it has been open for at least so long
     tidied/ID        its earlier rounds' files have been let go
     export/ID/NONCE  one export of a bundle
 
@@ -24,7 +25,7 @@ if TYPE_CHECKING:  # workers read these records, and the ledger would bring them
     from fedeffect.ledger import View
 
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
-TIDIED = "tidied/"
+TIDIED, AGES = "tidied/", "age/"
 
 
 class StoredRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -97,7 +98,7 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     pin: str | None = None
     answer: Answer | None = None
     table_rows: int = 0
-    """The rows of its whole table, for as long as `rows` is only a bound."""
+    """The most rows in its whole table, for as long as `rows` is only a bound."""
     table: str | None = None
     """Names the registration of the table that its pin stands for."""
 
@@ -157,6 +158,15 @@ def study_id(owner: str, key: str) -> str:
 
 def stage_key(study: str, number: int) -> str:
     return f"{STAGES}{study}/{number:06d}"
+
+
+def age_key(study: str, age_s: float) -> str:
+    return f"{AGES}{study}/{int(age_s):010d}"
+
+
+def noted_age_s(view: "View", study: str) -> int:
+    notes = view.scan(f"{AGES}{study}/", limit=1, reverse=True)
+    return max((int(key.rpartition("/")[2]) for key, _ in notes), default=0)
 
 
 def encode(record: msgspec.Struct) -> bytes:

@@ -1,12 +1,13 @@
 """The network's members as the ledger has them: each site's latest registration, and revocations."""
 
 import asyncio
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import cache, partial
 
 import msgspec
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from fedeffect.caching import cached_property
 from fedeffect.coordinator.state import records
@@ -14,11 +15,14 @@ from fedeffect.coordinator.state.records import Participant, Participants, SiteM
 from fedeffect.estimation.messages.cohort.description import Description
 from fedeffect.estimation.messages.cohort.pairs import Pairs
 from fedeffect.estimation.messages.cohort.standing import ColumnProfile
-from fedeffect.estimation.planning.cohort.bound import bounding_columns, most_rows
+from fedeffect.estimation.messages.protocol import SMALLEST_CELL
+from fedeffect.estimation.planning.cohort.agreed_conventions import trusted_columns
+from fedeffect.estimation.planning.cohort.bound import most_rows
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
-from fedeffect.exact.message import sha256
+from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question, StudyError
+from fedeffect.study.roles import selection_of
 from fedeffect.study.table import fold
 from fedeffect.wire.api import Catalogue, Column, Entry, OfferedColumn, Revocation
 
@@ -26,6 +30,7 @@ _QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
 """For `keep_ready`: the lull in registrations that it waits for, its rest after each column, and the most
 columns. These and the next are judgements."""
 _BOUNDS_KEPT = 128  # for each site
+_GROUPS_KEPT = 8  # studies' different sets of sites
 
 
 class OfferedColumns:
@@ -87,7 +92,7 @@ class _Described(msgspec.Struct):
     description: Description
 
 
-def _standing(member: SiteMembership) -> RegisteredSite:
+def standing_of(member: SiteMembership) -> RegisteredSite:
     """A column is decoded when a study first needs it. Only its description is kept."""
 
     def profile(column: str) -> ColumnProfile | None:
@@ -99,18 +104,26 @@ def _standing(member: SiteMembership) -> RegisteredSite:
         found = msgspec.json.decode(member.profile.get(column, b"null"), type=_Described | None)
         return found.description if found else None
 
-    return RegisteredSite(member.rows, member.profile.keys() or None, description, profile)
+    columns = None if _lacks_profile(member) else member.profile.keys()
+    return RegisteredSite(member.rows, columns, description, profile)
 
 
-def _bounded(question: Question) -> Hashable:
-    """The parts of a question that its cohort's bounds depend on, as a cache key."""
-    return question.cohort, question.treatment, *(question.derived or {}).items()
+def _lacks_profile(member: SiteMembership) -> bool:
+    """Whether it was registered by a release that sent no standing profile."""
+    return not member.profile and bytes(member.columns) != b"[]"
+
+
+def _most_table_rows(member: SiteMembership) -> int:
+    """Releases up to 0.3.0 registered only a count that was rounded down."""
+    return member.rows + SMALLEST_CELL - 1 if member.most_rows is None else member.most_rows
 
 
 class Roster:
     def __init__(self) -> None:
         self.sites: dict[str, SiteMembership] = {}
         self.withdrawn: set[str] = set()
+        self.unprofiled: set[str] = set()
+        """The members that have not registered since a release that sent no standing profile."""
         self.revoked: set[str] = set()
         self.on_revocation: Callable[[], None] = lambda: None
         self._numbers: dict[str, int] = {}
@@ -118,8 +131,9 @@ class Roster:
         self._rejoins: set[tuple[str, str | None]] = set()
         self._columns: OfferedColumns | None = None
         self._standing: dict[str, RegisteredSite] = {}
-        self._registered: RegisteredSites | None = None
-        self._bounds: dict[str, LRUCache[Hashable, int]] = {}
+        self._registered: LRUCache[frozenset[str], RegisteredSites] = LRUCache(_GROUPS_KEPT)
+        self._tables: dict[tuple[str, str | None], str] = {}
+        self._bounds: dict[str, LRUCache[bytes, int]] = {}
 
     def apply(self, key: str, value: bytes) -> None:
         """Take in a record. They may come in any order, and more than once."""
@@ -130,6 +144,7 @@ class Roster:
         _, site, number = key.split("/")
         member = msgspec.json.decode(value, type=SiteMembership)
         self._rejoins.add((site, member.rejoin))
+        self._tables[site, member.table] = max(key, self._tables.get((site, member.table), key))
         if int(number) > self._numbers.get(site, 0):
             self._numbers[site] = int(number)
             self.sites[site], self._entries[site] = (
@@ -138,7 +153,10 @@ class Roster:
             )
             (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
             self._columns = None
-            self._standing[site], self._registered = _standing(member), None
+            is_unprofiled = _lacks_profile(member) and not member.withdrawn
+            (self.unprofiled.add if is_unprofiled else self.unprofiled.discard)(site)
+            self._standing[site] = standing_of(member)
+            self._registered.clear()
             self._bounds[site] = LRUCache(_BOUNDS_KEPT)
 
     def keeps_out(self, site: str, rejoin: str | None) -> bool:
@@ -160,37 +178,56 @@ class Roster:
         """The question's sites. Each counts at its table's size, until it tells its cohort's or
         is `bounded`."""
         return {
-            site: Participant(member.rows, member.extract_date, table_rows=member.rows)
-            for site, member in self.members().items()
-            if question.includes(site)
+            site: self.uncounted(site, Participant(0)) for site in self.members() if question.includes(site)
         }
 
-    def bounded(self, question: Question, site: str) -> Participant:
-        """The site as a participant, with an upper bound on the rows of the question's cohort there.
+    def uncounted(self, site: str, participant: Participant) -> Participant:
+        """The participant at the size of its latest table."""
+        member = self.sites[site]
+        rows, date = (
+            _most_table_rows(member),
+            participant.extract_date if participant.pin else member.extract_date,
+        )
+        return replace(participant, rows=rows, table_rows=rows, extract_date=date)
+
+    def bounded(self, question: Question, sites: Collection[str], participants: Participants) -> Participants:
+        """These of the participants, each with an upper bound on the question's cohort in its latest table.
 
         Cohorts and absences recur, so the bounds are kept. A new one takes a millisecond.
         """
-        member, known = self.sites[site], self._bounds[site]
-        if (rows := known.get(key := _bounded(question))) is None:
-            profiles = self._standing[site].profiles(bounding_columns(question))
-            pairs = partial(msgspec.json.decode, member.pairs, type=Pairs | None)
-            rows = known[key] = most_rows(question, profiles, member.rows, pairs)
-        return Participant(rows, member.extract_date, table_rows=member.rows)
+        question, bounded = selection_of(question), {}
+        trusted = trusted_columns(question, self.among(participants))
+        for site in sites:
+            whole, standing = self.uncounted(site, participants[site]), self._standing[site]
+            columns, known = trusted(standing), self._bounds[site]
+            if (rows := known.get(key := canonical_json([question, columns]))) is None:
+                pairs = partial(msgspec.json.decode, self.sites[site].pairs, type=Pairs | None)
+                rows = known[key] = most_rows(question, standing.profiles(columns), whole.rows, pairs)
+            bounded[site] = replace(whole, rows=rows)
+        return bounded
 
-    @property
-    def registered(self) -> RegisteredSites:
-        if self._registered is None:
-            self._registered = RegisteredSites({site: self._standing[site] for site in self.members()})
-        return self._registered
+    def among(self, sites: Collection[str]) -> RegisteredSites:
+        """The latest registrations of these sites, but for those that have withdrawn."""
+        if (members := frozenset(sites) - self.withdrawn) not in self._registered:
+            self._registered[members] = RegisteredSites({site: self._standing[site] for site in members})
+        return self._registered[members]
+
+    def superseded(self, participants: Participants) -> dict[str, str]:
+        """For each participant that is pinned to an earlier table, the key of that table's registration."""
+        return {
+            site: self._tables[site, each.table]
+            for site, each in participants.items()
+            if each.table not in (None, self.sites[site].table) and (site, each.table) in self._tables
+        }
 
     async def keep_ready(self) -> None:
         """Once registrations pause, work out what studies will ask. At 1,000 sites that takes seconds."""
         seen = ready = None
         while True:
             await asyncio.sleep(_QUIET_S)
-            if (registered := self.registered) is seen and registered is not ready:
+            if (registered := self.among(self.sites)) is seen and registered is not ready:
                 for column in [*self.columns.catalog][:_MOST_READY]:
-                    if registered is self.registered:
+                    if registered is self.among(self.sites):
                         with suppress(StudyError):
                             registered.agreed(column)
                         await asyncio.sleep(_REST_S)

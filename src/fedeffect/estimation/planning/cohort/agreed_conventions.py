@@ -7,7 +7,7 @@ refusals of sound sites.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from statistics import median_low
 
@@ -22,9 +22,9 @@ from fedeffect.estimation.messages.cohort.conventions import (
     Units,
 )
 from fedeffect.estimation.messages.cohort.description import FEW_VALUES, Description, Kind, level_of
-from fedeffect.estimation.messages.cohort.fillers import Positive
+from fedeffect.estimation.messages.cohort.fillers import Positive, Recorded
 from fedeffect.estimation.planning.cohort.consensus import typical_of
-from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.exact.maths import coarse
 from fedeffect.study.conditions import Test
 from fedeffect.study.grammar import parse_condition
@@ -44,7 +44,9 @@ _EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
 _SELECTING: tuple[Role, ...] = ("cohort", "subgroup")
 
 
-def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[Convention, ...]:
+def agree_conventions(
+    question: Question, registered: RegisteredSites, events: Collection[Role] = _EVENTS
+) -> tuple[Convention, ...]:
     """The conventions for the columns that a study reads. Each site has one vote, whatever its size.
 
     Raises StudyError where the sites split evenly, since neither side can be trusted.
@@ -62,7 +64,7 @@ def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[
         found += _prefixes(column, voters, tests[column])
         as_flag = [(computed[column], Test(column, "=", (1.0,)))] if column in computed else []
         found += _numbered(column, voters, tests[column] or as_flag)
-        if any(role in _EVENTS for role, _ in tests[column]):
+        if any(role in events for role, _ in tests[column]):
             found += _majority(column, voters)
         is_ordered = any(test.operator[0] in "<>" for _, test in tests[column])
         if measured.get(column) == "outcome" or is_ordered or column in computed:
@@ -71,6 +73,40 @@ def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[
     if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
         found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)
+
+
+def trusted_columns(question: Question, registered: RegisteredSites) -> Callable[[RegisteredSite], list[str]]:
+    """For any site, the columns of a `selection_of` that it seems to code as the others do.
+
+    The tally of any other says nothing of how many of its patients meet a condition.
+    """
+    try:
+        conventions = agree_conventions(question, registered, events=())
+    except StudyError:
+        return lambda site: []
+    columns = sorted({column for _, column in uses(question)})
+    tested = {test.column for _, test in every_test(question) if test.operator != "blank"}
+
+    def is_sound(column: str, own: Description | None) -> bool:
+        return (
+            own is not None
+            and not (column in tested and _is_one_or_blank(own))
+            and not any(_breaks(each, own) for each in conventions if each.column == column)
+        )
+
+    return lambda site: [column for column in columns if is_sound(column, site.description(column))]
+
+
+def _breaks(convention: Convention, own: Description) -> bool:
+    if isinstance(convention, Positive):
+        return own.kind == Kind.NUMBER and own.cuts[0] == 0
+    return not isinstance(convention, Recorded) and convention.fault(own) is not None
+
+
+def _is_one_or_blank(own: Description) -> bool:
+    """As a failed mapping leaves a column, or a left join a flag, whose blanks then stand for no."""
+    is_constant = any(own.share(level) > 0.99 for level in own.levels if level != "0")
+    return own.blanks > 0 and (is_constant or own.kind == Kind.BLANK)
 
 
 def _units(

@@ -5,7 +5,7 @@ study, so a site that is missing from one round does not change the requests of 
 """
 
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from cachetools import LRUCache
 from msgspec import UNSET
@@ -49,12 +49,18 @@ class RegisteredSites:
     """Every site's standing profile. It caches its results, and is replaced when a site registers again."""
 
     sites: Mapping[str, RegisteredSite] = field(default_factory=dict)
+    unheard: frozenset[str] = frozenset()
+    """Those that did not answer the study's Profile round, but may yet be scored."""
     _agreed: dict[tuple[str, bool], consensus.AgreedColumn | None] = field(default_factory=dict)
     _chosen: "LRUCache[SiteChoice, RegisteredSites]" = field(default_factory=lambda: LRUCache(_CHOICES_KEPT))
     _recorded: dict[str, Recorded | None] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.sites = dict(sorted(self.sites.items(), key=lambda entry: (-entry[1].rows, entry[0])))
+
+    def without_word_from(self, unheard: Collection[str]) -> "RegisteredSites":
+        """The same sites, with the same caches."""
+        return replace(self, unheard=frozenset(unheard))
 
     def chosen_by(self, question: Question) -> "RegisteredSites":
         """The study's own sites. One that it leaves out has no vote on its units, codes or encoding."""
