@@ -87,9 +87,9 @@ async def write_without_summaries(stages, study, after, stage, summaries=None, w
     return await write(stages, study, after, stage)
 
 
-def keep_earlier_answers(participants, answers, dates, close=rounds.close):
+def keep_earlier_answers(participants, answers, close=rounds.close):
     earlier = {site: participant.answer for site, participant in participants.items() if participant.answer}
-    return close(participants, earlier | dict(answers), dates)
+    return close(participants, earlier | dict(answers))
 
 
 def absences_unlisted(participants, outdated=(), non_contributors=rounds.non_contributors):
