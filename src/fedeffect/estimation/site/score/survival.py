@@ -19,7 +19,7 @@ from fedeffect.estimation.site.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.site.cohort.selection import Ending
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.score import hazards
-from fedeffect.estimation.site.score.hazards import CELLS, Hazard
+from fedeffect.estimation.site.score.hazards import CELLS, EDGES, Hazard
 from fedeffect.estimation.site.score.scores import (
     Means,
     Response,
@@ -39,7 +39,6 @@ _FIT_ROWS, _FIT_BLOCK = 1 << 16, 8192
 """The hazards need few rows, since the score is doubly robust and their errors enter only as a product. A
 judgement; journal/score-pass.md has the time that it saves."""
 _MODELS = {Ending.EVENT: "outcome", Ending.COMPETING: "competing", Ending.CENSORED: "censored"}
-_EDGES = np.arange(CURVE_POINTS + 1) * (CELLS // CURVE_POINTS)
 _TIME_LEFT = (1 - (np.arange(CURVE_POINTS) + 0.5) / CURVE_POINTS)[:, None]
 
 Hazards = dict[Ending, Hazard]
@@ -126,7 +125,7 @@ def _trajectory(block: Block, indices: Floats, fitted: list[Hazards], most_weigh
     shares, staying = [], []
     for arm, causes in enumerate(fitted):
         steps = [
-            np.diff(hazard.baseline[_EDGES])[:, None] * hazard.ratio(indices[:, arm])
+            np.diff(hazard.baseline[EDGES])[:, None] * hazard.ratios(indices[:, arm])[1:]
             for cause, hazard in causes.items()
             if cause != Ending.CENSORED
         ]
@@ -140,15 +139,16 @@ def _trajectory(block: Block, indices: Floats, fitted: list[Hazards], most_weigh
     events = np.stack(shares) * exits
 
     censoring = [causes[Ending.CENSORED] for causes in fitted]
-    ratio = in_own_arm(np.stack([h.ratio(indices[:, arm]) for arm, h in enumerate(censoring)]), block.treated)
+    ratio = in_own_arm(np.stack([h.ratios(indices[:, arm]) for arm, h in enumerate(censoring)]), block.treated)
     cells = hazards.cells_of(block.outcome, block.known)
     last = hazards.last_at_risk_of_censoring(cells, block.ending)
     baselines = np.array([hazard.baseline for hazard in censoring])
     in_all = look_up(baselines.ravel(), np.maximum(last, 0) + (CELLS + 1) * block.treated)
-    so_far = np.minimum(in_own_arm(baselines[:, _EDGES, None], block.treated), in_all)
-    inverse = np.minimum(_growth(ratio * so_far), most_weight)
+    so_far = np.minimum(in_own_arm(baselines[:, EDGES, None], block.treated), in_all)
+    endured = _running(ratio * np.vstack([so_far[0], so_far[1:] - so_far[:-1]]))
+    inverse = np.minimum(_growth(endured), most_weight)
     # 1/G grows while a patient is at risk; at censoring, the martingale's jump cancels all of it.
-    standing = inverse * ((block.ending != Ending.CENSORED) | (_EDGES[:, None] < cells))
+    standing = inverse * ((block.ending != Ending.CENSORED) | (EDGES[:, None] < cells))
     own = in_own_arm(alive, block.treated)
     during = (standing[:-1] - standing[1:]) * 2 / (own[:-1] + own[1:])
     earlier = _running(np.vstack([1 - standing[0], during[:-1]]))
@@ -160,7 +160,7 @@ def _responses(block: Block, trajectory: _Trajectory) -> dict[str, Response]:
     had_event, cells = block.ending == Ending.EVENT, hazards.cells_of(block.outcome, block.known)
     risks = np.stack([_running(arm) for arm in trajectory.events])
     imputed = in_own_arm(trajectory.events, block.treated) * (trajectory.earlier + trajectory.during * 0.5)
-    pseudo = trajectory.weight * (had_event & (cells <= _EDGES[1:, None])) + _running(imputed)
+    pseudo = trajectory.weight * (had_event & (cells <= EDGES[1:, None])) + _running(imputed)
     responses = {}
     for point in range(CURVE_POINTS):
         means = risks[:, point]
