@@ -64,3 +64,6 @@ DESCRIPTIONS = MethodChange(3)
 BIAS_ONLY_WIDENS = MethodChange(4)
 """The evidence of the models' bias moves no estimate. Intervals allow for it, and for what a search of the
 study's size cannot find."""
+UNOBSERVED = MethodChange(4)
+"""Where some kind of patient never has the outcome recorded, or is never followed to the horizon, intervals
+allow for any outcome of theirs, and a check says so."""

@@ -19,7 +19,7 @@ from fedeffect.estimation.combining.estimate.proxies import proxy_diagnostics
 from fedeffect.estimation.combining.estimate.tables import standardised_differences
 from fedeffect.estimation.combining.estimate.types import BALANCE_LIMIT, Diagnostic
 from fedeffect.estimation.combining.sums.types import SiteSums, Support
-from fedeffect.estimation.messages.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS
+from fedeffect.estimation.messages.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS, UNOBSERVED
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.balance_terms import balance_terms
 from fedeffect.estimation.messages.score.moments import pooled
@@ -62,7 +62,7 @@ def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
         _bias(request, sites),
         _loss(request, sites),
     ]
-    checks += lacking.diagnostic(sites)
+    checks += [*lacking.diagnostic(sites), *_unobserved(request, sites)]
     checks += [_follow_up(sites)] if request.times else []
     checks += proxy_diagnostics(sites) if request.question.proxies else []
     return checks + [_controls(request, sites)] * bool(request.question.negative_controls)
@@ -134,8 +134,40 @@ def _support(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
 
 def _is_bounded(request: ScoreRequest, sites: Sites) -> bool:
     """Whether the allowance for patients whom one arm lacks is enough to show in the interval."""
-    effect = pooled([site.everyone for site in sites])
     off_support = sum(sum(site.checks.support.off_support) for site in sites if site.checks.support)
+    return _would_show(request, sites, off_support)
+
+
+def _unobserved_by(request: ScoreRequest, sites: Sites) -> Counter[str | None]:
+    causes = Counter[str | None]()
+    for site in sites if UNOBSERVED.applies(request.method) else ():
+        if support := site.checks.support:
+            causes[support.unobserved_by] += support.unobserved
+    return causes
+
+
+def _unobserved(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
+    """A check only where there are such patients. It fails if they widen the interval enough to show."""
+    causes = _unobserved_by(request, sites)
+    if not (count := causes.total()):
+        return []
+    ((cause, _),) = causes.most_common(1)
+    seen = "was followed to the horizon" if request.times else "has the outcome recorded"
+    kind = "" if cause == request.question.outcome else f" They differ from the rest most in {cause!r}."
+    return [
+        _verdict(
+            "unobserved_outcomes",
+            min(count / sum(site.rows for site in sites), 1.0),
+            not _would_show(request, sites, count),
+            f"In one arm or both, nobody like about {count:,} patients {seen}.{kind} The data cannot show "
+            "their outcome, so the interval allows for any.",
+            "Narrow the cohort, or choose an earlier horizon." if request.times else "Narrow the cohort.",
+        )
+    ]
+
+
+def _would_show(request: ScoreRequest, sites: Sites, off_support: int) -> bool:
+    effect = pooled([site.everyone for site in sites])
     unseen = (
         1.0
         if request.question.outcome_type != "continuous"
@@ -204,6 +236,9 @@ def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
     effect = pooled([site.everyone for site in sites])
     if _is_bounded(request, sites):
         sentence = "The allowance for the models' bias is within that for poor overlap."
+        return Diagnostic("model_bias", None, "not_evaluated", sentence)
+    if _would_show(request, sites, _unobserved_by(request, sites).total()):
+        sentence = "The allowance for the models' bias is within that for unobserved outcomes."
         return Diagnostic("model_bias", None, "not_evaluated", sentence)
     ratio, size = effect.allowance / effect.standard_error, abs(effect.estimate)
     slight = ratio <= 2 or effect.allowance <= 0.1 * size

@@ -163,8 +163,11 @@ def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) 
     arrays, question = summary.arrays, request.question
     names = [*question.described, question.outcome]
     n = arrays["support"].tolist()
-    causes = tuple(names[index] if rows else None for rows, index in zip(n[6:8], n[8:], strict=True))
-    support = Support(n[0], n[1], n[2], n[3], (n[4], n[5]), (n[6], n[7]), causes)
+    unseen, places = np.reshape(n[6:], (2, -1)).tolist()
+    causes = tuple(names[index] if rows else None for rows, index in zip(unseen, places, strict=True))
+    support = Support(
+        n[0], n[1], n[2], n[3], (n[4], n[5]), (n[6], n[7]), causes[:2], *unseen[2:], *causes[2:]
+    )
     balance = np.where(arrays["balance"] == WITHHELD, np.nan, arrays["balance"] / THOUSAND)
     event_noise, balance_noise = arrays.get("count_noise", np.zeros(2)).tolist()
     return Checks(

@@ -58,6 +58,8 @@ class Support:
     effective: tuple[int, int]  # (sum w)^2 / sum w^2
     off_support: tuple[int, int] = (0, 0)  # of a kind of which this arm has nobody
     off_support_by: tuple[str | None, ...] = (None, None)
+    unobserved: int = 0  # of a kind whose outcome some arm never records, or never follows to the horizon
+    unobserved_by: str | None = None  # the outcome, if that is so of a whole arm
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 from fedeffect.estimation.messages import layout
 from fedeffect.estimation.messages.cohort.criteria import STEPS, criteria
 from fedeffect.estimation.messages.layout import MASKED
-from fedeffect.estimation.messages.methods import DESCRIPTIONS, LACKING_COLUMNS, NOISE
+from fedeffect.estimation.messages.methods import DESCRIPTIONS, LACKING_COLUMNS, NOISE, UNOBSERVED
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score import legacy, off_basis_grids
 from fedeffect.estimation.messages.score.balance_terms import BINS, PROXY_FIGURES, THOUSAND, balance_terms
@@ -96,7 +96,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "levelled": ("uint8", (size,)),
         "proxies": ("float64", (PROXY_FIGURES * bool(request.question.proxies),)),
         "explained": ("int16", (2,)),
-        "support": ("int64", (10,)),
+        "support": ("int64", (12 if UNOBSERVED.applies(request.method) else 10,)),
         "histogram": ("int64", (2, BINS)),
         "balance": ("int16", (2, len(balance_terms(request.encoding)))),
     }
@@ -160,7 +160,8 @@ def check(request: ScoreRequest, summary: Message) -> None:
         layout.check_range(summary, "fourier_noise", 0, _LARGEST)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
-    layout.require((arrays["support"][8:] < len(arrays["odd"])).all(), "it names a column that is not there")
+    _, causes = np.split(arrays["support"][6:], 2)
+    layout.require((causes < len(arrays["odd"])).all(), "it names a column that is not there")
     released, effects = dict(zip(parts(request), arrays["released"], strict=True)), arrays["effects"]
     layout.require(released["everyone"], "it lacks its patients' scores")
     for name, sums in zip(request.effects, effects, strict=True):

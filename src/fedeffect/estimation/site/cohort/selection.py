@@ -15,6 +15,7 @@ from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME
 from fedeffect.estimation.messages.layout import MASKED
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site import blocks
+from fedeffect.estimation.site.cohort.short_follow_up import Followed
 from fedeffect.estimation.site.table.cache import TableCache
 from fedeffect.estimation.site.table.masks import Masks
 from fedeffect.exact.maths import Floats
@@ -59,6 +60,8 @@ class Census(Struct, frozen=True):
     lost: tuple[int, ...]  # rows at each of STEPS
     lost_patients: tuple[int, ...]
     eligible_patients: int
+    followed: tuple[Followed, ...] = ()  # each arm and then both, if most were censored in either
+    about: str = ""  # all in the question that decides these counts, which keys the decisions on them
 
     def attrition(self, limits: Limits) -> NDArray[np.int64]:
         """The rows lost at each step, with small counts masked.
@@ -79,8 +82,7 @@ class Census(Struct, frozen=True):
     def check(self, limits: Limits) -> None:
         """Raises NotEstimable if the cohort is too small, or its follow-up too short.
 
-        It reads whether outcomes were recorded, and never their values, so that sites are not selected by
-        outcome.
+        It reads whether outcomes were recorded or could be, so that sites are not selected by their effect.
         """
         few = f"fewer than {limits.min_cell}"
         if self.eligible_patients < limits.min_cell:
@@ -88,10 +90,11 @@ class Census(Struct, frozen=True):
         if min(self.patients) < limits.min_cell:
             reason = f"The site has only one arm, or {few} patients with a recorded outcome in an arm."
             raise NotEstimable(reason, sum(self.rows))
-        if not any(self.reached) and 2 * sum(self.unknown) > sum(self.rows):
-            raise NotEstimable(
-                "Its follow-up stops short of the horizon. An earlier horizon would include it."
+        if any(each.stops_short(limits, arms, self.about) for arms, each in enumerate(self.followed)):
+            reason = (
+                "Its follow-up stops short of the horizon in an arm. An earlier horizon would include it."
             )
+            raise NotEstimable(reason, sum(self.rows))
 
 
 def condition_masks(text: str, table: Table) -> Masks:

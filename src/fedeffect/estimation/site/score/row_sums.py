@@ -11,7 +11,7 @@ from fedeffect.estimation.site.cohort.selection import Census
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.score import checks, estimands
 from fedeffect.estimation.site.score.fixed_point import Integers
-from fedeffect.estimation.site.score.positivity import OffSupport, bounded
+from fedeffect.estimation.site.score.positivity import BlindSpots, bounded, unseen_share
 from fedeffect.estimation.site.score.scores import Means, Scorer, in_own_arm
 from fedeffect.estimation.site.score.survey import Survey
 from fedeffect.estimation.site.score.traced import BlockFunction, row_inputs
@@ -39,10 +39,10 @@ class RowSums:
         survey: Survey,
         predictor: Predictor,
         scorer: Scorer,
-        closed: OffSupport,
+        blind: BlindSpots,
     ) -> None:
         self._request, self._census, self._survey, self._scorer = request, census, survey, scorer
-        self._predictor, self._closed = predictor, closed
+        self._predictor, self._blind = predictor, blind
         self._traced = BlockFunction(self._outputs)
 
     def __call__(self, block: Block, packed: Shorts) -> tuple[dict[str, Integers], Floats]:
@@ -58,17 +58,21 @@ class RowSums:
         """Blocks in which no patient has two rows get a shorter program, with the same results."""
         inputs = row_inputs(block, {}) | {"packed": packed}
         inputs["codes"] = block.codes[self._request.basis.covariates]
-        if self._closed:
-            inputs["unseen"] = self._closed.among(block, self._predictor.means(packed)["treatment"])
+        if self._blind:
+            means = self._predictor.means(packed)
+            inputs["unseen"] = self._blind.closed.among(block, means["treatment"])
+            inputs["stretches"] = self._blind.unobserved.among(block, means)
         if not block.first.all():
             inputs["last"] = np.append(block.first[1:], True)
         return inputs
 
     def _outputs(self, block: Block, _: Means, rows: Arrays) -> Outputs:
         request, basis, means = self._request, self._request.basis, self._predictor.means(rows["packed"])
-        scores, unseen = self._scorer(block, means), rows.get("unseen", np.zeros((2, 1), bool))
-        if self._closed:
-            scores = bounded(scores, unseen, risk=request.question.outcome_type != "continuous")
+        scores, unseen = self._scorer(block, means), np.zeros((3, 1))
+        if self._blind:
+            risk = request.question.outcome_type != "continuous"
+            scores = bounded(scores, rows["unseen"], rows["stretches"], risk=risk)
+            unseen = np.vstack([rows["unseen"], unseen_share(scores, rows["stretches"])])
 
         def by_patient(values: Floats) -> Floats:
             """Each patient's total, so that variances are clustered."""

@@ -38,6 +38,7 @@ class Scores:
     others: dict[str, Response]  # by their names in `ScoreRequest.effects`
     standing: Floats  # the weight for missing or censored outcomes: 0 for those, and 1 or more for the rest
     regression: Response | None = None  # for the checks, where `outcome` is not the plain regression's
+    event_free: Floats | None = None  # survival: (2, intervals, n), the chance of no event by each one's end
 
 
 Means = Mapping[str, Floats]

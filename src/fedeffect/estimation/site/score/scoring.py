@@ -15,7 +15,6 @@ from fedeffect.estimation.messages.score.balance_terms import LEADING_ROWS
 from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.cohort.encoded import EncodedCohort
 from fedeffect.estimation.site.nuisance.bias import remaining_bias
-from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.proximal.scorer import ProximalScorer
 from fedeffect.estimation.site.score import ablation, baseline, positivity, release, sampled_figures
 from fedeffect.estimation.site.score.fixed_point import Integers, add_up
@@ -57,14 +56,14 @@ def answer(
     scorer = proximal or plain_scorer(cohort, survey)
     if request.times:
         scorer = survival_scorer(cohort, recall("hazards", lambda: fit_hazards(predictor, cohort)), survey)
-    closed, causes = recall("barred", lambda: _off_support(request, cohort, predictor))
+    blind = recall("barred", lambda: positivity.BlindSpots.find(request.encoding, cohort, predictor))
     fourier = FourierAccumulator.if_allowed(request.basis.fourier, cohort.rows, limits)
     row_pass = RowPass(
         request,
         KeptPredictions(predictor, cohort, repr(core)),
-        RowSums(request, cohort.census, survey, predictor, scorer, closed),
+        RowSums(request, cohort.census, survey, predictor, scorer, blind),
         fourier,
-        reads_all=bool(proximal or closed),
+        reads_all=bool(proximal or blind),
     )
     measures: dict[str, Callable[[], Floats]] = {
         "bias": lambda: recall("bias", lambda: np.array(remaining_bias(cohort, predictor))),
@@ -74,7 +73,7 @@ def answer(
         "baseline": lambda: recall("baseline", lambda: baseline.measure(request.encoding, cohort, predictor)),
     }
     sums = _pass_and_measures(row_pass, cohort, survey, measures)
-    sums["barred by"] = causes
+    sums["barred by"] = blind.causes
     if proximal:
         sums["proxies"] = proximal.evidence
     draft = release.draft(request, cohort, survey, sums, limits)
@@ -109,12 +108,3 @@ def _pass_and_measures(
     ]
     sums = add_up(chain.from_iterable(blocks.each(lambda job: job(), jobs, cohort.workspace)))
     return sums | {name: sums[name] / ONE for name in sums.keys() - {"gram", "balance"}} | measured
-
-
-def _off_support(
-    request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor
-) -> tuple[positivity.OffSupport, Floats]:
-    sample = cohort.block(0, min(positivity.SAMPLE_ROWS, cohort.rows))
-    propensity = predictor.predict(sample.labelled(cohort.models)).means["treatment"]
-    closed = positivity.OffSupport.find(request.encoding, cohort.census, sample, propensity)
-    return closed, closed.causes(sample, propensity).astype(float)

@@ -50,7 +50,8 @@ def survival_scorer(cohort: EncodedCohort, fitted: list[Hazards], survey: Survey
         propensity = means["treatment"]
         inverse = inverse_propensities(propensity, cohort.census)
         others = _responses(block, trajectory) | control_responses(block, means, survey)
-        return Scores(propensity, inverse, others[f"curve {CURVE_POINTS - 1}"], others, trajectory.standing)
+        outcome = others[f"curve {CURVE_POINTS - 1}"]
+        return Scores(propensity, inverse, outcome, others, trajectory.standing, event_free=trajectory.free)
 
     return score
 
@@ -115,6 +116,7 @@ class _Trajectory:
 
     events: Floats  # (arms, intervals, rows): the chance of the event in each interval
     exits: Floats  # likewise, of the event or the competing one
+    free: Floats  # likewise, S at the end of each interval
     weight: Floats  # 1 / G(T-) if the event or the competing one was seen, and otherwise 0
     standing: Floats  # likewise for all who were not censored
     earlier: Floats  # (intervals, rows): the integral of dM / (G S) before each interval
@@ -139,7 +141,9 @@ def _trajectory(block: Block, indices: Floats, fitted: list[Hazards], most_weigh
     events = np.stack(shares) * exits
 
     censoring = [causes[Ending.CENSORED] for causes in fitted]
-    ratio = in_own_arm(np.stack([h.ratios(indices[:, arm]) for arm, h in enumerate(censoring)]), block.treated)
+    ratio = in_own_arm(
+        np.stack([h.ratios(indices[:, arm]) for arm, h in enumerate(censoring)]), block.treated
+    )
     cells = hazards.cells_of(block.outcome, block.known)
     last = hazards.last_at_risk_of_censoring(cells, block.ending)
     baselines = np.array([hazard.baseline for hazard in censoring])
@@ -153,7 +157,8 @@ def _trajectory(block: Block, indices: Floats, fitted: list[Hazards], most_weigh
     during = (standing[:-1] - standing[1:]) * 2 / (own[:-1] + own[1:])
     earlier = _running(np.vstack([1 - standing[0], during[:-1]]))
     weight = inverse[-1] * (block.ending != Ending.CENSORED)
-    return _Trajectory(events, exits, weight * (block.ending <= Ending.COMPETING), weight, earlier, during)
+    seen = weight * (block.ending <= Ending.COMPETING)
+    return _Trajectory(events, exits, alive[:, 1:], seen, weight, earlier, during)
 
 
 def _responses(block: Block, trajectory: _Trajectory) -> dict[str, Response]:

@@ -1,0 +1,111 @@
+"""Finds patients whose outcome an arm never shows: it is never recorded, or follow-up always stops too soon.
+
+No weight makes up for them, so the models can only guess. As for a closed arm (see `positivity`), the guess
+stays in the estimate, and the interval allows for any outcome in the stretch that nobody like them was seen.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.estimation.messages.cohort.encoding import Codes, Encoding
+from fedeffect.estimation.messages.request import CURVE_POINTS
+from fedeffect.estimation.site.cohort.encoded import Block
+from fedeffect.estimation.site.cohort.selection import Ending
+from fedeffect.estimation.site.score import hazards, kinds
+from fedeffect.estimation.site.score.scores import Means, least_chance
+from fedeffect.exact.maths import Floats
+from fedeffect.study.conditions import Mask
+
+Stretches = NDArray[np.uint8]
+"""How many of the curve's last intervals are unseen. For an outcome with no time it is none or all."""
+
+_WIDE_SHARE = 0.1
+"""An unseen end with this share of the patients counts even if it has no sharp edge. A judgement."""
+
+
+@dataclass(frozen=True)
+class Unobserved:
+    """Tables of (arm, bin), which give the stretch that is unseen for the patients in that bin."""
+
+    encoding: Encoding
+    by_covariate: dict[int, Stretches]
+    by_chance: Stretches
+    by_arm: Stretches  # one bin for everyone
+
+    @classmethod
+    def find(cls, encoding: Encoding, sample: Block, means: Means) -> "Unobserved":
+        """Each arm is searched by itself, and then both together, which gives a small site more evidence."""
+        found = cls(encoding, {}, np.zeros((2, kinds.BINS), np.uint8), np.zeros((2, 1), np.uint8))
+        bins, counted = _chance_bins(means, len(sample.first)), sample.first & sample.matched
+        own = np.where(sample.treated, bins[1], bins[0])
+        for arms, patients in (([0], ~sample.treated), ([1], sample.treated), ([0, 1], True)):
+            suspects: Iterable[int] = range(len(encoding.columns))
+            for stretch, seen, lost in _stages(sample, survival="censored" in means):
+                if np.count_nonzero(lost & counted & patients) < kinds.CLIFF:
+                    break
+                rows = (seen | lost) & counted & patients
+                suspects = found._mark(arms, stretch, sample.codes[:, rows], own[rows], seen[rows], suspects)
+        return found
+
+    def _mark(
+        self, arms: list[int], stretch: int, codes: Codes, bins: Codes, seen: Mask, suspects: Iterable[int]
+    ) -> list[int]:
+        """Gives `stretch` to the kinds in which nobody is `seen`. Returns the covariates that have any."""
+
+        def extend(table: Stretches, closed: Mask) -> None:
+            table[arms] = np.maximum(table[arms], np.uint8(stretch) * closed)
+
+        if not seen.any():
+            extend(self.by_arm, np.ones(1, bool))
+            return list(suspects)
+        shares = np.array([np.count_nonzero(~seen), np.count_nonzero(seen)]) / len(seen)
+        least = least_chance(len(seen)) * 2 * shares
+        wide = max(_WIDE_SHARE * len(seen), kinds.CLIFF / shares[1])
+        extend(self.by_chance, kinds.closed_ends(kinds.by_group(bins, kinds.BINS, seen), least, wide=wide)[1])
+        marked = []
+        for index in suspects:
+            column = self.encoding.columns[index]
+            closed = kinds.closed_along(column, codes[index], seen, shares, least, wide)[1]
+            if closed.any():
+                extend(self.by_covariate.setdefault(index, np.zeros((2, len(closed)), np.uint8)), closed)
+                marked.append(index)
+        return marked
+
+    def __bool__(self) -> bool:
+        return bool(self.by_covariate or self.by_chance.any() or self.by_arm.any())
+
+    def among(self, block: Block, means: Means) -> Stretches:
+        """(arm, row)"""
+        bins = _chance_bins(means, len(block.first))
+        found = np.maximum(np.take_along_axis(self.by_chance, bins, 1), self.by_arm)
+        for index, table in self.by_covariate.items():
+            found = np.maximum(found, table[:, kinds.bins(self.encoding.columns[index], block.codes[index])])
+        return found
+
+    def cause(self, sample: Block, means: Means) -> int:
+        """The covariate that most sets these patients apart, or the outcome's place if it is a whole arm."""
+        if self.by_arm.any():
+            return len(self.encoding.described)
+        return kinds.most_apart(self.encoding, sample.codes, self.among(sample, means).max(0) > 0)
+
+
+def _stages(sample: Block, *, survival: bool) -> list[tuple[int, Mask, Mask]]:
+    """From the horizon back: a stretch, those followed through its first interval, and those lost."""
+    if not survival:
+        return [(CURVE_POINTS, sample.known, ~sample.known)]
+    cells, censored = hazards.cells_of(sample.outcome, sample.known), sample.ending == Ending.CENSORED
+    return [
+        (stretch, cells >= edge, censored & (cells < edge))
+        for stretch, edge in enumerate(hazards.EDGES[:0:-1].tolist(), 1)
+    ]
+
+
+def _chance_bins(means: Means, rows: int) -> Codes:
+    """(arm, row): the bin of the fitted chance that the outcome is seen, which finds combinations."""
+    chance: Floats = (
+        1 - means["censored"] if "censored" in means else means.get("observed", np.ones((2, rows)))
+    )
+    return kinds.chance_bins(chance)
