@@ -42,7 +42,7 @@ def test_risk_curve_and_restricted_means_are_right_where_dropping_the_censored_i
 def test_either_the_censoring_model_or_the_event_models_may_be_wrong(sites, monkeypatch, wrong):
     def fit(indices, last, struck, own):
         right = hazards_fit(indices, last, struck, own)
-        spoilt = wrong == "both" or (own == len(indices) - 1) == (wrong == "censoring")
+        spoilt = wrong == "both" or (own == len(indices) - 2) == (wrong == "censoring")
         return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3) if spoilt else right
 
     hazards_fit, sound = hazards.fit_hazard, run(sites, **SURVIVAL).estimate.arms.treated.outcome

@@ -88,7 +88,8 @@ def closed_ends(counts: Counts, least: Floats, clipped: Mask | None = None, wide
     """The stretch at either end in which an arm is rarer than `least`, so that no weight makes up for it.
 
     Any smooth propensity leaves a short such stretch. So it counts only if the arm is common just past it,
-    if it has `wide` rows, or, along the propensity, if the arm's weights are `clipped` by far for many patients.
+    if `wide` rows of it have nobody at all, or, along the propensity, if the arm's weights are `clipped` by
+    far for many patients.
     """
     closed = np.zeros(counts.shape, bool)
     for arm in (0, 1):
@@ -103,6 +104,6 @@ def closed_ends(counts: Counts, least: Floats, clipped: Mask | None = None, wide
             beside = (inside[past] - inside[last]) * window / (rows[past] - rows[last])
             unlikely = clipped is not None and clipped[arm] and step == 2 * arm - 1
             is_sharp = beside >= CLIFF + _PER_EXCEPTION * inside[last] * window / rows[last]
-            if unlikely or is_sharp or rows[last] >= wide:
+            if unlikely or is_sharp or rows[inside == 0].max(initial=0) >= wide:
                 closed[arm, ::step][: last + 1] = True
     return closed

@@ -63,7 +63,7 @@ class Unobserved:
             return list(suspects)
         shares = np.array([np.count_nonzero(~seen), np.count_nonzero(seen)]) / len(seen)
         least = least_chance(len(seen)) * 2 * shares
-        wide = max(_WIDE_SHARE * len(seen), kinds.CLIFF / shares[1])
+        wide = max(_WIDE_SHARE * len(seen), 3 * kinds.CLIFF / shares[1])
         extend(self.by_chance, kinds.closed_ends(kinds.by_group(bins, kinds.BINS, seen), least, wide=wide)[1])
         marked = []
         for index in suspects:
