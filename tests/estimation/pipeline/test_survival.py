@@ -104,7 +104,7 @@ def test_follow_up_that_is_short_or_unrecorded_is_never_read_as_no_event():
     sites["site_0"]["time"][::5] = np.nan
     for name, cut in (("site_1", 40), ("site_2", 89)):
         columns = sites[name]
-        short = (columns["time"] > cut) & ((name == "site_1") | (np.arange(2000) > 60))
+        short = (columns["time"] > cut) & ((name == "site_1") | (np.arange(2000) > 170))
         columns["time"][short], columns["readmitted"][short], columns["died"][short] = cut, 0, 0
     estimate = run(sites, **SURVIVAL).estimate
     assert "horizon" in entry(estimate, "site_1").reason
