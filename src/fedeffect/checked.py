@@ -17,6 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
+from fedeffect.disk import UNREADABLE
+
 BLOCK_BYTES = 1 << 15
 """Smaller blocks cost more in calls, and larger ones in bytes read for nothing: journal/damaged-sites.md."""
 
@@ -25,7 +27,7 @@ UNFINISHED = "unfinished-"
 
 _SUM_BYTES = _SIZE_BYTES = 8
 _PIECE_BYTES = 16 * BLOCK_BYTES
-_LOST = (errno.ENOENT, errno.EIO, errno.EBADMSG)
+_LOST = (errno.ENOENT, *UNREADABLE)
 
 Bytes = NDArray[np.uint8]
 

@@ -5,7 +5,7 @@ import hashlib
 import os
 import shutil
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
@@ -140,21 +140,61 @@ async def test_an_emptied_or_damaged_folder_never_starts_afresh(config):
 
 
 @pytest.mark.parametrize("damage", ["update record set body = x'00'", "delete from record"])
-async def test_a_large_store_is_inspected_while_it_serves_and_never_twice_in_vain(
-    config, monkeypatch, damage
-):
+async def test_a_large_store_is_inspected_before_it_serves(config, damage):
     async with open_ledger(config) as ledger:
         await ledger.create("damaged", b"")
         await ledger.create("sound", b"")
     with closing(sqlite3.connect(config.folder / "records.db")) as db, db:
         db.execute(f"{damage} where key = 'damaged'")
-    monkeypatch.setattr("fedeffect.ledger.folder.INSPECTED_FIRST", 0)
-    with suppress(LedgerError):  # it may find out before it is ready
-        async with open_ledger(config) as ledger:
-            await eventually(lambda: asyncio.sleep(0, (config.folder / "suspect").exists()))
-            with pytest.raises(Unavailable, match="damaged"):
-                await ledger.get("sound")
+        db.execute("update record set position = 10000000 where key = 'sound'")
     assert "damaged" in await refusal(config)
+
+
+async def test_a_running_store_is_inspected_again(config, monkeypatch):
+    monkeypatch.setattr("fedeffect.ledger.inspection.EVERY_S", 0.1)
+    async with open_ledger(config) as ledger:
+        await ledger.create("lost", b"")
+        await ledger.create("sound", b"")
+        with closing(sqlite3.connect(config.folder / "records.db")) as db, db:
+            db.execute("delete from record where key = 'lost'")
+        await eventually(lambda: asyncio.sleep(0, not ledger.status().serving))
+        with pytest.raises(Unavailable, match="damaged"):
+            await ledger.get("sound")
+    assert "damaged" in await refusal(config)
+
+
+async def test_a_store_whose_log_has_lost_commits_is_damaged(config, tmp_path):
+    async with open_ledger(config) as ledger:
+        for key in range(20):
+            await ledger.create(str(key), b"")
+        killed, intact = (shutil.copytree(config.folder, tmp_path / name) for name in ("killed", "intact"))
+    content = bytearray((log := killed / "records.db-wal").read_bytes())
+    content[len(content) // 2] ^= 1
+    log.write_bytes(content)
+    assert "damaged" in await refusal(LedgerConfig(folder=killed))
+    with pytest.raises(LedgerError, match="damaged"):
+        back_up(killed, tmp_path / "backup")
+    async with open_ledger(LedgerConfig(folder=intact)) as ledger:
+        assert len(await ledger.scan("")) == 20
+
+
+@pytest.mark.parametrize(("place", "bit"), [(-1, 1), (-1, 64), (0, 1), (0, 2), (6, 1)])
+@pytest.mark.parametrize("read", ["get", "scan", "keys"])
+async def test_a_changed_key_in_an_index_hides_no_record(config, place, bit, read):
+    keys = [f"study/{number:03d}/x" for number in range(0, 400, 2)]
+    async with open_ledger(config) as ledger:
+        await asyncio.gather(*(ledger.create(key, b"kept") for key in keys))
+    async with open_ledger(config) as ledger:
+        content, key = bytearray((path := config.folder / "records.db").read_bytes()), keys[77]
+        for page in (start for start in range(0, len(content), 4096) if content[start] in (2, 10)):
+            if (at := content.find(key.encode(), page, page + 4096)) >= 0:
+                content[at + place % len(key)] ^= bit
+        path.write_bytes(content)
+        ledger.store.rows.db.execute("pragma shrink_memory")
+        view = await ledger.view()
+        with pytest.raises(Unavailable, match="damaged"):
+            getattr(view, read)(key)
+        assert "damaged" in ledger.status().waiting_for
 
 
 async def test_a_backup_of_a_running_ledger_restores_and_a_damaged_one_is_refused(ledger, config, tmp_path):

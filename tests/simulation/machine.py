@@ -31,7 +31,7 @@ class Machine:
         (store := Store(self.db, self.db, "")).found()
         store.describe(Origin(("ours",)))
         self.files, self.unflushed = {}, set()
-        self.images = [self.image()]
+        self.images, self.set_aside = [self.image()], []
         self.rolled_back, self.rotted = False, set()
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
         self.arbiter_broken = False
@@ -121,6 +121,11 @@ class Run:
     async def examine(self):
         self.ledger.store.gone = self.db is not self.machine.db
         self.ledger.store.check_sound()
+
+    async def set_aside(self):
+        await self.disk_delay()
+        self.files.check_room()
+        self.machine.set_aside.append(self.machine.image())
 
     async def _on_disk(self, work, arguments):
         async with self._queue:

@@ -19,7 +19,7 @@ def found(world, founders):
 def tell(machine, wanted):
     machine.wanted = wanted
     if machine.run:
-        machine.run.mesh.change(wanted=wanted)
+        machine.run.ledger.want(wanted)
 
 
 async def until_voting(world, wanted, within_s):

@@ -35,12 +35,12 @@ def test_a_witness_that_hangs_between_the_two_rounds_delays_nobody(monkeypatch, 
         world.boot_all()
         await world.all_serving(5)
 
-        def hang_one_first(membership, epoch, witnesses):
+        def hang_one_first(membership, epoch, witnesses, choose):
             if not hung_at:
                 hung_at.append(now())
                 victim = next(name for name in witnesses if name not in (membership._mesh.name, "e"))
                 world.machines[victim].paused_until = now() + 10
-            return confirm(membership, epoch, witnesses)
+            return confirm(membership, epoch, witnesses, choose)
 
         monkeypatch.setattr(Membership, "_confirm", hang_one_first)
         world.machines["e"].crash()

@@ -1,5 +1,7 @@
 """The commands that run on a coordinator's machine."""
 
+import signal
+import sys
 from pathlib import Path
 
 import click
@@ -11,6 +13,11 @@ from fedeffect.cli.terminal import note
 from fedeffect.console.wording import plural
 from fedeffect.coordinator.cluster import home_record
 from fedeffect.identity.home import Home
+
+
+def _unwind_on_sigterm() -> None:
+    """So that a copy which is stopped leaves no part behind."""
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
 
 
 @options.node_command
@@ -36,6 +43,7 @@ def found(home: Path) -> None:
 @click.option("--out", type=options.FOLDER, required=True, help="A new folder for the copy.")
 def backup(home: Path, out: Path) -> None:
     """Copy this coordinator's records and files, checking every hash. It may be running."""
+    _unwind_on_sigterm()
     files = ledger.back_up(home_record.ledger_folder(Home(home)), out)
     note(f"Copied the records and {plural(files, 'file')} to {out}. Keys and settings are not in the copy.")
 
@@ -50,5 +58,6 @@ def restore(copy: Path, home: Path, adopt: bool) -> None:
     This is for when a majority of coordinators have lost their disks: restore on at least a majority.
     A single coordinator with an empty disk needs no backup, since it copies from the others.
     """
+    _unwind_on_sigterm()
     files = home_record.restore(copy, Home(home), adopt=adopt)
     note(f"Restored the records and {plural(files, 'file')}. Now: fedeffect coordinator --home {home}")

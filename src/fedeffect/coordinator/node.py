@@ -18,6 +18,7 @@ from aiohttp import web
 
 from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, ledger_config
+from fedeffect.coordinator.cluster.herald import listen_first
 from fedeffect.coordinator.cluster.home_record import HomeRecord
 from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.compute.workers import Workers
@@ -31,6 +32,7 @@ from fedeffect.coordinator.web.call import SILENCE_S
 from fedeffect.coordinator.web.handlers import Handlers
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.pages import Pages
+from fedeffect.disk import is_disposable
 from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.identity.addresses import HomeError, Replica
 from fedeffect.identity.home import Home
@@ -73,21 +75,34 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    async with AsyncExitStack() as stack:
-        coordinator, record, book = await _start(stack, home, me, settings)
-        log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
-        async with asyncio.TaskGroup() as group:
-            running = [group.create_task(part.run()) for part in (coordinator, record, book)]
-            await stop.wait()
-            for task in running:
-                task.cancel()
+    while not stop.is_set():
+        try:
+            await _run(home, me, settings, stop)
+        except* ledger.HistoryChanged:
+            log.error("it had served a history that the network does not share; starting afresh")
     log.info("stopped")
 
 
+async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event) -> None:
+    async with AsyncExitStack() as stack:
+        config = ledger_config(home, settings)
+        is_held = len(config.peers) == 1 and not is_disposable(home.path)
+        store = await stack.enter_async_context(ledger.open_ledger(config, held=is_held))
+        coordinator, record, book = await _start(stack, home, me, settings, store)
+        log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
+        async with asyncio.TaskGroup() as group:
+            running = [group.create_task(part.run()) for part in (coordinator, record, book)]
+            if is_held:
+                await listen_first()
+                store.membership.held = False
+            await stop.wait()
+            for task in running:
+                task.cancel()
+
+
 async def _start(
-    stack: AsyncExitStack, home: Home, me: Replica, settings: Settings
+    stack: AsyncExitStack, home: Home, me: Replica, settings: Settings, store: ledger.LedgerNode
 ) -> tuple[Coordinator, HomeRecord, AddressBook]:
-    store = await stack.enter_async_context(ledger.open_ledger(ledger_config(home, settings)))
     statistics = ProcessPool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
     documents = ProcessPool(1)
     stack.callback(statistics.close)

@@ -100,13 +100,22 @@ class Home:
             raise HomeError(f"this grant answers a request that was not made in {self.path}")
         if grant.revoked:
             self.keep_revoked(grant.revoked)
-        write_toml(self.path / "network.toml", grant.network)
+        if not self._knows_later_than(grant):
+            write_toml(self.path / "network.toml", grant.network)
         write_file(self.keys / "coordinators.pem", grant.coordinators_root.encode())
         write_file(self.keys / "members.pem", grant.members_root.encode())
         write_file(self.keys / "certificate.pem", grant.certificate.encode())
         matching[0].replace(self.keys / "key.pem")
         sync_path(self.keys)
         return pki.credential(grant.certificate)
+
+    def _knows_later_than(self, grant: Grant) -> bool:
+        """A grant may predate a change of coordinators, or come from an old copy of the authority."""
+        try:
+            is_ours = (self.keys / "coordinators.pem").read_text() == grant.coordinators_root
+            return is_ours and self.network().revision > grant.network.revision
+        except (FileNotFoundError, HomeError):
+            return False
 
     def client_context(self) -> ssl.SSLContext:
         """For dialling a coordinator."""

@@ -1,10 +1,12 @@
 """Write-once records and content-addressed files, durable on a majority of replicas."""
 
+from fedeffect.ledger.backup import back_up, restore
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
 from fedeffect.ledger.etcd_process import checked_etcd, find_etcd
-from fedeffect.ledger.folder import back_up, initialise, restore
+from fedeffect.ledger.folder import initialise
 from fedeffect.ledger.interface import (
     DiskFull,
+    HistoryChanged,
     Ledger,
     LedgerError,
     MissingFile,
@@ -19,6 +21,7 @@ from fedeffect.ledger.store import Origin
 __all__ = [
     "Credentials",
     "DiskFull",
+    "HistoryChanged",
     "Ledger",
     "LedgerConfig",
     "LedgerError",

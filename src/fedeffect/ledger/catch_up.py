@@ -1,5 +1,6 @@
 """Copies an epoch's initial records and their files into a sealed store, so that its replica may vote."""
 
+import math
 from collections.abc import Callable, Collection, Sequence
 
 from fedeffect.ledger.copies import BATCH, Copies
@@ -37,12 +38,14 @@ class CatchUp:
         self, epoch: Epoch, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies
     ) -> None:
         self._nonce, self._donors = epoch.nonce, donors
-        self._origin = Origin(epoch.timeline, len(epoch.voters), voters=epoch.voters)
+        self._origin = Origin(epoch.timeline, len(epoch.voters), voters=epoch.voters, seals=())
         self._mesh, self._store, self._disk, self._copies = mesh, store, disk, copies
         self._drop: list[str] = []
         self._add: list[bytes] = []
         self._lost: list[str] = []
         self.installing = False
+        self.first_dropped = math.inf
+        """The position of the earliest record that the install takes away."""
 
     async def run(self, note_progress: Callable[[], None]) -> None:
         await self._copies.spare()
@@ -55,6 +58,11 @@ class CatchUp:
         if self._lost:  # a donor that has restarted since may have denied a file that it once held
             await self._mesh.ask_all(self._donors, BucketHashes(self._nonce))
         self._copies.wanted.update(dict.fromkeys(self._lost))
+        if self._drop and self._store.origin.timeline != self._origin.timeline:
+            await self._disk.set_aside()
+        self.first_dropped = min(
+            (self._store.rows.position_of(key) or 0 for key in self._drop), default=math.inf
+        )
         self.installing = True
         await self._disk(self._store.install, self._nonce, self._origin, self._drop, self._add)
 

@@ -3,9 +3,6 @@
 Each run of a replica draws a random ticket, and an epoch lists its members' tickets. So a replica that
 restarts is outside every earlier epoch, and nothing that it promised before, and may have forgotten, counts.
 
-Epoch numbers order the stores of one history only. So an epoch that rests on disks alone, with no trusted
-majority, begins a new timeline: those disks may have been put back to any past.
-
 Each epoch names its voters. They differ from the last epoch's by one at most, so the majorities of the two
 always overlap. A member that is no voter is a learner: it catches up, and counts for nothing.
 """
@@ -15,8 +12,7 @@ from collections.abc import Collection, Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
-Timeline = tuple[str, ...]
-"""The network's name, then a random name for each new timeline on the way to this one."""
+from fedeffect.ledger.timeline import Fork, Timeline, fork_from, leads_to, name_of
 
 
 class Epoch(Struct, frozen=True):
@@ -55,6 +51,8 @@ class Standing(Struct, frozen=True):
     """It came from a backup, and has installed no epoch since."""
     voters: tuple[str, ...]
     """Those of the installed epoch. A store that names none takes them from its settings."""
+    seals: tuple[str, ...] | None = None
+    """The names of the epochs that it has sealed since it installed one, or None if it cannot say."""
 
 
 class Heartbeat(Struct, frozen=True):
@@ -82,35 +80,81 @@ def majority(replicas: int) -> int:
     return replicas // 2 + 1
 
 
-def sources(witnesses: Mapping[str, Standing], veterans: Collection[str]) -> tuple[str, ...]:
+def sources(
+    witnesses: Mapping[str, Standing],
+    veterans: Collection[str],
+    heard: Mapping[str, Standing] | None = None,
+    wanted: Collection[str] = (),
+) -> tuple[str, ...]:
     """As `sources_among`, for witnesses that may disagree on who votes.
 
     The latest stores among the voters that those stores name will do. So will a store that is ahead of all
     those voters, such as that of a voter being removed: its epoch has had no majority, so it holds all
     earlier records.
 
-    `veterans` are known to have voted. Without them, an old disk from a time of one voter would serve alone.
+    A store of few voters can vouch for itself, however old or foreign it is. So no replica that is `heard`
+    may be its rival, and with no trusted majority every voter and all the `veterans` must witness.
     """
     latest = {
-        voters: sources_among({name: w for name, w in witnesses.items() if name in voters}, len(voters))
+        voters: _verdict(voters, witnesses)
         for voters in sorted({witness.voters for witness in witnesses.values()})
     }
-    found = []
+    found, known = [], {**(heard or {}), **witnesses}
     for names in filter(None, latest.values()):
         store = witnesses[names[0]]
         if not (own := latest[store.voters]) or any(witnesses[name].voters != store.voters for name in names):
             continue
         theirs, trusted = witnesses[own[0]], _is_vouched_for(names[0], witnesses)
         is_ahead = store.installed > theirs.installed and leads_to(theirs.timeline, store.timeline)
-        if (names == own or is_ahead) and (trusted or all(name in witnesses for name in veterans)):
+        is_witnessed = trusted or witnesses.keys() >= {*veterans, *store.voters}
+        if (names == own or is_ahead) and is_witnessed and not rivals(store, known, wanted):
             found.append((trusted, len({*store.voters} & {*veterans}), store.installed, names))
     return max(found)[-1] if found else ()
 
 
+def _verdict(voters: Collection[str], standings: Mapping[str, Standing]) -> tuple[str, ...]:
+    return sources_among({name: each for name, each in standings.items() if name in voters}, len(voters))
+
+
 def _is_vouched_for(source: str, witnesses: Mapping[str, Standing]) -> bool:
     voters = witnesses[source].voters
-    present = [witness for name, witness in witnesses.items() if name in voters]
-    return witnesses[source].trusted and has_trusted_majority(present, len(voters))
+    present = {name: witness for name, witness in witnesses.items() if name in voters}
+    return witnesses[source].trusted and bool(_trusted_majority(present, len(voters)))
+
+
+def rivals(store: Standing, standings: Mapping[str, Standing], wanted: Collection[str]) -> list[str]:
+    """The replicas with other voters whose history may be the network's, in place of this store's.
+
+    A replica gives way to a store that descends from its own, or if its own voters have chosen another.
+    Failing that, more disks must lead to the store than could lead to its own, with all its absent voters.
+    """
+
+    def backers(of: Standing) -> int:
+        return sum(_precedes(name, each, of) for name, each in standings.items())
+
+    def is_rival(name: str, other: Standing) -> bool:
+        if other.voters == store.voters or other.restored or not other.installed:
+            return False
+        if _precedes(name, other, store) or (store.trusted and other.timeline == store.timeline):
+            return False
+        if (chosen := _verdict(other.voters, standings)) and name not in chosen:
+            return False
+        return backers(store) <= backers(other) + len({*other.voters} & {*wanted} - standings.keys())
+
+    return [name for name, other in standings.items() if is_rival(name, other)]
+
+
+def _precedes(name: str, earlier: Standing, later: Standing) -> bool:
+    """Whether the later store's history passes through the named replica's.
+
+    A backup has no say on who votes, so it counts only with other backups.
+    """
+    if earlier.restored or later.restored:
+        return earlier.restored == later.restored and earlier.voters == later.voters
+    if not earlier.installed or (fork := fork_from(earlier.timeline, later.timeline)) is None:
+        return earlier.timeline == later.timeline and 0 < earlier.installed <= later.installed
+    had_a_say = earlier.installed == fork.after and name in earlier.voters
+    return _backs(earlier, later.timeline) if had_a_say else earlier.installed <= fork.after
 
 
 def sources_among(witnesses: Mapping[str, Standing], replicas: int) -> tuple[str, ...]:
@@ -129,8 +173,8 @@ def _credible(witnesses: Mapping[str, Standing], replicas: int) -> dict[str, Sta
     A replica cannot tell that its own disk is old, or from another history. So either a majority must be
     trusted, or all must be present, of which at most a minority is assumed to be damaged.
     """
-    if has_trusted_majority(witnesses.values(), replicas):
-        return {name: witness for name, witness in witnesses.items() if witness.trusted}
+    if trusted := _trusted_majority(witnesses, replicas):
+        return trusted
     if len(witnesses) < replicas:
         return {}
     written = {name: witness for name, witness in witnesses.items() if witness.installed}
@@ -142,28 +186,51 @@ def _credible(witnesses: Mapping[str, Standing], replicas: int) -> dict[str, Sta
     return {n: s for n, s in agreed.items() if all(leads_to(o.timeline, s.timeline) for o in own.values())}
 
 
+def _trusted_majority(witnesses: Mapping[str, Standing], replicas: int) -> dict[str, Standing]:
+    """Trust counts within one history: a wrong disk that has served alone is trusted too."""
+    return _on_the_agreed_timeline({n: each for n, each in witnesses.items() if each.trusted}, replicas)
+
+
 def _on_the_agreed_timeline(stores: Mapping[str, Standing], replicas: int) -> dict[str, Standing]:
-    """The stores on the latest timeline that a majority are on, or on an ancestor of."""
-    lines = [store.timeline for store in stores.values()]
-    backed = {line for line in lines if sum(leads_to(other, line) for other in lines) >= majority(replicas)}
+    """The stores on the latest timeline that a majority are on, or may have been on the way to.
+
+    It wins only if a majority had a part in its fork. Otherwise either it was forked elsewhere, from a copy,
+    or most disks are old. Nothing here tells which, so neither side is chosen.
+    """
+    needed, lines = majority(replicas), {store.timeline for store in stores.values()}
+    backed = {line for line in lines if sum(_may_back(each, line) for each in stores.values()) >= needed}
     last = {line for line in backed if not any(leads_to(line, other) for other in backed - {line})}
-    return {name: store for name, store in stores.items() if store.timeline in last}
+    sealed = {line for line in last if sum(_backs(each, line) for each in stores.values()) >= needed}
+    return {name: store for name, store in stores.items() if store.timeline in sealed}
 
 
-def has_trusted_majority(witnesses: Collection[Standing], replicas: int) -> bool:
-    return sum(witness.trusted for witness in witnesses) >= majority(replicas)
+def _backs(store: Standing, line: Timeline) -> bool:
+    """Whether the store is on the timeline, or sealed the epoch that led there from its own."""
+    if (fork := fork_from(store.timeline, line)) is None:
+        return leads_to(store.timeline, line)
+    return store.installed <= fork.after if store.seals is None else fork.name in store.seals
 
 
-def leads_to(earlier: Timeline, later: Timeline) -> bool:
-    return later[: len(earlier)] == earlier
+def _may_back(store: Standing, line: Timeline) -> bool:
+    """As `_backs`, or it may be an old disk, from before the fork."""
+    fork = fork_from(store.timeline, line)
+    return _backs(store, line) or (fork is not None and not store.trusted and store.installed <= fork.after)
 
 
-def agree(proposal: Epoch, witnesses: Mapping[str, Standing], veterans: Collection[str]) -> Epoch:
-    names = sources(witnesses, veterans)
-    timeline, voters = witnesses[names[0]].timeline, witnesses[names[0]].voters
+def agree(proposal: Epoch, witnesses: Mapping[str, Standing], names: tuple[str, ...]) -> Epoch:
+    """The epoch whose first records come from these of the witnesses."""
+    store = witnesses[names[0]]
+    timeline = store.timeline
     if not _is_vouched_for(names[0], witnesses):
-        timeline += (proposal.nonce[:12],)
-    return replace(proposal, sources=names, timeline=timeline, voters=proposal.voters or voters)
+        restored = any(witnesses[name].restored for name in names)
+        timeline += (str(Fork(name_of(proposal.nonce), store.installed, restored)),)
+    return replace(proposal, sources=names, timeline=timeline, voters=proposal.voters or store.voters)
+
+
+def overrules(epoch: Epoch, name: str, standings: Mapping[str, Standing], wanted: Collection[str]) -> bool:
+    """Whether the epoch would replace a member's store without the say of the voters that the store names."""
+    agreed = Standing("", epoch.number, epoch.number, False, epoch.timeline, False, epoch.voters)
+    return name in rivals(agreed, standings, wanted)
 
 
 def next_voters(epoch: Epoch, heartbeats: Mapping[str, Heartbeat]) -> tuple[str, ...]:

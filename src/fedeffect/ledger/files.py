@@ -4,7 +4,7 @@ The sizes here are judgements, which trade memory against hand-offs to the file 
 """
 
 # Making a Path costs as much as the system call, and each summary needs several.
-# ruff: noqa: PTH108, PTH104, PTH110, PTH116, PTH123, PTH202, PTH208
+# ruff: noqa: PTH108, PTH104, PTH105, PTH110, PTH116, PTH123, PTH202, PTH208
 
 import asyncio
 import hashlib
@@ -12,10 +12,9 @@ import importlib
 import os
 import shutil
 import time
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Collection, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from functools import partial
+from contextlib import ExitStack, contextmanager, suppress
 from io import FileIO
 from itertools import count
 from pathlib import Path
@@ -26,11 +25,12 @@ from typing import TypeVar
 
 from cachetools import LRUCache
 
-from fedeffect.disk import NO_ROOM, sync_path
+from fedeffect.disk import NO_ROOM, UNREADABLE, sync_path
+from fedeffect.ledger.doubts import Doubts
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
-from fedeffect.ledger.tasks import SharedRun, Tasks, for_each, pages
+from fedeffect.ledger.tasks import SharedRun, Tasks, for_each, log, pages
 
 S = TypeVar("S")
 T = TypeVar("T")
@@ -115,6 +115,9 @@ class FileFolder:
         self._tasks = Tasks()
         self._write_batch = SharedRun(self._tasks, self._write_unwritten)
         self._room_until = 0.0
+        self._doubts = Doubts(folder / "doubted")
+        self._unreadable: set[str] = set()
+        """They count as absent, but stay until a copy replaces them: the error may pass, on every disk."""
 
     def close(self) -> None:
         self._tasks.cancel()
@@ -226,6 +229,9 @@ class FileFolder:
                 if self._is_sound(digest):
                     draft.discard()
                     break
+                if digest in self._unreadable:
+                    self._replace(draft, digest)
+                    break
         except OSError:
             draft.discard()
             raise
@@ -237,14 +243,37 @@ class FileFolder:
                 os.rename(draft.path, self._place(digest))
         return is_free
 
+    def _replace(self, draft: _Draft, digest: str) -> None:
+        """The file in its place may have been durable, so the draft is synced first."""
+        sync_path(Path(draft.path))
+        with self._naming:
+            os.replace(draft.path, self._place(digest))
+        self._unreadable.discard(digest)
+        sync_path(self.path(digest).parent)
+
+    def _rewrite(self, digest: str) -> None:
+        if (content := self._read(digest)) is not None:
+            draft = self._draft()
+            try:
+                draft.write(content)
+                self._replace(draft, digest)
+            finally:
+                draft.discard()
+
     async def secure(self, digests: Collection[str]) -> list[str]:
+        def sync_files(page: Sequence[str]) -> list[str]:
+            with self._doubts.syncing(page, self._rewrite):
+                return self._unsound(page, sync=True)
+
         def sync_shelves(shelves: Sequence[str]) -> list[str]:
             for shelf in shelves:
-                sync_path(self._folder / shelf)
+                with self._doubts.syncing([d for d in sound if d[0] == shelf], self._rewrite):
+                    sync_path(self._folder / shelf)
             return []
 
-        unsound = await self._run_pages(partial(self._unsound, sync=True), list(digests))
-        await self._run_pages(sync_shelves, sorted({digest[0] for digest in {*digests} - {*unsound}}))
+        unsound = await self._run_pages(sync_files, list(digests))
+        sound = {*digests} - {*unsound}
+        await self._run_pages(sync_shelves, sorted({digest[0] for digest in sound}))
         self._evicted(list(digests))
         return unsound
 
@@ -259,13 +288,18 @@ class FileFolder:
     # Reading
 
     def has(self, digest: str) -> bool:
-        return digest in self._fresh or os.path.exists(self._place(digest))
+        return digest in self._fresh or (
+            digest not in self._unreadable and os.path.exists(self._place(digest))
+        )
+
+    def _is_there(self, digest: str) -> bool:
+        return self._is_sound(digest) if digest in self._unreadable else os.path.exists(self._place(digest))
 
     async def lacking(self, digests: Collection[str]) -> list[str]:
         unknown = [d for d in dict.fromkeys(digests) if d not in self._fresh]
         if not unknown:
             return []
-        return await self._run(lambda: [d for d in unknown if not os.path.exists(self._place(d))], reads=True)
+        return await self._run(lambda: [d for d in unknown if not self._is_there(d)], reads=True)
 
     async def unsound(self, digests: Collection[str]) -> list[str]:
         return self._evicted(await self._run_pages(self._unsound, list(digests)))
@@ -295,10 +329,9 @@ class FileFolder:
         """As `read`, in at most one hand-off to a thread. Larger files are left out."""
 
         def is_small(digest: str) -> bool:
-            try:
+            with self._reading(digest):
                 return os.path.getsize(self._place(digest)) <= SMALL_BYTES
-            except FileNotFoundError:
-                return True
+            return True
 
         def from_disk() -> dict[str, bytes | None]:
             return {digest: self._read(digest) for digest in others if is_small(digest)}
@@ -309,25 +342,43 @@ class FileFolder:
         kept = {digest: content for digest, content in found.items() if content is not None}
         return kept | await self._run(from_disk, reads=True)
 
+    @contextmanager
+    def _reading(self, digest: str) -> Iterator[None]:
+        """Ends the block quietly if the file is absent or unreadable."""
+        try:
+            yield
+        except FileNotFoundError:
+            pass
+        except OSError as error:
+            if error.errno not in UNREADABLE:
+                raise
+            if digest not in self._unreadable:
+                log.warning("the file %s cannot be read: %s", digest, error.strerror)
+            self._unreadable.add(digest)
+
     def _read(self, digest: str) -> bytes | None:
-        with suppress(FileNotFoundError), open(self._place(digest), "rb", buffering=0) as file:
+        with self._reading(digest), open(self._place(digest), "rb", buffering=0) as file:
             content = file.readall()
             if self._matches(digest, hashlib.sha256(content).hexdigest(), file):
                 return content
         return None
 
     def _is_sound(self, digest: str, *, sync: bool = False) -> bool:
-        with suppress(FileNotFoundError), open(self._place(digest), "rb", buffering=0) as file:
-            total = hashlib.sha256()
-            while chunk := file.read(SMALL_BYTES):
-                total.update(chunk)
-            if (is_sound := self._matches(digest, total.hexdigest(), file)) and sync:
+        with ExitStack() as stack:
+            is_sound = False
+            with self._reading(digest):
+                file = stack.enter_context(open(self._place(digest), "rb", buffering=0))
+                total = hashlib.sha256()
+                while chunk := file.read(SMALL_BYTES):
+                    total.update(chunk)
+                is_sound = self._matches(digest, total.hexdigest(), file)
+            if is_sound and sync:
                 os.fsync(file.fileno())
             return is_sound
-        return False
 
     def _matches(self, digest: str, found: str, file: FileIO) -> bool:
         """Whether the hash is right. If not, deletes the file, unless a sound copy has just replaced it."""
+        self._unreadable.discard(digest)
         if found != digest:
             with self._naming:
                 if os.path.samestat(os.stat(self._place(digest)), os.fstat(file.fileno())):

@@ -76,16 +76,21 @@ class Inspector:
     It uses another process, since a thread would take the GIL from the event loop at every row.
     """
 
-    def __init__(self, records: Path, rows: Queries, first_s: float) -> None:
+    def __init__(
+        self,
+        records: Path,
+        rows: Queries,
+    ) -> None:
         self._records, self._rows, self._stop = records, rows, threading.Event()
-        self._thread = threading.Thread(target=self._run, args=[first_s], name="ledger-inspector")
+        self._thread = threading.Thread(target=self._run, name="ledger-inspector")
         self._thread.start()
 
     def close(self) -> None:
         self._stop.set()
         self._thread.join()
 
-    def _run(self, wait_s: float) -> None:
+    def _run(self) -> None:
+        wait_s = EVERY_S
         while not self._stop.wait(wait_s):
             try:
                 outcome = self._inspect()

@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterable, Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, NoReturn, Protocol
 
 if TYPE_CHECKING:
     from fedeffect.ledger.mesh import Mesh
@@ -24,6 +24,10 @@ class Unavailable(Exception):
 
 class DiskFull(Unavailable):
     """There is no room for the write. Writes resume when space returns."""
+
+
+class HistoryChanged(Exception):
+    """Records that this replica has shown were another history's. All that was made from them must go."""
 
 
 class MissingFile(Exception):
@@ -73,6 +77,9 @@ class View(Protocol):
 
     def count(self, prefix: str) -> int: ...
 
+    def lacks(self, key: str) -> NoReturn:
+        """Reports that a record which an earlier view held has gone. The replica stops, as damaged."""
+
     def added_since(self, position: int) -> list[str]:
         """The keys that a view at `position` lacked. Their order differs between replicas."""
 
@@ -83,6 +90,10 @@ class Ledger(Protocol):
     @property
     def mesh(self) -> "Mesh":
         """The calls between replicas, which carry a coordinator's own requests too."""
+
+    @property
+    def has_retracted(self) -> bool:
+        """Whether it has dropped a record that a view of this run held, on leaving a wrong history."""
 
     async def create(
         self, key: str, value: bytes, files: Collection[str] = (), working_files: Collection[str] = ()

@@ -1,11 +1,12 @@
 """Watches the other replicas, agrees on new epochs with them, and takes this replica into each.
 
-The times here are judgements, which trade a short outage against needless epochs. Safety depends on none.
+The times here are judgements, which trade a short outage against needless epochs.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
 from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.epoch import Epoch, Heartbeat, Standing
@@ -25,6 +26,16 @@ READMIT_S = 3.0
 """A replica that keeps restarting may interrupt a working epoch only this often."""
 STEP_S = 2.0
 """Each change of voters holds up writes for a moment, so an epoch lasts this long before the next."""
+NEWCOMERS_S = 30.0
+"""A restarted replica with fewer than three voters waits this long for those that are wanted too. They may
+have got their votes since its disk was copied."""
+
+Chooser = Callable[[dict[str, Standing]], tuple[str, ...]]
+"""Gives the sources among some witnesses, or none if they are not enough."""
+
+
+def _standings(heartbeats: dict[str, Heartbeat]) -> dict[str, Standing]:
+    return {name: heartbeat.standing for name, heartbeat in heartbeats.items()}
 
 
 class Greet(Request[Heartbeat], frozen=True):
@@ -57,6 +68,9 @@ class Membership:
         self.heard: dict[str, Heartbeat] = {}
         self.epoch: Epoch | None = None
         self.able = False
+        self.held = False
+        """It proposes no epoch while this is set."""
+        self._started_at = self._clock()
         self._busy = 0
         self._latest: Epoch | None = None
         self._begun_at = 0.0
@@ -87,6 +101,14 @@ class Membership:
         return Heartbeat(
             standing, self.epoch, self.able, self.alive(), busy, (*self.heard,), position, wanted
         )
+
+    def standings(self) -> dict[str, Standing]:
+        return {**_standings(self.heard), self._mesh.name: self._store.standing()}
+
+    def awaited(self) -> list[str]:
+        """Those who must witness an epoch that has no trusted majority, whatever the stores say."""
+        is_early = self._clock() < self._started_at + NEWCOMERS_S
+        return [*self._mesh.wanted] if is_early and len(self._mesh.voters) < 3 else self._mesh.veterans
 
     async def _greet(self, _: Greet) -> Heartbeat:
         self._store.check_sound()
@@ -119,7 +141,7 @@ class Membership:
     def _wants_epoch(self, heartbeats: dict[str, Heartbeat]) -> bool:
         """Only a replica that is working may disturb an epoch that works, to admit one or change voters."""
         idle = {name: heartbeat.standing for name, heartbeat in heartbeats.items() if not heartbeat.busy}
-        if self._mesh.name not in idle or not self._enough(idle):
+        if self.held or self._mesh.name not in idle or not self._chooser(heartbeats)(idle):
             return False
         if not (self.epoch and self.alive()):
             return not any(heartbeat.alive for heartbeat in heartbeats.values())
@@ -174,7 +196,8 @@ class Membership:
         seal = Seal(epoch, self.epoch.nonce if self.epoch and epoch.voters else None)
         self._busy += 1
         try:
-            agreed = rules.agree(epoch, await self._find_witnesses(seal), mesh.veterans)
+            witnesses = await self._find_witnesses(seal, choose := self._chooser(heartbeats))
+            agreed = rules.agree(epoch, witnesses, choose(witnesses))
             begin = Begin(agreed)
             await mesh.gather(
                 members, lambda name: mesh.ask(name, begin), lambda r: len(r) >= agreed.majority
@@ -182,26 +205,32 @@ class Membership:
         finally:
             self._busy -= 1
 
-    def _enough(self, witnesses: dict[str, Standing]) -> bool:
-        return bool(rules.sources(witnesses, self._mesh.veterans))
+    def _chooser(self, heartbeats: dict[str, Heartbeat]) -> Chooser:
+        return partial(
+            rules.sources, veterans=self.awaited(), heard=_standings(heartbeats), wanted=self._mesh.wanted
+        )
 
-    async def _find_witnesses(self, request: Seal) -> dict[str, Standing]:
+    async def _find_witnesses(self, request: Seal, choose: Chooser) -> dict[str, Standing]:
         """Collects seals. Each starts a new confirming round, so a witness that hangs is passed over."""
         sealed: dict[str, Standing] = {}
 
         async def seal(name: str) -> dict[str, Standing]:
             sealed[name] = await self._mesh.ask(name, request)
-            if not self._enough(sealed):
+            if not choose(sealed):
                 raise Unavailable("too few have sealed")
-            return await self._confirm(request, dict(sealed))
+            return await self._confirm(request, dict(sealed), choose)
 
         (witnesses,) = (await self._mesh.gather(request.epoch.members, seal, until=bool)).values()
         return witnesses
 
-    async def _confirm(self, request: Seal, sealed: dict[str, Standing]) -> dict[str, Standing]:
+    async def _confirm(
+        self, request: Seal, sealed: dict[str, Standing], choose: Chooser
+    ) -> dict[str, Standing]:
         """Asks again. Those that answer were all sealed at one moment: none had lost its disk meanwhile."""
         mesh = self._mesh
-        return await mesh.gather(sealed, lambda name: mesh.ask(name, request, SILENCE_S), self._enough)
+        return await mesh.gather(
+            sealed, lambda name: mesh.ask(name, request, SILENCE_S), lambda again: bool(choose(again))
+        )
 
     # Taking part
 

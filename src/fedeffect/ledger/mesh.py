@@ -30,7 +30,7 @@ class Mesh:
         self.name, self.transport, self.random = name, transport, random
         self.wanted = self.voters = tuple(sorted(wanted))
         """The replicas that should vote, and those that do in the installed epoch."""
-        self._veterans, self._changed = veterans, asyncio.Event()
+        self._veterans, self._changed = {*veterans}, asyncio.Event()
         self.tasks = Tasks()
         self._handlers: dict[str, tuple[type[Request[Any]], Callable[[Any], Awaitable[Any]]]] = {}
         self.round_trip_s = defaultdict[str, float](float)
@@ -47,10 +47,13 @@ class Mesh:
 
     @property
     def veterans(self) -> list[str]:
-        """The replicas that voted before this run, and are still wanted as voters."""
-        return [name for name in self.wanted if name in self._veterans]
+        """The replicas that have voted, and are still wanted. If none is known, any may have."""
+        return [name for name in self.wanted if name in self._veterans] or [*self.wanted]
 
-    def change(self, *, voters: Collection[str] = (), wanted: Collection[str] = ()) -> None:
+    def change(
+        self, *, voters: Collection[str] = (), wanted: Collection[str] = (), veterans: Collection[str] = ()
+    ) -> None:
+        self._veterans.update(veterans)
         self.voters, self.wanted = tuple(sorted(voters or self.voters)), tuple(sorted(wanted or self.wanted))
         self._changed.set()
         self._changed = asyncio.Event()

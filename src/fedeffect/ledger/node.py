@@ -73,12 +73,12 @@ class LedgerNode(Replica):
             await self._stack.enter_async_context(listen(config, own, self.mesh, self._files))
             self._is_listening = True
         self._transport.redirect(config)
-        self.mesh.change(wanted=config.wanted)
+        self.want(config.wanted, config.veterans)
 
 
 @asynccontextmanager
-async def open_ledger(config: LedgerConfig) -> AsyncIterator[LedgerNode]:
-    """Runs this replica until the block ends. With peers, it may not be serving yet: see `ready`."""
+async def open_ledger(config: LedgerConfig, *, held: bool = False) -> AsyncIterator[LedgerNode]:
+    """Runs this replica until the block ends. With peers, or `held`, it may not serve yet: see `ready`."""
     own = _own_address(config)
     overlook_dropped_connections()
     async with AsyncExitStack() as stack:
@@ -92,12 +92,13 @@ async def open_ledger(config: LedgerConfig) -> AsyncIterator[LedgerNode]:
                 raise LedgerError(str(error)) from error
         disk = stack.enter_context(closing(Volume(config.folder, store)))
         replica = LedgerNode(stack, await stack.enter_async_context(dial(config, files)), store, disk, files)
+        replica.membership.held = held
         await replica.start()
         await replica.redirect(config)
         if not own:
             if len(voters := replica.mesh.voters) > 1:
                 raise LedgerError(f"{config.folder} is shared by {', '.join(voters)}, and no peer is listed")
-            while not replica.status().serving:
+            while not (held or replica.status().serving):
                 if store.damaged:
                     raise LedgerError(f"the records in {config.folder} are damaged; restore a backup")
                 await asyncio.sleep(RETRY_S)

@@ -35,6 +35,7 @@ EXAMINE_S = 1.0
 DECISIONS_AT_ONCE = 8
 """The arbiter repeats a request that is late. With no limit, a thousand at once would all be late
 (journal/coordinator-speed.md)."""
+DIFFERENT = "hold different histories; move away those that are wrong, and start their coordinators again"
 FOREIGN = "this data folder is another network's; move it away, and start the coordinator again"
 
 
@@ -43,14 +44,17 @@ class Replica:
 
     def __init__(self, mesh: Mesh, store: Store, disk: Disk, files: Files, arbiter: Arbiter) -> None:
         self.mesh, self.store, self._disk, self._arbiter = mesh, store, disk, arbiter
-        store.presumed = mesh.wanted
-        mesh.change(voters=store.standing().voters)
+        self.want(mesh.wanted)
         self.membership = Membership(mesh, store, disk, self._serve)
         self.copies = Copies(mesh, files, store.rows, lambda: list(self.membership.heard))
         self._clock = asyncio.get_running_loop().time
         self._supervisor = Supervisor(arbiter)
         self._deciding = asyncio.Semaphore(DECISIONS_AT_ONCE)
         self._disk_fault: str | None = None
+        self._catch_up_fault: str | None = None
+        self._rivals: list[str] = []
+        self._shown = 0
+        self.has_retracted = False
         self._term: Term | None = None
         self._served_at = -float("inf")
         self._news = asyncio.Event()
@@ -72,19 +76,28 @@ class Replica:
         ):
             self.mesh.tasks.spawn(work)
 
+    def want(self, wanted: Collection[str], veterans: Collection[str] = ()) -> None:
+        """Takes a new list of who should vote. A backup is restored among those of them that have voted."""
+        self.mesh.change(wanted=wanted, veterans=veterans)
+        self.store.presumed = (*self.mesh.veterans,) if self.store.origin.restored else self.mesh.wanted
+        if not self.store.trusted:
+            self.mesh.change(voters=self.store.standing().voters)
+
     # Epochs
 
     async def _serve(self, epoch: Epoch) -> None:
-        if rules.is_foreign(standing := self.store.standing(), epoch):
+        if rules.is_foreign(self.store.standing(), epoch):
             log.error(FOREIGN)
             self.membership.able = False
             await asyncio.Future()
-        if not rules.leads_to(standing.timeline, epoch.timeline):
-            log.warning("these records are of a history that the network has left; copying the others'")
+        while rules.overrules(epoch, self.mesh.name, self.membership.standings(), self.mesh.wanted):
+            self.membership.able = False
+            await asyncio.sleep(BEAT_S)
         while not await self._catch_up(epoch):
             await asyncio.sleep(RETRY_S if self.membership.able else BEAT_S)
         self.copies.note_install()
-        self.mesh.change(voters=epoch.voters)
+        self.mesh.change(voters=epoch.voters, veterans=epoch.voters)
+        self._look_for_rivals()
         if self.mesh.name not in epoch.voters:
             log.info("caught up in epoch %d, without a vote", epoch.number)
             await asyncio.Future()
@@ -122,10 +135,14 @@ class Replica:
             attempt.result()
         except Unavailable as error:
             log.debug("catching up in epoch %d: %s", epoch.number, error)
-            membership.able = False
+            membership.able, self._catch_up_fault = False, str(error)
             return False
         finally:
             attempt.cancel()
+            if work.first_dropped <= self._shown:
+                self.has_retracted = True
+                self._news.set()
+        self._catch_up_fault = None
         note_progress()
         return True
 
@@ -148,9 +165,15 @@ class Replica:
             self._news.set()
             self.copies.note_records(records)
 
+    def _look_for_rivals(self) -> None:
+        """A wrong disk may have begun to serve before it heard of the others. Then it stops."""
+        own = self.store.standing()
+        self._rivals = rules.rivals(own, self.membership.standings(), self.mesh.wanted) if own.trusted else []
+
     async def _follow(self) -> None:
         """Fetches the records that a majority stored without us, so that no replica stays behind."""
         while True:
+            self._look_for_rivals()
             if self._serving():
                 self._served_at = self._clock()
                 assert self._term is not None
@@ -183,6 +206,8 @@ class Replica:
         epoch = self.membership.epoch
         if epoch is None or self._term is None or self._term.epoch is not epoch or not self.store.sound:
             return ()
+        if self._rivals:
+            return ()
         allies = self._allies(epoch)
         return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= epoch.majority else ()
 
@@ -197,28 +222,31 @@ class Replica:
         )
 
     def _trouble(self) -> str:
-        mesh = self.mesh
-        standings = {name: heartbeat.standing for name, heartbeat in self.membership.heard.items()}
-        standings[mesh.name] = own = self.store.standing()
-        silent = ", ".join(sorted({*mesh.voters, *mesh.veterans} - standings.keys()))
+        mesh, standings, awaited = self.mesh, self.membership.standings(), self.membership.awaited()
+        own, silent = standings[mesh.name], ", ".join(sorted({*mesh.voters, *awaited} - standings.keys()))
         try:
             self.store.check_sound()
         except Unavailable as error:
             return str(error)
         if self.membership.epoch and rules.is_foreign(own, self.membership.epoch):
             return FOREIGN
+        if self.membership.held:
+            return "it is starting"
+        if self._rivals:
+            return f"its data folder and that of {', '.join(self._rivals)} {DIFFERENT}"
         if mesh.name not in mesh.wanted:
             return "it has been taken out of the network; stop it"
         if mesh.name not in mesh.voters:
             return "it has caught up, and will vote once every new coordinator has"
         if len(standings.keys() & {*mesh.voters}) < mesh.majority:
             return f"no majority of coordinators answers; waiting for {silent}"
-        if self.membership.alive() or rules.sources(standings, mesh.veterans):
-            return "catching up with the other coordinators"
+        if self.membership.alive() or rules.sources(standings, awaited, wanted=mesh.wanted):
+            cause = f", which has failed so far: {self._catch_up_fault}" if self._catch_up_fault else ""
+            return f"catching up with the other coordinators{cause}"
         if silent:
             return f"a majority has restarted, and a restarted disk may be old; waiting for {silent}"
         if sum(standing.installed > 0 for standing in standings.values()) >= mesh.majority:
-            return "the coordinators' data folders hold different histories; empty those that are wrong"
+            return f"the coordinators' data folders {DIFFERENT}"
         return "most coordinators' data folders are empty; put them back, or restore a backup"
 
     async def ready(self) -> None:
@@ -228,7 +256,7 @@ class Replica:
     async def _patiently(self, attempt: Callable[[Term], Awaitable[T]]) -> T:
         deadline = self._clock() + PATIENCE_S
         while True:
-            if not self._serving() and self._clock() - self._served_at > GRACE_S:
+            if self._rivals or (not self._serving() and self._clock() - self._served_at > GRACE_S):
                 raise Unavailable(self._trouble())
             try:
                 return await attempt(self._current())
@@ -279,15 +307,21 @@ class Replica:
         return await self.view_of("")
 
     async def view_of(self, *prefixes: str) -> View:
-        return StoreView(self.store.rows, await self._patiently(lambda term: term.settle_only(prefixes)))
+        return self._show(await self._patiently(lambda term: term.settle_only(prefixes)))
+
+    def _show(self, position: int) -> View:
+        self._shown = max(self._shown, position)
+        return StoreView(self.store.rows, position)
 
     async def view_after(self, position: int) -> View:
         while True:
-            while self.store.rows.position() <= position:
+            while self.store.rows.position() <= position and not self.has_retracted:
                 self._news.clear()
                 await self._news.wait()
-            if (settled := await self._patiently(lambda term: term.settle())) > position:
-                return StoreView(self.store.rows, settled)
+            if (
+                settled := await self._patiently(lambda term: term.settle())
+            ) > position or self.has_retracted:
+                return self._show(settled)
 
     async def get(self, key: str) -> bytes | None:
         return (await self.view()).get(key)

@@ -3,12 +3,13 @@
 import sqlite3
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NoReturn
 
 from msgspec import DecodeError, msgpack
 
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.record import Record, fingerprint_of
+from fedeffect.ledger.tasks import log
 
 FORMAT = 2
 _BUCKETS = "create table bucket(bucket integer primary key, total blob not null)"
@@ -66,14 +67,33 @@ class Queries:
                 return _DECODER.decode(body)
         except (DecodeError, TypeError, UnicodeDecodeError):
             pass
-        self.damaged = True
-        raise StoreDamaged
+        return self.fail()
 
     def records(self, clause: str, *arguments: object) -> list[Record]:
         return [self.decode(*row) for row in self.select(f"select fingerprint, body {clause}", *arguments)]
 
     def record(self, key: str) -> Record | None:
         return next(iter(self.records("from record where key = ?", key)), None)
+
+    def check_gap(self, low: str, high: str) -> None:
+        """Checks the entries of the index on either side of a search, from `low` to before `high`.
+
+        An entry whose key has changed hides itself or misleads a search. Either way the search ends by it.
+        """
+        self.indexed("from record where key < ? order by key desc limit 1", low)
+        self.indexed("from record where key >= ? order by key limit 1", high)
+
+    def indexed(self, clause: str, *arguments: object) -> list[Record]:
+        """As `records`, and each is checked against the key under which the index has it."""
+        rows = self.select(f"select cast(key as blob), fingerprint, body {clause}", *arguments)
+        records = [self.decode(fingerprint, body) for _, fingerprint, body in rows]
+        if [key for key, _, _ in rows] != [record.key.encode() for record in records]:
+            self.fail()
+        return records
+
+    def fail(self) -> NoReturn:
+        self.damaged = True
+        raise StoreDamaged
 
     def some_records(self, keys: Iterable[str], budget_bytes: int = 4 << 20) -> list[Record]:
         """The records of the first few keys: as many as make one message, and at least one."""
@@ -129,25 +149,32 @@ class StoreView:
     position: int
 
     def get(self, key: str) -> bytes | None:
-        found = self.rows.records("from record where key = ? and position <= ?", key, self.position)
+        found = self.rows.indexed("from record where key = ? and position <= ?", key, self.position)
+        if not found:
+            self.rows.check_gap(key, key)
         return found[0].value if found else None
 
     def _range(self, prefix: str, after: str = "", before: str | None = None) -> tuple[object, ...]:
         end = prefix + _LAST_CHARACTER
-        return after, max(prefix, _FIRST_KEY, after), min(end, before or end), self.position
+        self.rows.check_gap(low := max(prefix, _FIRST_KEY, after), high := min(end, before or end))
+        return after, low, high, self.position
 
     def scan(
         self, prefix: str, *, after: str | None = None, limit: int | None = None, reverse: bool = False
     ) -> list[tuple[str, bytes]]:
         bounds = self._range(prefix, before=after) if reverse else self._range(prefix, after or "")
         clause = f"{_IN_RANGE} order by key {'desc' if reverse else 'asc'} limit ?"
-        return [(r.key, r.value) for r in self.rows.records(clause, *bounds, -1 if limit is None else limit)]
+        return [(r.key, r.value) for r in self.rows.indexed(clause, *bounds, -1 if limit is None else limit)]
 
     def keys(self, prefix: str) -> list[str]:
         return [k for (k,) in self.rows.select(f"select key {_IN_RANGE} order by key", *self._range(prefix))]
 
     def count(self, prefix: str) -> int:
         return self.rows.select(f"select count(*) {_IN_RANGE}", *self._range(prefix))[0][0]
+
+    def lacks(self, key: str) -> NoReturn:
+        log.error("the records are damaged: %s has gone", key)
+        self.rows.fail()
 
     def added_since(self, position: int) -> list[str]:
         return [key for at, key in self.rows.after(position) if at <= self.position and key >= _FIRST_KEY]

@@ -36,6 +36,9 @@ class Disk(Protocol):
     async def examine(self) -> None:
         """Checks that the store's files are still in place, even while nothing is being written."""
 
+    async def set_aside(self) -> None:
+        """Keeps a copy of the sealed store and its files, as a backup, before some of its records go."""
+
 
 class Files(Protocol):
     """One replica's content-addressed files. Failures raise `Unavailable` or `DiskFull`."""
@@ -56,7 +59,7 @@ class Files(Protocol):
     def has(self, digest: str) -> bool: ...
 
     async def unsound(self, digests: Collection[str]) -> list[str]:
-        """Those that are absent or do not match their hash. The damaged ones are deleted."""
+        """Those that are absent, unreadable or do not match their hash. The last are deleted."""
 
     async def read(self, digest: str) -> bytes | None:
         """The content, unless it is `unsound`."""

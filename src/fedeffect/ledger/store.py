@@ -7,12 +7,17 @@ from functools import reduce
 from operator import xor
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
-from fedeffect.ledger.epoch import Standing, Timeline
+from fedeffect.ledger.epoch import Standing
 from fedeffect.ledger.inspection import stored_sums
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import RELEASE, Record, bucket_of, fingerprint_of
 from fedeffect.ledger.rows import Queries, StoreDamaged
+from fedeffect.ledger.timeline import Timeline, name_of
+
+MOST_SEALS = 64
+"""A store that seals more epochs than this, and installs none, stops listing them. It is a judgement."""
 
 
 class Origin(Struct, frozen=True):
@@ -22,6 +27,12 @@ class Origin(Struct, frozen=True):
     replicas: int = 0
     restored: bool = False
     voters: tuple[str, ...] = ()
+    seals: tuple[str, ...] | None = None
+
+    def sealing(self, nonce: str) -> "Origin":
+        if self.seals is None or len(self.seals) >= MOST_SEALS:
+            return replace(self, seals=None)
+        return replace(self, seals=(*self.seals, name_of(nonce)))
 
 
 class Store:
@@ -54,9 +65,14 @@ class Store:
     def standing(self) -> Standing:
         trusted, installed, origin = self.trusted, self.installed, self.origin  # the reverse of `install`
         voters = origin.voters if origin.voters and not origin.restored else self.presumed
+        seals = None if origin.restored else origin.seals
         return Standing(
-            self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored, voters
+            self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored, voters, seals
         )
+
+    def progress(self) -> tuple[int, int, int]:
+        """It only ever grows."""
+        return self.sealed, self.installed, self._own.position()
 
     @property
     def damaged(self) -> bool:
@@ -118,7 +134,7 @@ class Store:
                 self.check_installed(straight_from)
             if number <= self.sealed or ticket != self.ticket:
                 raise Unavailable("the epoch is too old, or was meant for an earlier run")
-            with self._transaction(number, self.installed):
+            with self._transaction(number, self.installed, self.origin.sealing(nonce)):
                 pass
             self.nonce = None  # the event loop must never see the new nonce with the old numbers
             self.sealed, self.nonce = number, nonce

@@ -9,7 +9,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-from fedeffect.ledger.folder import RECORDS, SUSPECT
+from fedeffect.ledger import reached
+from fedeffect.ledger.backup import set_aside
+from fedeffect.ledger.folder import REACHED, RECORDS
 from fedeffect.ledger.interface import DiskFull
 from fedeffect.ledger.store import Store
 
@@ -31,16 +33,25 @@ class Volume:
         self._store, self._ballast = store, folder / "ballast"
         self._inodes = {path: path.stat().st_ino for path in (folder / RECORDS, folder / f"{RECORDS}-wal")}
         self._thread = ThreadPoolExecutor(1, "ledger-store")
+        self._copier = ThreadPoolExecutor(1, "ledger-aside")
+        self._folder, self._reached = folder, reached.Writer(folder / REACHED)
 
     def close(self) -> None:
         self._thread.shutdown()
-        self._note_damage()
+        self._copier.shutdown()
+        self._reached.close()
 
     async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
         return await asyncio.wrap_future(self._thread.submit(self._run, work, arguments))
 
     async def examine(self) -> None:
         await self(self._maintain)
+
+    async def set_aside(self) -> None:
+        """On a thread of its own, since seals must not wait for a large copy."""
+        await asyncio.wrap_future(
+            self._copier.submit(set_aside, self._folder, self._store.installed, self._store.origin)
+        )
 
     def _run(self, work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
         """Runs the work, then checks that the store is in place: SQLite would commit to a deleted file."""
@@ -53,6 +64,7 @@ class Volume:
                     raise
         self._store.gone = not self._is_in_place()
         self._store.check_sound()
+        self._reached.note(self._store.progress())
         return result
 
     def _is_in_place(self) -> bool:
@@ -68,13 +80,8 @@ class Volume:
                 return True
         return False
 
-    def _note_damage(self) -> None:
-        if self._store.damaged:
-            with suppress(OSError):
-                self._ballast.with_name(SUSPECT).touch()
-
     def _maintain(self) -> None:
-        self._note_damage()
+        self._reached.sync()
         with suppress(OSError), self._ballast.open("ab") as file:
             if file.tell() < BALLAST_BYTES and shutil.disk_usage(self._ballast).free > ROOM_FOR_BALLAST_BYTES:
                 file.write(os.urandom(BALLAST_BYTES - file.tell()))  # zeros take no room if compressed

@@ -419,6 +419,13 @@ class Change(Wire, frozen=True):
     coordinators: tuple[Replica, ...]
 
 
+class Tidings(Wire, frozen=True):
+    """One coordinator's list of the coordinators, and those that it knows to have voted."""
+
+    network: Network
+    veterans: tuple[str, ...]
+
+
 class Export(Wire, frozen=True):
     """One line of a study's export log."""
 
@@ -531,6 +538,8 @@ COORDINATORS = Route("coordinators", "GET", "/v1/coordinators", HEALTH.roles,
 NETWORK = Route("network", "GET", "/v1/network", HEALTH.roles, "The coordinators' addresses.", None, Network)
 CHANGE = Route("change", "PUT", "/v1/network", ("operator",),
                "Add, move or remove coordinators. An outdated revision gets 409.", Change, Network)
+TELL = Route("tell", "POST", "/v1/network", ("coordinator",),
+             "Tell a coordinator that is not serving of the others, in case its list is outdated.", Tidings)
 PING = Route("ping", "GET", "/v1/ping", (*_READERS, "site", "coordinator"),
              "Whether this coordinator believes that it can serve. It asks nobody, so it is quick.")
 METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prometheus metrics.", None, str)

@@ -8,13 +8,22 @@ The list only says who should vote, and where they are. The ledger changes its v
 
 import asyncio
 import logging
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from fedeffect import ledger
-from fedeffect.coordinator.cluster.home_record import RETRY_S, SAVE_EVERY_S, ledger_folder, network_name
+from fedeffect.coordinator.cluster.herald import tell_the_absent
+from fedeffect.coordinator.cluster.home_record import (
+    RETRY_S,
+    SAVE_EVERY_S,
+    ledger_folder,
+    list_prefix,
+    network_name,
+    stored_list,
+)
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state import records
@@ -54,17 +63,38 @@ def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
 class AddressBook:
     def __init__(self, home: Home, settings: Settings, node: ledger.LedgerNode) -> None:
         self._home, self._settings, self._ledger = home, settings, node
-        self._prefix = f"network/{network_name(home)}/"
-        self._noted: tuple[str, ...] = ()
+        self._prefix = list_prefix(home)
+        self._noted = {*ledger_config(home, settings).veterans}
         self._turn = asyncio.Lock()
         self.network = home.network()
 
     async def run(self) -> None:
+        def tidings() -> api.Tidings:
+            return api.Tidings(network=self.network, veterans=tuple(sorted(self._noted)))
+
+        async with asyncio.TaskGroup() as group:
+            group.create_task(tell_the_absent(self._home, tidings, self._ledger.status))
+            await self._follow()
+
+    async def hear(self, tidings: api.Tidings) -> None:
+        """The ledger learns whom to wait for before anything is written, since it may be about to start."""
+        if tidings.network.revision < self.network.revision:
+            return
+        veterans = tidings.network.by_name.keys() & {*tidings.veterans}
+        self._ledger.want(tidings.network.by_name, veterans)
+        try:
+            if tidings.network.revision > self.network.revision:
+                await self._adopt(tidings.network)
+            await self._note_voters(veterans)
+        except _LOCAL_FAULTS as error:
+            raise ledger.Unavailable(f"it cannot keep the list of coordinators: {error}") from error
+
+    async def _follow(self) -> None:
         while True:
             try:
                 with suppress(ledger.Unavailable):
                     await self.latest()
-                    await self._note_voters()
+                    await self._note_voters(self._ledger.mesh.voters)
                 await asyncio.sleep(SAVE_EVERY_S)
             except _LOCAL_FAULTS as error:
                 log.error("cannot follow the list of coordinators", extra={"cause": str(error)})
@@ -76,9 +106,7 @@ class AddressBook:
             await self.latest()
 
     async def latest(self) -> Network:
-        view = await self._ledger.view_of(self._prefix)
-        last = view.scan(self._prefix, limit=1, reverse=True)
-        stored = msgspec.json.decode(last[0][1], type=Network) if last else None
+        stored = stored_list(self._prefix, await self._ledger.view_of(self._prefix))
         if stored and stored.revision > self.network.revision:
             await self._adopt(stored)
         elif (stored.revision if stored else 0) < self.network.revision:  # a restored ledger has lost it
@@ -132,13 +160,13 @@ class AddressBook:
             await self._ledger.redirect(ledger_config(self._home, self._settings))
             self.network = network
 
-    async def _note_voters(self) -> None:
-        def write(names: tuple[str, ...]) -> None:
+    async def _note_voters(self, voters: Collection[str]) -> None:
+        def write(names: set[str]) -> None:
             (folder := _voters(self._home)).mkdir(parents=True, exist_ok=True)
             for name in names:
                 if not (folder / name).exists():
                     write_file(folder / name, b"")
 
-        if (voters := self._ledger.mesh.voters) != self._noted:
-            await asyncio.to_thread(write, voters)
-            self._noted = voters
+        if new := {*voters} - self._noted:
+            await asyncio.to_thread(write, new)
+            self._noted |= new

@@ -11,11 +11,13 @@ import ssl
 from pathlib import Path
 
 from msgspec import json
+from msgspec.structs import replace
 
 from fedeffect import ledger
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import records
 from fedeffect.exact.message import sha256
+from fedeffect.identity.addresses import Network
 from fedeffect.identity.home import Home, write_file
 from fedeffect.ledger.tasks import pages
 from fedeffect.wire import api
@@ -41,21 +43,35 @@ def found(home: Home) -> None:
     _networks(home).mkdir(parents=True, exist_ok=True)
 
 
-def restore(backup: Path, home: Home, *, adopt: bool) -> int:
-    """Refuses another network's backup, unless it seeds a new network with another number of coordinators."""
-    replicas, served = len(home.network().coordinators), _networks(home)
+def list_prefix(home: Home) -> str:
+    return f"network/{network_name(home)}/"
 
-    def accept(origin: ledger.Origin) -> None:
-        if adopt or not origin.timeline:
-            return
-        name = origin.timeline[0]
-        if name == network_name(home) or (served / name).exists():
-            return
-        if served.exists() or origin.replicas == replicas:
-            raise ledger.LedgerError(
-                f"{backup} is a backup of another network. To repair one coordinator, start it with an empty "
-                "data folder. If this network only has a new authority, add --adopt"
-            )
+
+def stored_list(prefix: str, view: ledger.View) -> Network | None:
+    """The latest list of the coordinators, if they have ever changed."""
+    last = view.scan(prefix, limit=1, reverse=True)
+    return json.decode(last[0][1], type=Network) if last else None
+
+
+def restore(backup: Path, home: Home, *, adopt: bool) -> int:
+    """Refuses another network's backup, unless it seeds a new network with another number of coordinators.
+
+    One that is adopted takes this network's name, so that it never passes for its parent's later history.
+    """
+    replicas, served, own = len(home.network().coordinators), _networks(home), network_name(home)
+
+    def accept(origin: ledger.Origin, view: ledger.View) -> ledger.Origin:
+        name = origin.timeline[0] if origin.timeline else own
+        if name != own and (adopt or not (served / name).exists()):
+            if not adopt and (served.exists() or origin.replicas == replicas):
+                raise ledger.LedgerError(
+                    f"{backup} is a backup of another network. To repair one coordinator, start it with an "
+                    "empty data folder. If this network only has a new authority, add --adopt"
+                )
+            origin = replace(origin, timeline=(own, *origin.timeline))
+        if later := stored_list(list_prefix(home), view):
+            home.learn(later)  # the grant may come from an old copy of the authority
+        return origin
 
     return ledger.restore(backup, ledger_folder(home), accept)
 

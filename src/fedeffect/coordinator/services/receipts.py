@@ -34,14 +34,14 @@ def horizon(ledger_cache: LedgerCache, site: str) -> str | None:
         *(study for study, active in ledger_cache.active.items() if site in active.silent),
     ]
     lines = [ledger_cache.lines[study] for study in studies] + ledger_cache.order[-1:]
-    return min(lines, key=lambda line: line.place).id if lines else None
+    return min(lines, key=ArchiveEntry.turn).id if lines else None
 
 
 async def received_from(ledger_cache: LedgerCache, site: str, since: str | None) -> api.Received:
     """The site's answers from the study `since` on, or from the first if the ledger has no such study."""
     view = await ledger_cache.sync()
-    first = ledger_cache.lines[since].place if since and since in ledger_cache.lines else 0
-    start = bisect_left(ledger_cache.order, first, key=lambda line: line.place)
+    first = ledger_cache.lines[since].turn() if since and since in ledger_cache.lines else (0, "")
+    start = bisect_left(ledger_cache.order, first, key=ArchiveEntry.turn)
     lines = ledger_cache.order[start : start + PAGE + 1]
     found = await asyncio.gather(*(_in_study(ledger_cache, view, site, line) for line in lines[:PAGE]))
     answers = tuple(answer for each in found for answer in each)

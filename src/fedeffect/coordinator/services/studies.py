@@ -64,7 +64,7 @@ class StudyService:
         stored = folded(_definition(found))
         if (stored, found.submitted.dry_run) != (study, submission.dry_run):
             raise Denied(409, f"The key {submission.key!r} already names another study, {id}. Use a new key.")
-        return found
+        return await self._shown(found)
 
     async def find(self, study: str, version: int | None = None) -> StudyLookup:
         return self.found(await self._ledger_cache.sync(), study, version)
@@ -75,7 +75,7 @@ class StudyService:
         while True:
             found = self.found(await self._ledger_cache.sync_study(study), study, version)
             if found.latest.closed or found.latest.version > after or now() >= until - 0.002:
-                return found
+                return await self._shown(found)
             if self._ledger_cache.lines[study].number == found.number:
                 await self._ledger_cache.changed.wait(until - now(), study)
 
@@ -85,17 +85,18 @@ class StudyService:
         view = await self._ledger_cache.sync()
         matching = (
             line
-            for line in self._ledger_cache.newest_first()
-            if (before is None or line.place < before)
-            and owner in (None, line.owner)
-            and state in (None, line.state)
+            for line in self._ledger_cache.newest_first(before)
+            if owner in (None, line.owner) and state in (None, line.state)
         )
         if words := search.casefold().split():
             lines = await _search(view, [*matching], words, limit + 1)
         else:
             lines = [*islice(matching, limit + 1)]
-        studies = tuple(self.status(self.found(view, line.id, None)) for line in lines[:limit])
-        return api.Listing(studies=studies, before=lines[limit - 1].place if len(lines) > limit else None)
+        cursor = self._ledger_cache.cursor(lines[limit - 1]) if len(lines) > limit else None
+        found = [self.found(view, line.id) for line in lines[:limit]]
+        return api.Listing(
+            studies=tuple([self.status(await self._shown(each)) for each in found]), before=cursor
+        )
 
     async def cancel(self, caller: Identity, study: str) -> StudyLookup:
         while not (found := await self._owned(caller, study)).latest.closed and not found.latest.version:
@@ -141,6 +142,12 @@ class StudyService:
             raise Denied(409, f"Study {study} is {what}, so it has no estimate.")
         return found
 
+    async def _shown(self, found: StudyLookup) -> StudyLookup:
+        """Waits until the progress that `status` gives is no older than the look-up."""
+        if found.latest.state == "pending":
+            await self._ledger_cache.current(found.id)
+        return found
+
     def status(self, found: StudyLookup) -> api.Status:
         stage, submitted = found.latest, found.submitted
         waiting_for, progress = self._progress(found) if stage.state == "pending" else ((), None)
@@ -162,11 +169,14 @@ class StudyService:
 
     def found(self, view: View, study: str, version: int | None = None) -> StudyLookup:
         """A study as of a view. The last look-up is reused unless the ledger cache has a later stage."""
-        if version is not None:
-            return _find(view, study, version)
-        found = self._latest.get(study)
-        if found is None or found.number != self._ledger_cache.lines[study].number:
-            found = self._latest[study] = _find(view, study, None)
+        line = self._ledger_cache.lines.get(study)
+        found = self._latest.get(study) if version is None else None
+        if found is None or line is None or found.number != line.number:
+            if line is not None and view.position >= self._ledger_cache.position:
+                _check_held(view, line)
+            found = _find(view, study, version)
+            if version is None:
+                self._latest[study] = found
         return found
 
     def _progress(self, found: StudyLookup) -> tuple[tuple[str, ...], api.Progress]:
@@ -264,6 +274,14 @@ async def _search(view: View, lines: list[ArchiveEntry], words: list[str], most:
 
 def _definition(found: StudyLookup) -> Study:
     return msgspec.json.decode(found.submitted.study, type=Study)
+
+
+def _check_held(view: View, line: ArchiveEntry) -> None:
+    """A store that has lost a study, or its last stage, must not deny it."""
+    if (value := view.get(key := records.STUDIES + line.id)) is None:
+        view.lacks(key)
+    if records.latest_stage(view, line.id, records.decode_submitted(value))[0] < line.number:
+        view.lacks(f"{records.STAGES}{line.id}/")
 
 
 def _find(view: View, study: str, version: int | None) -> StudyLookup:

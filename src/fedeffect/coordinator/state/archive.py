@@ -26,6 +26,10 @@ class ArchiveEntry(msgspec.Struct, gc=False, array_like=True):
     round: int = 0
     closed: bool = False
 
+    def turn(self) -> tuple[int, str]:
+        """Its order among all studies. Two that were submitted together may share a place."""
+        return self.place, self.id
+
 
 _decode = msgspec.msgpack.Decoder(list[ArchiveEntry]).decode
 

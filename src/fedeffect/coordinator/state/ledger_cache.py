@@ -7,8 +7,10 @@ The sizes and times here are judgements.
 import asyncio
 import logging
 import math
-from bisect import insort
+from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
+from operator import attrgetter
 
 import msgspec
 
@@ -20,7 +22,7 @@ from fedeffect.coordinator.state.archive import Archive, ArchiveEntry
 from fedeffect.coordinator.state.records import ParticipantList, Participants, Stage, Submitted
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.coordinator.waiting import Signals, now
-from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
+from fedeffect.ledger import HistoryChanged, Ledger, MissingFile, Unavailable, View
 from fedeffect.ledger.tasks import pages
 from fedeffect.study.model import Study
 
@@ -30,6 +32,10 @@ PAGE = 200
 CACHED_PARTICIPANTS = 100_000
 RETRY_S = 0.2
 LOAD_WAIT_S = 3.0
+TWINS = 4096
+"""More studies than can be submitted at one moment, and so share a place."""
+
+_place = attrgetter("place")
 
 
 class LedgerCache:
@@ -55,9 +61,14 @@ class LedgerCache:
     def loaded(self) -> bool:
         return self._view is not None
 
+    @property
+    def position(self) -> int:
+        return self._view.position if self._view else 0
+
     async def follow(self) -> None:
+        """Raises `HistoryChanged` once the ledger has taken back something that this holds."""
         try:
-            while True:
+            while not self._ledger.has_retracted:
                 try:
                     if self._view is None:
                         await self._load(await self._ledger.view())
@@ -65,6 +76,7 @@ class LedgerCache:
                         self._catch_up(await self._ledger.view_after(self._view.position))
                 except Unavailable:
                     await asyncio.sleep(RETRY_S)
+            raise HistoryChanged
         finally:
             for task in self._loading.values():
                 task.cancel()
@@ -103,8 +115,20 @@ class LedgerCache:
         line = self.lines.get(round.study)
         return line is not None and (line.closed or round.number < line.round)
 
-    def newest_first(self) -> Iterator[ArchiveEntry]:
-        return reversed(self.order)
+    def newest_first(self, before: int | None = None) -> Iterator[ArchiveEntry]:
+        """All studies, or those that are older than the one which gave this `cursor`."""
+        if before is None:
+            return reversed(self.order)
+        place, passed = divmod(before, TWINS)
+        end = max(
+            bisect_right(self.order, place, key=_place) - passed, bisect_left(self.order, place, key=_place)
+        )
+        return islice(reversed(self.order), len(self.order) - end, None)
+
+    def cursor(self, line: ArchiveEntry) -> int:
+        """Its place, and how many of the studies with that place a listing has passed once it shows this."""
+        at = bisect_left(self.order, line.turn(), key=ArchiveEntry.turn)
+        return line.place * TWINS + bisect_right(self.order, line.place, key=_place) - at
 
     async def participants(self, participant_list: str) -> Participants:
         async def read() -> Participants:
@@ -123,7 +147,7 @@ class LedgerCache:
                 after = page[-1][0]
                 await asyncio.sleep(0)
         self.lines.update((line.id, line) for line in self.archive.read(view))
-        self.order[:] = sorted(self.lines.values(), key=lambda line: line.place)
+        self.order[:] = sorted(self.lines.values(), key=ArchiveEntry.turn)
         studies = (key.removeprefix(records.STUDIES) for key in view.keys(records.STUDIES))
         for page_of_studies in pages([study for study in studies if study not in self.archive.ids], PAGE):
             self._refresh_all(view, page_of_studies)
@@ -141,6 +165,8 @@ class LedgerCache:
     def _catch_up(self, view: View) -> View:
         """Returns the view that the ledger cache is at, which is no older than this one."""
         assert self._view is not None
+        if self._ledger.has_retracted:
+            raise Unavailable("this coordinator is starting afresh")
         if view.position <= self._view.position:
             return self._view
         studies: dict[str, None] = {}
@@ -160,7 +186,7 @@ class LedgerCache:
             line = self.lines[study] = self.pending[study] = ArchiveEntry(
                 study, submitted.place, submitted.owner
             )
-            insort(self.order, line, key=lambda line: line.place)
+            insort(self.order, line, key=ArchiveEntry.turn)
         if number <= line.number:
             return
         line.number, line.state, line.closed = number, stage.state, stage.closed

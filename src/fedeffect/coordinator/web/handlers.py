@@ -74,6 +74,7 @@ class Handlers:
             api.COORDINATORS: self._coordinators,
             api.REVOKED: lambda _: self._network.revoked(),
             api.NETWORK: lambda _: self._book.latest(),
+            api.TELL: self._tell,
             api.PING: self._ping,
             api.METRICS: self._prometheus,
         }
@@ -206,6 +207,9 @@ class Handlers:
         is acknowledged."""
         await self._book.try_latest()
         return await self._network.coordinators()
+
+    async def _tell(self, call: Call) -> None:
+        await self._book.hear(await call.body(api.Tidings))
 
     async def _change(self, call: Call) -> Network:
         return await self._book.change(await call.body(api.Change))

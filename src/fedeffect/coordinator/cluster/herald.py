@@ -1,0 +1,52 @@
+"""Tells the list of coordinators to any of them that is not serving, through its public port.
+
+A coordinator with an outdated list may know no peer's address, or may believe that it is alone and open no
+port for the ledger. Its home cannot tell it so, if that is as old as its data.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+import aiohttp
+import msgspec
+
+from fedeffect.identity.home import Home
+from fedeffect.ledger import ReplicaStatus
+from fedeffect.wire import api
+
+EVERY_S, CONNECT_S, CALL_S = 0.2, 1.0, 5.0  # judgements
+LISTEN_S = 1.6
+"""A coordinator that believes itself alone waits this long to be told otherwise, before it serves."""
+
+
+async def tell_the_absent(
+    home: Home, news: Callable[[], api.Tidings], status: Callable[[], ReplicaStatus]
+) -> None:
+    """Until cancelled."""
+    calls: dict[str, asyncio.Task[None]] = {}
+    timeout = aiohttp.ClientTimeout(total=CALL_S, sock_connect=CONNECT_S)
+    connector = aiohttp.TCPConnector(ssl=home.client_context())
+
+    async def tell(url: str, tidings: api.Tidings) -> None:
+        with suppress(aiohttp.ClientError, OSError):
+            async with session.post(url + api.TELL.path, data=msgspec.json.encode(tidings)) as response:
+                await response.read()
+
+    async with (
+        aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
+        asyncio.TaskGroup() as group,
+    ):
+        while True:
+            tidings, state = news(), status()
+            for peer in tidings.network.coordinators if tidings.network.revision else ():
+                is_absent = peer.name not in (state.name, *state.serving)
+                if is_absent and (peer.name not in calls or calls[peer.name].done()):
+                    calls[peer.name] = group.create_task(tell(peer.url, tidings))
+            await asyncio.sleep(EVERY_S)
+
+
+async def listen_first() -> None:
+    """Waits in steps, so that a busy event loop still has its turns to take a call."""
+    for _ in range(steps := 32):
+        await asyncio.sleep(LISTEN_S / steps)

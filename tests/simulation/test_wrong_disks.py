@@ -1,0 +1,201 @@
+"""One wrong disk among sound ones, with the order of events forced. A check begins by restarting everyone."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.ledger_scenarios import Clients, eventually
+from tests.simulation.resize_scenario import found, until_voting
+from tests.simulation.restore_scenario import relabelled
+from tests.simulation.test_resizing import ONE, THREE, serving, tell_all
+from tests.simulation.world import simulate
+
+
+async def grown(world):
+    """A network that has grown from one, whose newcomers are in their first run; and its first disk."""
+    world.majority = 1
+    clients, a = await serving(world, ONE), world.machines["a"]
+    alone = a.image()
+    tell_all(world, THREE)
+    await until_voting(world, THREE, 20)
+    world.majority = 2
+    await eventually(world, a, lambda run: clients.create(run, "since"), 5)
+    await asyncio.sleep(1)
+    return clients, alone
+
+
+def swap(machine, image):
+    machine.crash()
+    machine.load(image)
+    machine.boot()
+
+
+def hold_back_seals(world, name):
+    """So that the wrong disk's seal always comes before this sound replica's."""
+    world.network.held.update({("Seal", other, name): 0.8 for other in world.machines if other != name})
+
+
+async def check_kept(world, clients):
+    world.network.held.clear()
+    for machine in world.machines.values():
+        machine.crash()
+    world.boot_all()
+    await until_voting(world, THREE, 10)
+    for machine in world.machines.values():
+        await eventually(world, machine, clients.audit, 5)
+
+
+@pytest.mark.parametrize("veterans", [THREE, ONE, ()])
+@pytest.mark.parametrize("late", "bc")
+def test_an_old_folder_of_one_voter_overrules_nobody(veterans, late):
+    async def scenario(world):
+        clients, alone = await grown(world)
+        hold_back_seals(world, late)
+        (a := world.machines["a"]).veterans = veterans
+        swap(a, alone)
+        await asyncio.sleep(8)
+        await check_kept(world, clients)
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("late", "bc")
+def test_a_backup_restored_under_an_old_list_of_one_overrules_nobody(late):
+    async def scenario(world):
+        clients, _ = await grown(world)
+        backup = relabelled((a := world.machines["a"]).image(), restored=True)
+        await eventually(world, a, lambda run: clients.create(run, "after the backup"), 5)
+        hold_back_seals(world, late)
+        a.wanted, a.veterans, world.event_hooks = ONE, (), []
+        swap(a, backup)
+        await asyncio.sleep(0.5)
+        tell_all(world, THREE)
+        await asyncio.sleep(8)
+        await check_kept(world, clients)
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("late", "bc")
+def test_another_networks_folder_of_one_voter_stops_nobody(late):
+    async def scenario(world):
+        clients, (a, b, c) = await serving(world, THREE), world.machines.values()
+        hold_back_seals(world, late)
+        swap(a, relabelled(a.image(), timeline=("theirs",), voters=ONE))
+        await asyncio.sleep(8)
+        for machine in (b, c):
+            await eventually(world, machine, clients.create, 5)
+        assert "another network's" in a.run.ledger.status().waiting_for
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("power_cut", [False, True])
+def test_an_old_disk_that_has_served_alone_gives_way_and_keeps_what_it_wrote(power_cut):
+    async def scenario(world):
+        clients, alone = await grown(world)
+        a, b, c = world.machines.values()
+        world.event_hooks.clear()
+        for machine in (b, c) if power_cut else ():
+            machine.crash()
+        world.network.cut.update((one, other) for one in THREE for other in THREE if "a" in (one, other))
+        a.veterans = ONE
+        swap(a, alone)
+        await eventually(world, a, lambda run: run.ledger.create("forked", b""), 40)
+        await a.run.ledger.view()
+        world.network.cut.clear()
+        hold_back_seals(world, "c")
+        world.boot_all()
+        await until_voting(world, THREE, 20)
+        assert a.run.ledger.has_retracted
+        assert not (b.run.ledger.has_retracted or b.set_aside or c.set_aside)
+        await check_kept(world, clients)
+        a.crash()
+        a.load(a.set_aside[0])
+        assert a.value("forked") == b""
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_an_old_disk_stops_serving_alone_once_it_hears_one_of_the_others():
+    async def scenario(world):
+        _, alone = await grown(world)
+        a, b, c = world.machines.values()
+        world.event_hooks.clear()
+        b.crash()
+        c.crash()
+        a.veterans = ONE
+        swap(a, alone)
+        await asyncio.sleep(25)
+        assert "waiting for b, c" in a.run.ledger.status().waiting_for
+        await eventually(world, a, lambda run: run.ledger.view(), 10)
+        b.boot()
+        await asyncio.sleep(0.5)
+        assert "different histories" in a.run.ledger.status().waiting_for
+        await asyncio.sleep(5)
+        assert b.value("since")
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("drilled_by", [THREE, ONE])
+def test_a_copy_that_went_on_elsewhere_is_no_descendant(drilled_by):
+    async def scenario(world):
+        clients, machines = await serving(world, THREE), list(world.machines.values())
+        backup, a = relabelled(machines[0].image(), restored=True), machines[0]
+        await eventually(world, a, lambda run: clients.create(run, "since"), 5)
+        await asyncio.sleep(1)
+        real, hooks, world.event_hooks = [machine.image() for machine in machines], world.event_hooks, []
+        for machine in machines:
+            machine.crash()
+            machine.load(backup)
+            machine.wanted = drilled_by
+            if machine.name in drilled_by:
+                machine.boot()
+        await until_voting(world, drilled_by, 5)
+        real[0], world.event_hooks = a.image(), hooks
+        for machine, image in zip(machines, real, strict=True):
+            machine.crash()
+            machine.load(image)
+            machine.wanted = THREE
+        world.boot_all()
+        await asyncio.sleep(8)
+        assert "different histories" in a.run.ledger.status().waiting_for
+        swap(a, None)
+        await check_kept(world, clients)
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_replica_that_only_sealed_a_fork_still_counts_for_it():
+    async def scenario(world):
+        clients, (a, b, c) = Clients(world), world.machines.values()
+        found(world, THREE)
+        await until_voting(world, THREE, 5)
+        before = b.image()
+        for machine in (a, b, c):
+            machine.crash()
+        c.full = True
+        world.boot_all()
+        await eventually(world, a, lambda run: clients.create(run, "after the fork"), 10)
+        assert c.run.ledger.store.origin.timeline != a.run.ledger.store.origin.timeline
+        b.crash()
+        b.load(before)
+        c.full = False
+        await check_kept(world, clients)
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_backup_is_restored_among_those_who_have_voted():
+    async def scenario(world):
+        clients = await serving(world, THREE)
+        backup = relabelled(world.machines["a"].image(), restored=True)
+        for machine in world.machines.values():
+            machine.crash()
+            machine.wanted, machine.veterans = tuple(world.machines), THREE
+        for name in THREE:
+            swap(world.machines[name], backup)
+        await eventually(world, world.machines["c"], clients.read, 5)
+
+    simulate(scenario, 0, sizes=(5,))
