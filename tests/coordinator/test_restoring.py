@@ -1,11 +1,15 @@
 """Which backups a coordinator's home accepts."""
 
+import asyncio
 import shutil
+import signal
 import sqlite3
+import sys
 from contextlib import closing
 from functools import reduce
 from operator import xor
 
+import msgspec
 import pytest
 
 from fedeffect import ledger
@@ -66,6 +70,52 @@ async def test_another_networks_backup_is_refused_unless_adopted(backup, tmp_pat
 
 async def test_a_backup_seeds_a_new_network_of_another_size(backup, tmp_path):
     assert await restores(backup, machine(network(tmp_path / "larger", 3), tmp_path / "home"))
+
+
+async def test_an_adopted_ledger_takes_its_new_networks_name(authority, backup, tmp_path):
+    drill = machine(network(tmp_path / "drill"), tmp_path / "drill-home")
+    home_record.restore(backup, drill, adopt=True)
+    async with opened(drill) as store:
+        assert store.status().network == network_name(drill)
+    ledger.back_up(ledger_folder(drill), tmp_path / "drilled")
+    with pytest.raises(ledger.LedgerError, match="another network"):
+        home_record.restore(tmp_path / "drilled", machine(authority, tmp_path / "home"), adopt=False)
+
+
+def grown(authority):
+    listed = authority.network()
+    return listed.revised([*listed.coordinators, Replica("c1", "127.0.0.2"), Replica("c2", "127.0.0.3")], ())
+
+
+async def test_a_backup_mends_the_list_that_an_old_authority_gave(authority, tmp_path):
+    home_record.found(first := machine(authority, tmp_path / "first"))
+    async with opened(first) as store:
+        await store.create(f"network/{network_name(first)}/000001", msgspec.json.encode(grown(authority)))
+    ledger.back_up(ledger_folder(first), tmp_path / "backup")
+    home_record.restore(tmp_path / "backup", home := machine(authority, tmp_path / "home"), adopt=False)
+    assert home.network() == grown(authority)
+
+
+def test_an_earlier_grant_keeps_a_later_list_unless_the_authority_is_new(authority, tmp_path):
+    machine(authority, tmp_path / "home").learn(grown(authority))
+    assert machine(authority, tmp_path / "home").network() == grown(authority)
+    assert machine(network(tmp_path / "new"), tmp_path / "home").network().revision == 0
+
+
+async def test_a_backup_that_is_stopped_leaves_nothing_and_one_that_is_killed_is_swept(backup, tmp_path):
+    script = (
+        "import os, sys; from fedeffect.ledger import backup;"
+        "from fedeffect.cli.coordinator import coordinator;"
+        "backup._copy_files = lambda *_: os.kill(os.getpid(), int(sys.argv[1])); coordinator(sys.argv[2:])"
+    )
+    (backups := tmp_path / "backups").mkdir()
+    words = ["backup", "--home", tmp_path / "first", "--out", backups / "monday"]
+    for number, is_clean in [(signal.SIGTERM, True), (signal.SIGKILL, False)]:
+        process = await asyncio.create_subprocess_exec(sys.executable, "-c", script, str(int(number)), *words)
+        assert await process.wait() in (128 + number, -number)
+        assert any(backups.iterdir()) != is_clean
+    ledger.back_up(tmp_path / "first/data/ledger", backups / "monday")
+    assert [*backups.iterdir()] == [backups / "monday"]
 
 
 @pytest.mark.parametrize("way", ["restored", "in place"])

@@ -12,6 +12,8 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 
+from fedeffect.cli.exits import Failure
+from fedeffect.cli.network import shrink
 from fedeffect.client import Client
 from fedeffect.identity.home import Home
 from fedeffect.ledger import find_etcd
@@ -79,6 +81,17 @@ class Machines:
             return health.reachable == names and health.replicas == len(names) and not health.sick
 
         eventually(is_over)
+
+
+def test_shrink_does_not_succeed_while_the_coordinator_still_votes(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("fedeffect.cli.network.WAIT_S", 3.0)
+    with ExitStack() as stack:
+        machines = Machines(stack, ["c1", "c2", "c3"])
+        machines.kill("c3")
+        machines.follow("fedeffect network grow c4=c4.example.org --authority authority --home operator")
+        with pytest.raises(Failure, match=r"not over\. Start c4 first"):
+            shrink.callback(["c3"], Path("authority"), Path("operator"))
 
 
 def documented(heading):

@@ -125,7 +125,11 @@ MUTANTS = {
     "read-without-a-majority": Mutant("storm", "fresh", [(Term, "_settle", no_reads_of_peers)]),
     "loser-told-it-won": Mutant("storm", "one value", [(Replica, "_create", own_value)]),
     "no-arbiter": Mutant("storm", "no crash", [(PaxosArbiter, "decide", own_proposal)]),
-    "trust-any-majority": Mutant("lost-race", "caught up", [(epoch, "_credible", any_majority)]),
+    "trust-any-majority": Mutant(
+        "lost-race",
+        "caught up",
+        [(epoch, "_credible", any_majority), (epoch, "_is_vouched_for", lambda *_: True)],
+    ),
     "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", older_stores_too)]),
     "trust-any-timeline": Mutant("restores", "caught up", [(epoch, "_on_the_agreed_timeline", any_timeline)]),
     "no-file-catch-up": Mutant("storm", "caught up", [(CatchUp, "_copy_files", nothing)]),

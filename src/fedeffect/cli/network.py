@@ -186,10 +186,13 @@ def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
     with Client(home) as client:
         while True:
             health: api.Health = client.call(api.COORDINATORS)
-            if {*health.reachable} <= after.by_name.keys() and health.replicas == len(after.coordinators):
+            if not health.leaving and health.coordinator in after.by_name:
                 return note(f"Stop {', '.join(names)}, and destroy the keys: they cannot be revoked.")
             if time.monotonic() > give_up:
-                raise Failure("The change is recorded, but is not over. See `fedeffect status`.", FAILED)
+                first = f"Start {', '.join(health.joining)} first. " if health.joining else ""
+                raise Failure(
+                    f"The change is recorded, but is not over. {first}See `fedeffect status`.", FAILED
+                )
             time.sleep(LOOK_S)
 
 

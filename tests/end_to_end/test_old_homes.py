@@ -1,0 +1,115 @@
+"""Coordinators whose whole homes are outdated, as real processes."""
+
+import json
+import shutil
+import signal
+import ssl
+import urllib.error
+import urllib.request
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from fedeffect.client import Client
+from fedeffect.identity.home import Home
+from fedeffect.ledger import find_etcd
+from tests.end_to_end.network import PATIENCE_S, eventually
+from tests.end_to_end.test_deploying import enrol
+from tests.end_to_end.test_resizing import Machines
+
+pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
+
+
+@pytest.fixture
+def stack(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with ExitStack() as opened:
+        yield opened
+
+
+def ask(machines, name, path, body=None, member="bo", headers=None):
+    """One coordinator's status and answer, as a plain HTTP client gets them."""
+    url = f"https://127.0.0.{name[1]}:{machines.port}{path}"
+    request = urllib.request.Request(url, body and json.dumps(body).encode(), headers or {})
+    try:
+        with urllib.request.urlopen(request, timeout=5, context=Home(Path(member)).client_context()) as reply:
+            return reply.status, json.load(reply)
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.code, json.load(error)
+    except (OSError, ssl.SSLError):
+        return 0, None
+
+
+def grow(machines, *names):
+    addresses = " ".join(f"{name}={name}.example.org" for name in names)
+    machines.follow(f"fedeffect network grow {addresses} --authority authority --home operator")
+    for name in names:
+        enrol(Path(), "coordinator", name)
+        machines.start(name)
+
+
+def copy_home(machines, name):
+    machines.kill(name)
+    shutil.copytree(name, f"{name}.old")
+    machines.start(name)
+
+
+def put_back(machines, name):
+    if name in machines.running:
+        machines.kill(name)
+    shutil.rmtree(name)
+    shutil.copytree(f"{name}.old", name)
+    machines.start(name)
+
+
+def publish(study):
+    with Client(Path("ada"), patience_s=PATIENCE_S) as client:
+        return f"/v1/studies/{client.run(study, progress=False).id}"
+
+
+def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
+    machines = Machines(stack, ["c1"])
+    copy_home(machines, "c1")
+    grow(machines, "c2", "c3")
+    machines.await_coordinators("c1", "c2", "c3")
+    path, statuses = publish(study), set()
+    put_back(machines, "c1")
+    eventually(lambda: statuses.add(ask(machines, "c1", path)[0]) or 200 in statuses)
+    assert statuses <= {0, 200, 503}
+
+    # Nobody can tell it this time, so it serves alone until the others wake.
+    machines.await_coordinators("c1", "c2", "c3")
+    machines.kill("county")
+    for name in ("c2", "c3"):
+        machines.running[name].send_signal(signal.SIGSTOP)
+    put_back(machines, "c1")
+    eventually(lambda: ask(machines, "c1", "/v1/sites")[0] == 200)
+    definition = {
+        "treatment": "early",
+        "outcome": "readmitted",
+        "outcome_type": "binary",
+        "covariates": ["age"],
+    }
+    _, forked = ask(machines, "c1", "/v1/studies", {"key": "forked", "study": definition})
+    for name in ("c2", "c3"):
+        machines.running[name].send_signal(signal.SIGCONT)
+    eventually(lambda: ask(machines, "c1", path)[0] == 200)
+    assert [f"/v1/studies/{each['study']}" for each in ask(machines, "c1", "/v1/studies")[1]["studies"]] == [
+        path
+    ]
+    (aside,) = Path("c1/data/ledger").glob("set-aside-*")
+    assert forked["study"].encode() in (aside / "records.db").read_bytes()
+
+
+def test_a_coordinator_that_was_away_while_the_others_changed_returns(stack):
+    machines = Machines(stack, ["c1", "c2", "c3"])
+    machines.await_coordinators("c1", "c2", "c3")
+    machines.kill("c3")
+    grow(machines, "c4", "c5")
+    eventually(lambda: ask(machines, "c4", "/v1/health")[0] == ask(machines, "c5", "/v1/health")[0] == 200)
+    machines.follow("fedeffect network shrink c1 --authority authority --home operator")
+    machines.kill("c1")
+    machines.start("c3")
+    machines.await_coordinators("c2", "c3", "c4", "c5")
