@@ -28,7 +28,7 @@ MAIN = {
 }
 
 
-def table(seed, rows=4000):
+def table(seed, rows=56_000):
     draw = np.random.default_rng(seed)
     age, x, sex = draw.uniform(20, 90, rows), draw.normal(size=rows), draw.choice(["f", "m"], rows)
     t = draw.random(rows) < 1 / (1 + np.exp(1 - np.abs(x) - (age - 55) / 30))
@@ -98,6 +98,22 @@ def test_a_site_fits_once_for_both_and_answers_the_same_if_it_has_not(main, olde
 )
 def test_a_cohort_that_the_wider_models_would_serve_ill_fits_its_own(changes):
     assert header_of(ran(**changes, fit_cohort=MAIN["cohort"])[1][-1]).fit_encoding is None
+
+
+def test_a_cohort_too_small_for_the_wider_search_to_learn_fits_its_own():
+    def hospital(seed, rows=600):
+        draw = np.random.default_rng(seed)
+        icu, measures = draw.random(rows) < 0.2, draw.normal(size=(8, rows))
+        acuity = icu * measures.sum(axis=0) / 3
+        t = draw.random(rows) < 1 / (1 + np.exp(-acuity))
+        columns = {"icu": 1.0 * icu, "t": t, "y": acuity + draw.normal(size=rows)}
+        return MemoryTable.of(columns | {f"m{at}": values for at, values in enumerate(measures)})
+
+    study = {"treatment": "t", "outcome": "y", "outcome_type": "continuous"}
+    study |= {"covariates": ["icu", *(f"m{at}" for at in range(8))], "cohort": "icu = 1", "fit_cohort": ""}
+    study["modifiers"] = ["m0"]
+    run = run_study(parse_study(study), {f"s{seed}": hospital(seed) for seed in range(30)})
+    assert abs(run.estimate.effect.estimate) < 3 * run.estimate.standard_error
 
 
 def test_more_noise_costs_a_budget_less(main, tmp_path):

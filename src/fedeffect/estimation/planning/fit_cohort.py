@@ -15,12 +15,14 @@ from msgspec.structs import replace
 
 from fedeffect.estimation.messages.cohort.encoding import Category, Encoding, Number
 from fedeffect.estimation.messages.nuisance import design
+from fedeffect.estimation.messages.nuisance.plan import NuisancePlan
 from fedeffect.estimation.messages.nuisance.regressions import problem
 from fedeffect.estimation.messages.request import Header, header_of, with_header
+from fedeffect.estimation.messages.score.bias_evidence import USUAL_REACH
 from fedeffect.estimation.planning import planner
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.estimation.planning.effect_basis import plan_basis
-from fedeffect.estimation.planning.nuisance.sizing import make_plan
+from fedeffect.estimation.planning.nuisance.sizing import make_plan, reach_of, searching_sites
 from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message
 from fedeffect.study.model import Question
@@ -29,9 +31,9 @@ from fedeffect.study.nesting import cutting_columns, wider
 WIDER_SCORE = ""
 """A key that no site's name can equal. If the wider study has reached Score, a coordinator may pass its
 request under this key, among the Profile summaries."""
-LEAST_SHARE = 0.1
-"""The least share of the wider models' rows that the cohort must hold, since they may fit a narrow one
-poorly. It is a judgement: journal/series.md tried no narrower cohort."""
+LEAST_SHARE, NEARLY_ALL = 0.1, 0.85
+"""Shares of the wider models' rows. They may fit a cohort with less than the first poorly, and with the
+second they are nearly its own. Both are judgements."""
 
 
 class _Own(msgspec.Struct, frozen=True):
@@ -94,16 +96,16 @@ def _on_behalf(step: Step, own: _Own) -> Step:
 def _suits(own: _Own, request: Message) -> bool:
     """Whether the wider models can serve this cohort.
 
-    It must be a fair share of theirs, and their codes must mean the same in it and name no kind of patient
-    that it lacks.
+    They must be able to learn what confounds it, and their codes must mean the same in it and name no kind of
+    patient that it lacks.
     """
     mine, theirs, question = own.header.encoding, header_of(request).encoding, own.header.question
     assert mine is not None and theirs is not None
     cut_by = cutting_columns(question) & {*question.modifiers}
     return (
-        make_plan(problem(question, mine), own.sizes).rows
-        >= LEAST_SHARE * design.DesignHeader.of(request).plan.rows
-        > 0
+        _can_learn(
+            make_plan(problem(question, mine), own.sizes), own.sizes, design.DesignHeader.of(request).plan
+        )
         and mine.outcome.unknown <= theirs.outcome.unknown
         and not theirs.crowded
         and all(map(_is_alike, mine.columns, theirs.columns))
@@ -111,6 +113,13 @@ def _suits(own: _Own, request: Message) -> bool:
             isinstance(each, Number) and each.continuous for each in theirs.columns if each.name in cut_by
         )
     )
+
+
+def _can_learn(mine: NuisancePlan, sizes: Mapping[str, int], theirs: NuisancePlan) -> bool:
+    """A narrow cohort's main effects are interactions to the wider models. Only a large search finds them."""
+    reach = reach_of(mine.problem, [sizes[site] for site in searching_sites(mine.problem, sizes)])
+    is_searched = theirs.room.terms > 0 and reach >= USUAL_REACH
+    return mine.rows >= (LEAST_SHARE if is_searched else NEARLY_ALL) * theirs.rows > 0
 
 
 def _is_alike(mine: Number | Category, theirs: Number | Category) -> bool:
