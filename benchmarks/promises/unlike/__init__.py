@@ -1,0 +1,1 @@
+"""The promise check for hospitals that differ as real ones do, and whose tables change."""
