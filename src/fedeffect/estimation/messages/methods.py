@@ -67,3 +67,5 @@ study's size cannot find."""
 UNOBSERVED = MethodChange(4)
 """Where some kind of patient never has the outcome recorded, or is never followed to the horizon, intervals
 allow for any outcome of theirs, and a check says so."""
+UNASSIGNED = MethodChange(4)
+"""A warning names the sites at which many of the cohort's patients are left out for a blank treatment."""

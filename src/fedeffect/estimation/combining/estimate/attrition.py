@@ -18,6 +18,11 @@ def attrition(sites: Sequence[SiteSums]) -> tuple[Attrition, ...]:
     return steps(sum(site.rows for site in sites), [site.checks.lost for site in sites])
 
 
+def unassigned(site: SiteSums) -> int:
+    """The rows of the cohort whose treatment is blank. A masked count is taken as none."""
+    return dict(zip(STEPS, site.checks.lost, strict=False)).get("treatment unknown") or 0
+
+
 def by_criterion(
     question: Question, lost_at: Sequence[Attrition], sites: Sequence[Excluded | None]
 ) -> tuple[Criterion, ...]:

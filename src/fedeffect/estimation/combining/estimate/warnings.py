@@ -5,13 +5,14 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 from msgspec import UNSET
 
+from fedeffect.estimation.combining.estimate.attrition import unassigned
 from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.estimate.intervals import reach
 from fedeffect.estimation.combining.estimate.model_bias import HIDDEN, may_hide_bias
 from fedeffect.estimation.combining.estimate.omissions import holds_much
 from fedeffect.estimation.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
 from fedeffect.estimation.combining.transfer.evidence import median
-from fedeffect.estimation.messages.methods import FEWER_WARNINGS
+from fedeffect.estimation.messages.methods import FEWER_WARNINGS, UNASSIGNED
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 12
@@ -31,6 +32,7 @@ def warnings(
     return (
         *_chosen(network),
         *_missing(network, sites),
+        *_unassigned(network),
         *_disagreement(network, sites),
         *(check.sentence for check in checks if check.verdict == "fail"),
         *_hidden_bias(network),
@@ -57,6 +59,18 @@ def _missing(network: Contributors, sites: Sequence[Site]) -> Iterator[str]:
         yield (
             f"{count} of {len(sites)} sites did not contribute ({listed}). The effect is for the other "
             f"sites' patients, {100 * share:.4g}% of all; whole_network allows for the rest."
+        )
+
+
+def _unassigned(network: Contributors) -> Iterator[str]:
+    """Warns of sites at which over a fifth of the cohort has no recorded treatment."""
+    sites = network.without(lambda site: 4 * unassigned(site) <= site.rows)
+    if sites and UNASSIGNED.applies(network.request.method):
+        lost = sum(map(unassigned, network.sums))
+        share = lost / (lost + network.everyone.rows)
+        yield (
+            f"The treatment is blank for over a fifth of the cohort at {_names(sites)}. No figure or "
+            f"range here speaks for such patients, who are {100 * share:.3g}% of the contributing sites'."
         )
 
 
