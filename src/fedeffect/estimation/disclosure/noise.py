@@ -51,11 +51,15 @@ class Noise:
     """
 
     def __init__(self, limits: Limits, *ingredients: bytes) -> None:
-        """The ingredients must include the exact values, or two different sums could share one draw."""
+        """The ingredients must include the exact values, or two different sums could share one draw.
+
+        Every limit is in the key, since one draw at two scales could be cancelled.
+        """
         self.is_off = limits.min_cell == 1 or math.isinf(limits.mu)
         self.spent = self.spent_on_outcome = 0.0
         self._mu, self._draws = limits.mu, 0
-        self._key = b"".join(hashlib.sha256(each).digest() for each in (limits.secret.encode(), *ingredients))
+        settings = repr((limits.secret, limits.min_cell, float(limits.rows_per_entry), float(limits.mu)))
+        self._key = b"".join(hashlib.sha256(each).digest() for each in (settings.encode(), *ingredients))
 
     def normal(self, shape: Shape) -> Floats:
         """Standard normal draws."""

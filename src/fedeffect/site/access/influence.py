@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.site.table.cache import CachedTable
-from fedeffect.site.access.ranges import ANYTHING, Range, range_of
+from fedeffect.study.ranges import ANYTHING, Range, range_of
 from fedeffect.study.computing import WithDerived, typed_operands
 from fedeffect.study.conditions import All, ColumnMismatch, Condition, Mask, Not, Test
 from fedeffect.study.dates import TEMPORAL

@@ -1,23 +1,33 @@
-"""Top-codes the one patient whose continuous outcome dwarfs everyone else's at the site.
+"""Keeps a few patients' continuous outcomes from showing, in a sum or in the size of its noise.
 
-No unbiased sum can hide such a value: noise on its scale would still name the hospital. So it is brought in
-to the next patient's. That is done only where the site's own tail makes it surprising, so that skewed
-outcomes keep their means. Two or more extreme patients are summed in full, with noise on their scale.
+No unbiased sum can hide the one patient whose value dwarfs everyone else's: noise on its scale would still
+name the hospital. So it is brought in to the next patient's. That is done only where the site's own tail
+makes it surprising, so that skewed outcomes keep their means. The noise then follows the site's residuals.
+
+But a few patients would decide those residuals if nearly everyone has one value, or if the study is shaped
+for them. There the fence is *fixed*: its reach is set without those patients, and the noise follows it.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import always_enough, counted_by, margins
+from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME, Outcome
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.cohort.selection import first_rows, select
-from fedeffect.estimation.site.profile.sample import PatientSample, in_order
+from fedeffect.estimation.site.cohort.shaped_outcomes import is_shaped, outcome_range
+from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats, exp, log, total
+from fedeffect.exact.random import drawn_below, hash64
+from fedeffect.study.computing import Typed
 from fedeffect.study.model import Question
-from fedeffect.study.roles import formulas
-from fedeffect.study.table import spans
+from fedeffect.study.ranges import Range
+from fedeffect.study.table import Table, spans
 
 # The constants are judgements, between hiding a patient and biasing a mean. journal/noise.md measures both.
 _TAIL = 22  # the largest values, from which the tail's index is estimated
@@ -25,6 +35,7 @@ _SURPRISE = 4.0  # a Pareto tail passes the fence at one site in e^4, and a log-
 _LEAST_GAP, _GAP_AMONG_FEW = 3.0, 11.0
 """The ratio of the largest distance to the next that counts as extreme: at least, and where there are too few
 patients to estimate the tail."""
+_BLUR = 0.25  # of the bulk's reach, added to or taken from each label; about half a standard deviation
 
 
 @dataclass(frozen=True)
@@ -33,51 +44,105 @@ class Fence:
 
     median: float = 0.0
     reach: float = np.inf
+    bulk: float | None = None
+    """If the fence is fixed, the distance from the median that enough patients have."""
+    blur_key: int | None = None
 
     @classmethod
     def of(cls, median: float, distances: Floats) -> "Fence":
-        """From each patient's distance to the median.
-
-        The tail's index is Hill's estimate, without the furthest patient.
-        """
-        if len(largest := _largest(distances)) < 2:
-            return cls()
-        gap = _GAP_AMONG_FEW
-        if len(largest) > _TAIL // 2:
-            index = float(total(log(largest[1:-1] / largest[-1]))) / (len(largest) - 2)
-            gap = max(float(exp(min(_SURPRISE * index, 100.0))), _LEAST_GAP)
-        return cls(median, float(largest[1])) if largest[0] > gap * largest[1] else cls()
-
-    @classmethod
-    def of_a_formula(cls, median: float, distances: Floats, min_cell: int) -> "Fence":
-        """A formula can be made extreme for any chosen few, so any group smaller than a cell is top-coded."""
-        if len(largest := _largest(distances, min_cell)) < min_cell:
-            return cls(median, 0.0)
-        fences = (cls.of(median, largest[others:]) for others in reversed(range(min_cell - 1)))
-        return next((fence for fence in fences if fence != cls()), cls())
+        """From each patient's distance to the median."""
+        largest = _largest(distances)
+        is_lone = len(largest) > 1 and largest[0] > _gap(largest[1:]) * largest[1]
+        return cls(median, float(largest[1])) if is_lone else cls()
 
     def top_coded(self, values: Floats) -> Floats:
         return np.clip(values, self.median - self.reach, self.median + self.reach)
+
+    def labels(self, outcome: Floats, start: int, scaling: Outcome) -> Floats:
+        """What the models are fitted to, for the cohort's rows from `start` on, in standardised units.
+
+        The shared models' noise follows their residuals too. So behind a fixed fence the labels keep to the
+        bulk, and are blurred until no model can foresee them. The scores read the outcome itself.
+        """
+        if self.bulk is None:
+            return outcome
+        median, bulk = (self.median - scaling.centre) / scaling.scale, self.bulk / scaling.scale
+        labels = np.clip(outcome, median - bulk, median + bulk)
+        if self.blur_key is None:
+            return labels
+        is_raised = drawn_below(np.arange(start, start + len(outcome)), self.blur_key, 2**63)
+        return labels + _BLUR * bulk * np.where(is_raised, 1.0, -1.0)
 
 
 def cohort_fence(question: Question, sample: PatientSample, limits: Limits, workspace: Workspace) -> Fence:
     """The sample gives the median, but the reach needs every row: a rare arm may be barely in the sample."""
     if question.outcome_type != "continuous" or limits.min_cell == 1:
         return Fence()
-    table, ordered = sample.table, in_order(sample.outcome)
-    median = float(ordered[len(ordered) // 2]) if len(ordered) else 0.0
+    table, ordered, about = sample.table, in_order(sample.outcome), counted_by(question)
+    past_middle, past_cell = margins(2, limits, "fence", about).tolist()
+    middle = min(len(ordered) // 2 + past_middle // 2, len(ordered) - 1)
+    median = float(ordered[middle]) if len(ordered) else 0.0
 
-    def furthest(start: int, stop: int) -> Floats:
+    def outcomes(start: int, stop: int) -> Floats:
         selection = select(question, table, start, stop)
-        distances = np.abs(selection.outcome[selection.kept] - median)
-        if not (first := first_rows(table.keys(start, stop)[selection.kept])).all():
-            distances = np.fmax.reduceat(distances, np.flatnonzero(first))
-        return _largest(distances, limits.min_cell)
+        return np.where(selection.kept, selection.outcome, np.nan)
 
-    distances = np.concatenate(list(blocks.each_block(furthest, spans(table), workspace)))
-    if question.outcome in formulas(question):
-        return Fence.of_a_formula(median, distances, limits.min_cell)
-    return Fence.of(median, distances)
+    distances, _ = _furthest(outcomes, median, table, always_enough(limits), workspace)
+    bulk = distances[limits.min_cell + past_cell - 1 :]
+    if len(bulk) and not is_shaped(question):
+        return Fence.of(median, distances)
+    low, high = outcome_range(question, table, lambda part: _range(part, table, workspace))
+    reach = min(max(high - median, median - low, 0.0), _gap(bulk) * bulk[0] if len(bulk) else LARGEST_OUTCOME)
+    key = None if Noise(limits).is_off else hash64("blur", limits.secret, about)
+    return Fence(median, _rounded_up(reach), _rounded_up(bulk[0]) if len(bulk) else 0.0, key)
+
+
+def _range(part: Typed, table: Table, workspace: Workspace) -> Range:
+    """A plain formula's range over the whole table, without a lone extreme patient."""
+
+    def values(start: int, stop: int) -> Floats:
+        with np.errstate(all="ignore"):
+            found = np.broadcast_to(part.values(table, start, stop), min(stop, table.rows) - start)
+        return np.where(np.abs(found) < LARGEST_OUTCOME, found, np.nan)
+
+    leading = in_order(values(0, CHECKED_PATIENTS))
+    median = float(leading[len(leading) // 2]) if len(leading) else 0.0
+    distances, ends = _furthest(values, median, table, 0, workspace)
+    return Range(*Fence.of(median, distances).top_coded(ends))
+
+
+def _furthest(
+    read: Callable[[int, int], Floats], median: float, table: Table, more: int, workspace: Workspace
+) -> tuple[Floats, Floats]:
+    """The patients' largest distances from the median, and the lowest and highest values."""
+
+    def look(start: int, stop: int) -> tuple[Floats, Floats]:
+        values = read(start, stop)
+        distances = np.abs(values - median)
+        if not (first := first_rows(table.keys(start, stop))).all():
+            distances = np.fmax.reduceat(distances, np.flatnonzero(first))
+        return _largest(distances, more), _ends(values)
+
+    distances, ends = zip(*blocks.each_block(look, spans(table), workspace), strict=True)
+    return _largest(np.concatenate(distances), more), _ends(np.concatenate(ends))
+
+
+def _ends(values: Floats) -> Floats:
+    return np.array([each.reduce(values, initial=np.nan) for each in (np.fmin, np.fmax)])
+
+
+def _gap(largest: Floats) -> float:
+    """How many times the first of these distances would be surprising, by Hill's estimate of the tail."""
+    if len(tail := largest[: _TAIL - 1]) < _TAIL // 2:
+        return _GAP_AMONG_FEW
+    index = float(total(log(tail[:-1] / tail[-1]))) / (len(tail) - 1)
+    return max(float(exp(min(_SURPRISE * index, 100.0))), _LEAST_GAP)
+
+
+def _rounded_up(distance: float) -> float:
+    """To a power of the root of two, since the noise's size shows it and it may be one patient's value."""
+    fraction, power = np.frexp(distance * distance)
+    return float(np.sqrt(np.ldexp(np.ceil(2 * fraction) / 2, power)))
 
 
 def _largest(distances: Floats, more: int = 0) -> Floats:
