@@ -32,6 +32,7 @@ REGRESSIONS = Share(0.05, reads_outcome=True)
 
 _RIDGE = 0.05
 """Added to the basis's covariance before whitening, to hide a patient whom a few terms single out."""
+_REACHES = 4.0  # of a fixed fence, in the outcome's unit, so that the sketch's ridge hides a patient out there
 _DRAWS_FOR_SHAPE = 10  # for each column; with fewer, the scores' variance is taken to be the same for all
 
 Index = NDArray[np.intp]
@@ -72,7 +73,7 @@ def basis(
         sent |= _sums(noise, request, exact, scales, (effects[0], subgroups), spread, mean, free)
     if released["regressions"]:
         arms = zip(arrays["regressions"], scales.rows.tolist(), strict=True)
-        sent["regressions"] = layout.triangle(np.array([_regression(noise, *arm, free) for arm in arms]))
+        sent["regressions"] = layout.triangle(np.array([_regression(noise, *arm, free, scales.reach) for arm in arms]))
     return sent
 
 
@@ -209,13 +210,14 @@ def _variance_shape(noise: Noise, exact: Floats, spread: _Moments, free: Index, 
     return drawn / drawn[0, 0]
 
 
-def _regression(noise: Noise, exact: Floats, rows: float, free: Index) -> Floats:
+def _regression(noise: Noise, exact: Floats, rows: float, free: Index, reach: float) -> Floats:
     """An arm's sum of z z' with noise, for z = (psi, Y): the basis and the outcome."""
-    moments, free = exact / max(exact[0, 0], 1.0), np.r_[free, len(exact) - 1]
+    units = np.r_[np.ones(len(exact) - 1), max(_REACHES * reach, 1.0)]
+    moments, free = exact / max(exact[0, 0], 1.0) / (units[:, None] * units), np.r_[free, len(exact) - 1]
     spread = _noisy_moments(noise, (REGRESSIONS, REGRESSIONS), moments, free, rows, np.zeros(0))
     mean = moments[0].copy()
     mean[free] = spread.mean
-    return rows * _outer(mean, free, _bordered(1.0, spread.covariance))
+    return rows * _outer(mean, free, _bordered(1.0, spread.covariance)) * (units[:, None] * units)
 
 
 def _bordered(corner: float, matrix: Floats) -> Floats:

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.estimation.disclosure.noise import Noise, Noisy, Share
 from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 
 # Shares of mu squared. They are judgements, which leave a count out by 5 to 10 patients: journal/noise.md.
@@ -65,9 +65,9 @@ def subgroup_tallies(
 
 def at_risk(noise: Noise, exact: Message, site: Scales, n_events: float, limits: Limits) -> Floats:
     """By arm: the time at risk, in follow-up periods; its noise's variance; and events after a first one."""
-    arrays, rows_a_patient = exact.arrays, site.total / float(total(site.patients))
+    arrays, rows_a_patient = exact.arrays, site.rows_each
     time = noise.add(
         TIME_AT_RISK, arrays["time at risk"] / arrays["rows"] * site.rows, rows_a_patient, n_events / 20
     )
-    further = sent(noise, FURTHER_EVENTS, arrays["event rows"] - arrays["events"], 1.0, limits)
+    further = sent(noise, FURTHER_EVENTS, arrays["further events"], 1.0, limits)
     return np.array([time.values, time.variance, further])

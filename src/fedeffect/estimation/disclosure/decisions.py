@@ -17,11 +17,22 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.message import canonical_json
-from fedeffect.exact.random import Keys
+from fedeffect.study.model import Question
+from fedeffect.study.roles import without_unused
 
 _FACES = 6
 """At mu = 1 a threshold rises by the sum of two dice, 0 to 10. A judgement, between hiding a patient and
 leaving out groups of 11 to 20."""
+
+
+DECISION_COST = 0.12
+"""The most mu squared that one decision tells of a patient: 2 / pi over the dice's variance."""
+
+
+def counted_by(question: Question) -> Question:
+    """The part of a question that decides who is in each arm, and whose outcome is known."""
+    kept = ("cohort", "treatment", "outcome", "outcome_type", "follow_up", "derived")
+    return without_unused(Question(covariates=(), **{name: getattr(question, name) for name in kept}))
 
 
 def is_enough(patients: int, limits: Limits, *about: object, least: float = 0) -> bool:
@@ -38,8 +49,35 @@ def are_enough(patients: ArrayLike, limits: Limits, *about: object, least: float
 
 def margins(count: int, limits: Limits, *about: object) -> NDArray[np.int64]:
     """The patients by which each of `count` thresholds is raised."""
-    noise = Noise(limits, b"decision", canonical_json(about))
+    return drawn_margins(Noise(limits, b"decision", canonical_json(about)), count, limits)
+
+
+def drawn_margins(noise: Noise, count: int, limits: Limits) -> NDArray[np.int64]:
+    """The same, from a summary's own draws."""
     return noise.dice(_faces(limits), 2 * count).reshape(count, 2).sum(1)
+
+
+def lowered(count: int, among: int, limits: Limits, *about: object) -> int:
+    """A count for a decision with several thresholds, such as a rounding.
+
+    Noise moves it towards nobody or everybody, whichever is nearer, and never away.
+    """
+    (margin,) = margins(1, limits, *about).tolist()
+    return int(max(count - margin, 0) if 2 * count <= among else min(count + margin, among))
+
+
+def noise_room(limits: Limits) -> int:
+    """The most that `raised` adds to a count: six standard deviations, each of half the smallest cell.
+
+    journal/cohort-bounds.md measures what that hides.
+    """
+    return 0 if Noise(limits).is_off else 3 * limits.min_cell
+
+
+def raised(counts: NDArray[np.int64], limits: Limits, *about: object) -> NDArray[np.int64]:
+    """The counts with noise that is never negative, so that each is still an upper bound."""
+    draws = Noise(limits, canonical_json(about), counts.tobytes()).normal(counts.shape)
+    return counts + np.rint(noise_room(limits) * np.clip(0.5 + draws / 6, 0, 1)).astype(np.int64)
 
 
 def always_enough(limits: Limits) -> int:
@@ -47,7 +85,7 @@ def always_enough(limits: Limits) -> int:
     return limits.min_cell + 2 * (_faces(limits) - 1)
 
 
-def patients_among(marked: NDArray[np.bool_], keys: Keys) -> int:
+def patients_among(marked: NDArray[np.bool_], keys: NDArray[np.integer]) -> int:
     """The patients with a marked row. `keys` are those of the same rows, in table order."""
     own = keys[marked]
     return int(np.count_nonzero(own[1:] != own[:-1])) + bool(len(own))

@@ -143,7 +143,7 @@ def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales,
 def _row(rows: float, weight: float, scales: Scales, width: int) -> Floats:
     row = np.zeros(width)
     row[at.ROWS], row[at.WEIGHT] = rows, weight
-    row[at.SQUARED_WEIGHT] = weight * max(scales.total / float(total(scales.patients)), 1.0) * weight / rows
+    row[at.SQUARED_WEIGHT] = weight * scales.rows_each * weight / rows
     return row
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from fedeffect.estimation.disclosure.noise import Noise, Share
 from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.estimation.messages.score.modifier_features import ModifierFeatures
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 # Shares of mu squared, for the cells' counts, the features' sums, and their sums with the scores. They are
@@ -27,7 +27,7 @@ def fourier(
     A sinusoid's mean square is a half, so a patient's features have a squared length of half their number.
     """
     length, sums = math.sqrt(features.size / 2), exact.arrays["fourier"]
-    rows_a_patient = scales.total / float(total(scales.patients))
+    rows_a_patient = scales.rows_each
     cells = noise.add(CELLS, exact.arrays["fourier_cells"], math.sqrt(len(features.axes)) * rows_a_patient)
     mix = noise.add(MIX, sums[0], length * rows_a_patient)
     scores = noise.add(SCORES, sums[1], length * math.sqrt(scales.influence.max()), variance / 4)

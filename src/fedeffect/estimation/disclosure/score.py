@@ -34,7 +34,7 @@ OFF_BASIS = Share(0.03, reads_outcome=True)
 EXPLAINED, FOLLOWED = Share(0.01, reads_outcome=True), Share(0.02, reads_outcome=True)
 LOST, SUPPORT, HISTOGRAM = Share(0.03), Share(0.02), Share(0.01)
 BALANCE, PROXIES = Share(0.02), Share(0.01)
-MISFIT = Share(0.03, reads_outcome=True)
+MISFIT, SQUARED_ERROR = Share(0.03, reads_outcome=True), Share(0.005, reads_outcome=True)
 
 VERDICTS = ("released", "levelled", "odd", "filled", "comparable")
 """Arrays that hold no sum, and so get no noise: which parts the small-cell rule withheld, and which columns
@@ -65,7 +65,7 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["support"] = _support(noise, exact, site, limits)
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, n_events)
-    sent["sensitivity"] = _sensitivity(site, headline, n_events)
+    sent["sensitivity"] = _sensitivity(noise, exact, site, headline, n_events)
     sent["bias"] = _bias_evidence(noise, BiasEvidence(*arrays["bias"]), site, n_events).clip(-1e6, 1e6)
     groups = np.split(arrays["knockouts"], [len(request.gaps)])
     sent["knockouts"] = np.vstack([ablations(noise, group, site) for group in groups]).clip(-1e6, 1e6)
@@ -128,11 +128,11 @@ def _losses(
 def _support(noise: Noise, exact: Message, site: Scales, limits: Limits) -> Floats:
     """The counts on overlap. Patients off support are found only in large groups, so never shown as zero."""
     groups, off_support = exact.arrays["groups"], exact.arrays["barred"]
-    outside = np.r_[total(exact.arrays["rows"]) - groups[0], groups[1:], off_support]
-    found = np.minimum(counts.sent(noise, SUPPORT, outside, math.sqrt(2), limits), site.total)
+    found = counts.sent(noise, SUPPORT, np.r_[groups[1:], off_support], math.sqrt(2), limits)
+    found = np.minimum(found, site.total)
     off_support = np.maximum(found[4:], limits.min_cell) * (off_support > 0)
     effective, causes = np.rint(site.effective * site.rows), exact.arrays["barred by"] * (off_support > 0)
-    return np.r_[site.total - found[0], found[1:4], effective, off_support, causes]
+    return np.r_[(site.total - found[0]) * (groups[0] > 0), found[1:4], effective, off_support, causes]
 
 
 def _balance(noise: Noise, exact: Floats, site: Scales) -> tuple[NDArray[np.int16], float]:
@@ -154,12 +154,17 @@ def _explained(noise: Noise, exact: Floats, site: Scales, n_events: float) -> Fl
     return np.rint(THOUSAND * np.clip(best, -9.0, 1.0))
 
 
-def _sensitivity(site: Scales, headline: Floats, n_events: float) -> Floats:
-    """sigma^2 and nu^2 for the sensitivity analysis, and their variances, all from noisy figures."""
-    unit = float(total(site.residual * site.rows)) / site.total if site.residual is not None else None
-    sigma = total(headline[at.EXPECTED] / site.weight) / total(site.patients) if unit is None else unit
+def _sensitivity(noise: Noise, exact: Message, site: Scales, headline: Floats, n_events: float) -> Floats:
+    """sigma^2 and nu^2 for the sensitivity analysis, and their variances."""
+    if site.residual is None:
+        risks = np.clip(headline[at.MEANS], 0.0, 1.0)
+        usual = float(total(risks * (1 - risks) * site.rows)) / site.total
+        noisy = noise.add(SQUARED_ERROR, exact.arrays["squared error"], 1 / float(total(site.patients)))
+        sigma = max(float(noisy.towards(usual, usual / 3 + 1 / site.total).values[0]), 0.0)
+    else:
+        sigma = float(total(site.residual * site.rows)) / site.total
     unsteady = max(float(total(site.heavy / site.weight)) / 2 - 1, 0.0) / float(total(site.patients))
-    spread = float(total(site.kurtosis)) / 2 / (n_events if unit is None else site.total)
+    spread = float(total(site.kurtosis)) / 2 / (n_events if site.residual is None else site.total)
     return np.array([sigma, site.riesz, sigma * sigma * spread, site.riesz * site.riesz * unsteady])
 
 

@@ -17,7 +17,7 @@ from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.estimation.messages.cohort.encoding import Encoding, Number
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.score.baseline_terms import column_terms, sampled_rows, term_count
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 PLAIN, WEIGHTED = Share(0.1), Share(0.04)
@@ -39,7 +39,7 @@ def baseline(
     (plain, weighted), (units, length) = exact.arrays["baseline"], term_units(encoding)
     widths = [terms.whole.stop - terms.start for terms in column_terms(encoding)]
     sent, sampled = np.repeat(exact.arrays["comparable"] > 0, widths), sampled_rows(site.rows)[:, None]
-    bound = length * site.total / float(total(site.patients)) / sampled
+    bound = length * site.rows_each / sampled
     least = np.maximum(_LEAST_COUNT_ERROR * limits.min_cell / sampled, _LEAST_SHARE_ERROR)
     further = np.maximum(least * least - noise.variance(PLAIN, bound), 0.0) / SAMPLING_SHARE
     before = noise.add(PLAIN, plain / units, bound, further)

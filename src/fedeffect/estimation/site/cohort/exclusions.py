@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import always_enough, are_enough, counted_by
 from fedeffect.estimation.disclosure.draft import Draft
 from fedeffect.estimation.messages.cohort.criteria import criteria
 from fedeffect.estimation.messages.protocol import Limits
@@ -25,9 +26,9 @@ def with_excluded(draft: Draft, question: Question, table: Table, limits: Limits
 def _excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
     """For each criterion: the rows that fail it, and those for which a blank leaves it unknown.
 
-    A count that covers fewer patients than the smallest cell is given as none, however many rows they have.
+    A count that covers too few patients is given as none, however many rows they have.
     """
-    masks = [condition_masks(text, table) for text in criteria(question)]
+    masks, plenty = [condition_masks(text, table) for text in criteria(question)], always_enough(limits)
     rows, patients = np.zeros((len(masks), 2)), [[set[int](), set[int]()] for _ in masks]
     for start in range(0, table.rows if masks else 0, _ROWS):
         stop = min(start + _ROWS, table.rows)
@@ -37,10 +38,11 @@ def _excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
             for kind, lost in enumerate((left & known & ~holds, left & ~known)):
                 rows[index, kind] += np.bitwise_count(lost).sum(dtype=np.int64)
                 seen = patients[index][kind]
-                for word in map(int, np.flatnonzero(lost) if len(seen) < limits.min_cell else ()):
+                for word in map(int, np.flatnonzero(lost) if len(seen) < plenty else ()):
                     keys = table.keys(start + 64 * word, min(start + 64 * word + 64, stop))
                     seen.update(keys[unpack(lost[word : word + 1], 0, len(keys))].tolist())
-                    if len(seen) >= limits.min_cell:
+                    if len(seen) >= plenty:
                         break
             left &= holds
-    return rows * np.reshape([[len(seen) >= limits.min_cell for seen in pair] for pair in patients], (-1, 2))
+    counts = np.reshape([[len(seen) for seen in pair] for pair in patients], (-1, 2))
+    return rows * are_enough(counts, limits, "excluded", counted_by(question))

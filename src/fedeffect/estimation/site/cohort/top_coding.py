@@ -58,6 +58,15 @@ class Fence:
     def top_coded(self, values: Floats) -> Floats:
         return np.clip(values, self.median - self.reach, self.median + self.reach)
 
+    def for_noise(self, scaling: Outcome) -> tuple[float, float]:
+        """In standardised units: the reach, and the least mean squared residual that the site may claim.
+
+        A site where too few patients differ knows little of the outcome's variance. It takes the network's,
+        if other sites could measure that.
+        """
+        is_measured = scaling.scale != max(abs(scaling.centre), 1.0)
+        return self.reach / scaling.scale, float(self.bulk == 0 and is_measured)
+
     def labels(self, outcome: Floats, start: int, scaling: Outcome) -> Floats:
         """What the models are fitted to, for the cohort's rows from `start` on, in standardised units.
 

@@ -4,7 +4,9 @@ import math
 from collections import Counter
 
 import numpy as np
+from msgspec.structs import replace
 
+from fedeffect.estimation.disclosure.decisions import always_enough, is_enough, lowered, margins
 from fedeffect.estimation.disclosure.small_cells import rounded
 from fedeffect.estimation.messages.cohort.description import (
     FEW_VALUES,
@@ -22,26 +24,34 @@ from fedeffect.exact.maths import Floats
 from fedeffect.study.table import Labels, Values, is_blank
 
 
-def describe(values: Values, limits: Limits, most_levels: int = MOST_LEVELS) -> tuple[Description, list[int]]:
-    """The description, and the number of patients in each of its levels or bins, for the release gate."""
+def describe(values: Values, limits: Limits, most_levels: int = MOST_LEVELS, about: object = None) -> tuple[Description, list[int]]:
+    """The description, and the number of patients in each of its levels or bins, for the release gate.
+
+    `about` names patients whom a study has chosen. Every threshold and rounding then has noise.
+    """
+    if about is None:
+        limits = replace(limits, mu=math.inf)
     blank = is_blank(values)
-    patients, blanks = rounded([len(blank), int(np.count_nonzero(blank))], limits).tolist()
-    filled, least = np.count_nonzero(~blank), max(limits.min_cell, math.ceil(limits.rows_per_entry))
+    filled, least = int(np.count_nonzero(~blank)), max(limits.min_cell, math.ceil(limits.rows_per_entry))
+    blanks = lowered(len(blank) - filled, len(blank), limits, "blanks", about)
+    patients, blanks = rounded([len(blank), blanks], limits).tolist()
 
     def levels(counts: list[tuple[str, int]]) -> dict[str, int]:
         return {level: int(rounded(count, limits)) for level, count in sorted(counts)}
 
     if isinstance(values, Labels):
+        plenty = always_enough(limits)
         codes, counts = np.unique(values.codes[~blank], return_counts=True)
-        named = Counter({values.levels[c]: int(n) for c, n in zip(codes, counts, strict=True) if n >= least})
+        found = ((values.levels[c], int(n)) for c, n in zip(codes, counts, strict=True) if n >= least)
+        named = Counter({level: n for level, n in found if n >= plenty or is_enough(n, limits, level, about)})
         common = [(level, n) for level, n in named.most_common(most_levels) if len(level) <= LONGEST_LEVEL]
         return Description(Kind.TEXT, patients, blanks, levels(common)), [n for _, n in common]
-    if filled < 2 * least:
+    if not is_enough(filled, limits, "filled", about, least=2 * least):
         return Description(Kind.BLANK, patients, blanks), []
     ones = int(np.count_nonzero(values == 1))
-    if filled - ones - np.count_nonzero(values == 0) < limits.min_cell:
-        return flag(patients, blanks, int(rounded(ones, limits))), []
-    ordered = in_order(values)
+    if not is_enough(filled - ones - int(np.count_nonzero(values == 0)), limits, "not a flag", about):
+        return flag(patients, blanks, int(rounded(lowered(ones, filled, limits, "ones", about), limits))), []
+    ordered, least = in_order(values), min(least + int(margins(1, limits, "bins", about)[0]), filled // 2)
     quantiles, bins = _quantiles(ordered, least)
     cuts, width = tuple(quantiles.tolist()), rough_spread(ordered)
     return Description(Kind.NUMBER, patients, blanks, levels(_few_values(ordered, least)), cuts, width), bins

@@ -25,7 +25,8 @@ from fedeffect.estimation.messages.cohort.pairs import (
 from fedeffect.estimation.messages.cohort.standing import StandingProfile, Tally
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
-from fedeffect.estimation.site.profile.tallying import is_worth_keeping, noise_room, raised
+from fedeffect.estimation.site.profile.tallying import is_worth_keeping
+from fedeffect.estimation.disclosure.decisions import noise_room, raised
 from fedeffect.estimation.site.table.cache import CachedTable, TableCache
 from fedeffect.estimation.site.table.masks import stored_flag
 from fedeffect.estimation.site.workspace import Workspace

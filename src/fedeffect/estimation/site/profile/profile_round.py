@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.decisions import counted_by
 from fedeffect.estimation.disclosure.draft import Draft, PartSize
 from fedeffect.estimation.disclosure.small_cells import rounded
 from fedeffect.estimation.disclosure.thinning import IN_SHAPES, is_kept
@@ -40,7 +41,8 @@ def answer(
     cells, entries = [], 0
     for index, name in enumerate([*question.described, None]):
         workspace.checkpoint()
-        column, groups = describe(outcome if name is None else sample.read(name)[kept], limits)
+        values, about = outcome if name is None else sample.read(name)[kept], (counted_by(question), name)
+        column, groups = describe(values, limits, about=[*about, question.derived or {}])
         arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.width
         arrays["quantiles"][index] = column.cuts or 0
         arrays["counts"][index] = column.blanks, column.levels.get("1", 0) * (column.kind == Kind.FLAG)

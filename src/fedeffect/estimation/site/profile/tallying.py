@@ -6,7 +6,7 @@ from itertools import count, pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.disclosure.decisions import noise_room, raised
 from fedeffect.estimation.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Description, Kind
 from fedeffect.estimation.messages.cohort.standing import ColumnProfile, Tally
@@ -28,20 +28,6 @@ MOST_NAMED = 48  # levels of one text column
 _CUT_AT = np.union1d(PROBABILITIES[(PROBABILITIES < 0.05) | (PROBABILITIES > 0.95)], np.arange(2, 31) / 32)
 _BLOCK_ROWS = 1 << 17
 _MOST_KEPT = 128  # a table with more columns than this, flags aside, is not cached in advance: most go unused
-
-
-def noise_room(limits: Limits) -> int:
-    """The most that `raised` adds to a count: six standard deviations, each of half the smallest cell.
-
-    journal/cohort-bounds.md measures what that hides.
-    """
-    return 0 if Noise(limits).is_off else 3 * limits.min_cell
-
-
-def raised(counts: NDArray[np.int64], limits: Limits, name: str) -> NDArray[np.int64]:
-    """The counts with noise that is never negative, so that each is still an upper bound."""
-    draws = Noise(limits, name.encode(), counts.tobytes()).normal(counts.shape)
-    return counts + np.rint(noise_room(limits) * np.clip(0.5 + draws / 6, 0, 1)).astype(np.int64)
 
 
 def _sample(table: Table, limits: Limits) -> PatientSample:

@@ -5,7 +5,12 @@ from dataclasses import fields
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.decisions import always_enough, are_enough, counted_by
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.score.balance_terms import LEADING_ROWS
+from fedeffect.study.model import Question
 from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT
 from fedeffect.estimation.messages.score.baseline_terms import (
@@ -26,30 +31,52 @@ _LEAST_FILLED = 0.99
 """The share filled that a column needs if its encoding has no code for a blank; a judgement."""
 
 
-def measure(encoding: Encoding, cohort: EncodedCohort, predictor: Predictor) -> Floats:
-    """Each term's mean: (before and after weighting, arms, terms)."""
+def measure(
+    question: Question, encoding: Encoding, cohort: EncodedCohort, predictor: Predictor, limits: Limits
+) -> Floats:
+    """Each term's mean: (before and after weighting, arms, terms).
+
+    Where too few patients have a level, their rows count for no more than those of as many usual patients.
+    """
     columns = column_terms(encoding)
     starts = np.cumsum([0, *(2 * _bins(terms.column) for terms in columns)]).tolist()
     cells = np.zeros((starts[-1] + CELLS, 2))  # each column's grid begins where the last one's bins end
-    for block in _sample(cohort, blocks.block_rows(len(columns))) if columns else ():
+    rows_each, patients = cohort.rows / cohort.census.eligible_patients, np.zeros(starts[-1])
+    for block, places in _sample(cohort, blocks.block_rows(len(columns))) if columns else ():
         propensity = predictor.predict(block.labelled(cohort.models)).means["treatment"]
         inverse = inverse_propensities(propensity, cohort.census)
         weights = np.rint(_WEIGHT_UNIT * in_own_arm(inverse, block.treated))
         for terms, codes, start in zip(columns, block.codes, starts, strict=False):
-            strides = np.array([[1, _bins(terms.column)]], np.int16)
-            tally(
-                np.stack([_bin_of(terms.column, codes), block.treated]),
-                strides,
-                weights,
-                cells[None, start : start + CELLS],
-            )
+            bins, size = _bin_of(terms.column, codes), _bins(terms.column)
+            strides = np.array([[1, size]], np.int16)
+            tally(np.stack([bins, block.treated]), strides, weights, cells[None, start : start + CELLS])
+            if rows_each > 1:
+                own = np.unique(2 * size * places + size * block.treated + bins) % (2 * size)
+                patients[start : start + 2 * size] += np.bincount(own, minlength=2 * size)
     means = np.zeros((2, 2, term_count(encoding)))
     for terms, (start, stop) in zip(columns, pairwise(starts), strict=True):
         histograms = cells[start:stop].T.reshape(2, 2, -1).copy()
+        if rows_each > 1:
+            counts, about = patients[start:stop].reshape(2, -1), (counted_by(question), question.derived or {})
+            is_few = ~are_enough(counts, limits, "Table 1", terms.column.name, about)
+            is_few[:, 1:] &= isinstance(terms.column, Category)  # of a number, only the blanks are a level
+            kept = np.minimum(counts * np.ceil(rows_each - 0.5) / np.maximum(histograms[0], 1.0), 1.0)
+            histograms *= np.where(is_few, kept, 1.0)
         means[..., terms.whole] = (
             total(histograms[:, :, None] * _values(terms)) / total(histograms)[..., None]
         )
     return means
+
+
+def clustering(cohort: EncodedCohort, limits: Limits) -> Floats:
+    """By how much a sample of whole patients varies more than one of rows, at most. That is the mean, over
+    rows, of their patient's rows, and leaves out the few patients who have the most."""
+    if cohort.rows == cohort.census.eligible_patients:
+        return np.ones(1)
+    first = cohort.block(0, LEADING_ROWS, ()).first
+    sizes = np.sort(np.diff(np.flatnonzero(first), append=len(first)))
+    sizes = floats(sizes[: max(len(sizes) - always_enough(limits), 1)])
+    return total(sizes * sizes)[None] / total(sizes)
 
 
 def comparable(encoding: Encoding, cohort: EncodedCohort) -> list[bool]:
@@ -65,8 +92,9 @@ def comparable(encoding: Encoding, cohort: EncodedCohort) -> list[bool]:
     ]
 
 
-def _sample(cohort: EncodedCohort, length: int) -> Iterator[Block]:
-    """Blocks with each arm's leading rows, until each has as many as `sampled_rows` asks."""
+def _sample(cohort: EncodedCohort, length: int) -> Iterator[tuple[Block, NDArray[np.int64]]]:
+    """Blocks with each arm's leading rows, until each has as many as `sampled_rows` asks. With each come
+    numbers that tell its rows' patients apart."""
     wanted = sampled_rows(floats(cohort.census.rows)).astype(int)
     start = 0
     while wanted.any():
@@ -78,9 +106,10 @@ def _sample(cohort: EncodedCohort, length: int) -> Iterator[Block]:
         picked = [np.flatnonzero(block.treated == arm)[: wanted[arm]] for arm in (0, 1)]
         wanted -= [len(rows) for rows in picked]
         if len(rows := np.concatenate(picked)) == len(block.treated):
-            yield block
+            yield block, np.cumsum(block.first)
         elif len(rows):
-            yield Block(*(getattr(block, field.name).take(rows, -1) for field in fields(block)))
+            taken = (getattr(block, field.name).take(rows, -1) for field in fields(block))
+            yield Block(*taken), np.cumsum(block.first)[rows]
 
 
 def _bins(column: Number | Category) -> int:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import are_enough, counted_by
 from fedeffect.estimation.messages.cohort.encoding import Encoding
 from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_LIMIT
 from fedeffect.estimation.messages.protocol import Limits
@@ -18,6 +19,7 @@ from fedeffect.estimation.site.score.estimands import ByPatient
 from fedeffect.estimation.site.score.fixed_point import Integers, product
 from fedeffect.estimation.site.score.scores import Scores, in_own_arm, least_propensities
 from fedeffect.exact.maths import Floats, total
+from fedeffect.study.model import Question
 
 _UNLIKELY = 0.02
 """A chance of an arm under this counts against overlap. It is a judgement, and scaled down for a rare arm."""
@@ -53,6 +55,7 @@ def support_terms(
     squares = np.square(by_patient(arms * (weight * scores.standing)))
     return {
         "groups": np.stack(groups),
+        "patients in groups": tallies.once_each(by_patient, np.stack([groups[0], ~groups[0], *groups[1:]])),
         **tallies.terms(block, by_patient, survival=survival),
         "arms": arms[:, None] * np.stack(terms),
         "patients' weights": np.stack([squares, np.square(squares * (1 / _FOURTH_SCALE))]),
@@ -63,6 +66,11 @@ def residuals(sums: dict[str, Floats], census: Census) -> Floats:
     """By arm: the outcome's mean squared residual, and the residuals' kurtosis."""
     squares, fourths = sums["arms"][:, [3, 6]].T / np.array(census.rows)
     return np.array([squares, fourths / np.maximum(squares * squares, 1e-12)])
+
+
+def squared_error(sums: dict[str, Floats], census: Census) -> Floats:
+    """The mean of (Y - m)^2 over both arms."""
+    return total(sums["arms"][:, 3])[None] / sum(census.rows)
 
 
 def weights(sums: dict[str, Floats], census: Census) -> Floats:
@@ -90,8 +98,8 @@ def explained(sums: dict[str, Floats], census: Census) -> Floats:
 def balance_sums(block: Block, weight: Floats, encoding: Encoding, count: int) -> Integers:
     """The sums behind the balance table, over the first `count` rows.
 
-    They are of 1 and of each term, by arm: over patients, over rows, and over weighted rows. The last row has
-    the terms' squares.
+    They are of 1 and of each term, by arm: over rows, and over weighted rows. Then come the terms' squares,
+    and the patients who have each flag, or whose number is not the median.
     """
     terms, treated = balance_terms(encoding), block.treated[:count]
     columns, levels = np.array([(term.column, term.code or 0) for term in terms], int).reshape(-1, 2).T
@@ -100,25 +108,28 @@ def balance_sums(block: Block, weight: Floats, encoding: Encoding, count: int) -
     codes = block.codes[columns, :count]
     np.equal(codes, levels.astype(np.int16)[:, None], out=values[1:])
     values[1:][numbers] = filled = codes[numbers] * (codes[numbers] != BLANK)
-    counted = (block.first[:count], 1.0, np.rint(256 * weight[:count]))
+    counted = (1.0, np.rint(256 * weight[:count]))
     sums = product(
         values, np.array([arm * each for each in counted for arm in (~treated, treated)]), CODE_LIMIT
     ).T
-    squares = sums[2] + sums[3]
+    squares = sums[0] + sums[1]
     squares[1:][numbers] = np.einsum("ij,ij->i", filled, filled, dtype=np.int64)
-    return np.vstack([sums, squares])
+    firsts = values[:, block.first[:count]]
+    if (own := firsts[1:][numbers]).size:
+        firsts[1:][numbers] = own != np.partition(own, own.shape[1] // 2)[:, own.shape[1] // 2, None]
+    return np.vstack([sums, squares, np.count_nonzero(firsts, 1)])
 
 
-def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits) -> Floats:
-    """Standardised differences before and after weighting, or NaN for a flag that is rare in an arm."""
-    patients, plain, weighted, (squares,) = np.split(sums["balance"], [2, 4, 6])
+def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits, question: Question) -> Floats:
+    """Standardised differences before and after weighting, or NaN for a term in which few patients differ."""
+    plain, weighted, (squares,), (differing,) = np.split(sums["balance"], [2, 4, 5])
     if not plain[:, 0].all():  # an arm so rare that the sample missed it
         return np.full((2, len(terms)), np.nan)
     mean = (plain[0] + plain[1]) / squares[0]
     deviation = np.sqrt(np.maximum(squares / squares[0] - mean * mean, 0.0))[1:]
-    flags = np.array([term.code is not None for term in terms], bool)
-    fewest = np.minimum(patients[:, 1:], patients[:, :1] - patients[:, 1:])
-    shown = (deviation > 1e-6) & ~(flags & ((fewest > 0) & (fewest < limits.min_cell)).any(0))
+    about = counted_by(question), question.covariates, question.derived or {}
+    fewest = np.minimum(differing[1:], differing[0] - differing[1:] * [term.code is not None for term in terms])
+    shown = (deviation > 1e-6) & are_enough(fewest, limits, "balance", about, least=2 * limits.min_cell)
     deviation = np.where(shown, deviation, 1.0)
     gaps = np.array([arms[1, 1:] / arms[1, 0] - arms[0, 1:] / arms[0, 0] for arms in (plain, weighted)])
     return np.where(shown, gaps / deviation, np.nan)

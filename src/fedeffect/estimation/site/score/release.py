@@ -3,10 +3,13 @@
 What is released depends on counts of patients alone, never on their outcomes.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 
+from fedeffect.estimation.disclosure.decisions import are_enough, counted_by, margins
 from fedeffect.estimation.disclosure.draft import Draft, PartSize, fits
 from fedeffect.estimation.messages import layout
 from fedeffect.estimation.messages.gaps import halvings
@@ -24,9 +27,10 @@ from fedeffect.estimation.site.cohort.selection import Census
 from fedeffect.estimation.site.score import baseline, checks, tallies
 from fedeffect.estimation.site.score.estimands import BIAS, EXPECTED, PRODUCTS, ROWS, TOTALS
 from fedeffect.estimation.site.score.survey import Survey
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.study.grammar import parse_condition
+from fedeffect.study.model import Question
 from fedeffect.study.roles import uses
 
 _AFTER_VECTORS = {"matrices", "regressions", "off_basis"}
@@ -34,8 +38,6 @@ _AFTER_VECTORS = {"matrices", "regressions", "off_basis"}
 _AS_SUMMED = (
     "events",
     "vectors",
-    "groups",
-    "histogram",
     "barred",
     "barred by",
     "variance",
@@ -45,7 +47,6 @@ _AS_SUMMED = (
     "knockouts",
     "bias",
     "baseline",
-    "event rows",
     "time at risk",
 )
 _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
@@ -53,10 +54,10 @@ _MEANS, _SPREADS = 3 + BIAS_TERMS, 11
 
 
 def _offers(
-    request: ScoreRequest, survey: Survey, census: Census, limits: Limits
+    request: ScoreRequest, survey: Survey, arms: Sequence[int], limits: Limits
 ) -> Iterator[tuple[list[str], list[PartSize]]]:
     """Groups of parts that go together or not at all, most important first."""
-    question, size, rows = request.question, request.basis.size, sum(census.rows)
+    question, size, rows = request.question, request.basis.size, sum(arms)
     values = rows * len({column for _, column in uses(question)})
 
     def effects(label: str, names: list[str]) -> tuple[list[str], list[PartSize]]:
@@ -89,7 +90,7 @@ def _offers(
             ["regressions"],
             [
                 PartSize(f"arm {arm}'s regression", entries, n * (len(sources) + 1))
-                for arm, n in enumerate(census.rows)
+                for arm, n in enumerate(arms)
             ],
         )
     sets = len(request.gaps) + len(question.covariates)
@@ -113,6 +114,13 @@ def _offers(
     yield ["histogram"], [PartSize("propensity histogram", 2 * BINS, rows)]
 
 
+def rows_to_spare(question: Question, census: Census, limits: Limits) -> list[int]:
+    """Each arm's rows, less noise, for deciding which parts have enough rows behind them."""
+    rows_each = sum(census.rows) // census.eligible_patients
+    fewer = margins(2, limits, "parts", counted_by(question)) * rows_each
+    return np.maximum(census.rows - fewer, 1).tolist()
+
+
 def _choose(
     request: ScoreRequest, survey: Survey, census: Census, limits: Limits
 ) -> tuple[set[str], list[PartSize]]:
@@ -122,7 +130,7 @@ def _choose(
     """
     released: set[str] = set()
     declared: list[PartSize] = []
-    for names, parts in _offers(request, survey, census, limits):
+    for names, parts in _offers(request, survey, rows_to_spare(request.question, census, limits), limits):
         if not released or (
             fits(parts, limits) and (_AFTER_VECTORS.isdisjoint(names) or "vectors" in released)
         ):
@@ -137,22 +145,28 @@ def draft(
     """The draft's arrays are what `disclosure.score` reads. They are exact, and never leave the site."""
     census, continuous = cohort.census, request.question.outcome_type == "continuous"
     released, declared = _choose(request, survey, census, limits)
+    sums = sums | _whole_subgroups(survey, sums, census)
     residuals = checks.residuals(sums, census)
+    reach, least_residual = cohort.fence.for_noise(request.encoding.outcome)
     effects = np.zeros((len(request.effects), summary.BIAS.stop))
     for name, effect in zip(request.effects, effects, strict=True):
         if name in released and sums[name][ROWS]:
             _describe(effect, sums[name])
             if continuous and not name.startswith("control"):
-                effect[summary.EXPECTED] *= residuals[0]
+                effect[summary.EXPECTED] *= np.maximum(residuals[0], least_residual)
     levelled = np.zeros(request.basis.size, np.uint8)
     levelled[list(survey.levelled)] = "vectors" in released
     odd = np.zeros(len(request.encoding.described) + 1, np.uint8)
     odd[list(cohort.odd_columns)] = 1
-    counts = {name: getattr(census, name) for name in ("rows", "patients", "unknown", "reached", "lost")}
+    counts = {"rows": census.rows, "patients": census.patients, "eligible": census.eligible_patients}
     arrays = {
         **{name: np.array(count, float) for name, count in counts.items()},
         **{name: sums[name] for name in _AS_SUMMED if name in sums},
-        **({"residuals": residuals} if continuous else {}),
+        **_row_counts(census, sums, limits, request.question),
+        **({"residuals": residuals} if continuous else {"squared error": checks.squared_error(sums, census)}),
+        **({"fence": np.array([reach, least_residual])} if cohort.fence.bulk is not None else {}),
+        "clustering": baseline.clustering(cohort, limits),
+        "close": np.array(survey.close, np.uint8),
         "released": np.array([name in released for name in summary.parts(request)], np.uint8),
         "levelled": levelled,
         "odd": odd,
@@ -163,9 +177,36 @@ def draft(
         "weights": checks.weights(sums, census),
         "gram": sums["gram"] / (UNIT * UNIT),
         "explained": checks.explained(sums, census),
-        "balance": checks.balance(sums, balance_terms(request.encoding), limits),
+        "balance": checks.balance(sums, balance_terms(request.encoding), limits, request.question),
     }
     return Draft(Message({}, arrays), {"arms": list(census.patients)} | survey.cells, tuple(declared))
+
+
+def _whole_subgroups(survey: Survey, sums: dict[str, Floats], census: Census) -> dict[str, Floats]:
+    found = {}
+    for index in np.flatnonzero(survey.whole):
+        found[f"subgroup {index}"] = sums["everyone"]
+        found[f"tally {index}"] = np.r_[sums["events"], census.rows[1]]
+    return found
+
+
+def _row_counts(census: Census, sums: dict[str, Floats], limits: Limits, question: Question) -> dict[str, Floats]:
+    """Counts of rows, each of which is 0 unless they are the rows of enough patients."""
+    about = replace(question, subgroups={}, modifiers=(), noise=UNSET, sites=UNSET)
+    equipoise, *unlikely = sums["groups"]
+    found = {
+        "lost": (census.lost, census.lost_patients),
+        "unknown": (census.unknown, sums["patients unknown"]),
+        "groups": ([equipoise, sum(census.rows) - equipoise, *unlikely], sums["patients in groups"]),
+        "histogram": (sums["histogram"], sums["patients in bins"]),
+    }
+    if "event rows" in sums:
+        found["reached"] = census.reached, sums["patients reached"]
+        found["further events"] = sums["event rows"] - sums["events"], sums["patients with further events"]
+    return {
+        name: floats(rows) * are_enough(patients, limits, name, about)
+        for name, (rows, patients) in found.items()
+    }
 
 
 def _describe(effect: Floats, sums: Floats) -> None:

@@ -41,9 +41,12 @@ def measure(
 ) -> dict[str, Floats]:
     block, scored = _joined([block for block, _ in parts]), _joined([scored for _, scored in parts])
     bins = np.minimum((scored.propensity * BINS).astype(np.intp), BINS - 1)
-    counts = np.bincount(bins + BINS * block.treated, minlength=2 * BINS).reshape(2, -1)
+    cells = bins + BINS * block.treated
+    own = cells if block.first.all() else np.unique(2 * BINS * np.cumsum(block.first) + cells) % (2 * BINS)
+    counts, patients = (np.bincount(each, minlength=2 * BINS).reshape(2, -1) for each in (cells, own))
     found: dict[str, Floats] = {
         "histogram": counts.astype(np.float64) * (rows / len(bins)),
+        "patients in bins": patients.astype(np.float64),
         "variance": _variance_shape(scored),
     }
     if request.basis.by_arm:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.decisions import always_enough, are_enough, counted_by, is_enough, noise_room, patients_among, raised
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.site import blocks
@@ -17,11 +18,15 @@ from fedeffect.study.grammar import parse_condition
 Counts = NDArray[np.int64]
 
 _ROWS = 131_072
+_LARGE = 25
+"""A cohort stands for a subgroup only if it is this many times the most who can be outside; a judgement."""
 
 
 @dataclass(frozen=True)
 class Survey:
     subgroups: tuple[bool, ...]  # whether each may be released
+    whole: tuple[bool, ...]  # whether each is given as the whole cohort, since so few are outside it
+    close: tuple[bool, ...]  # whether one patient might have changed either answer
     controls: tuple[bool, ...]
     controls_known: NDArray[np.float64]  # (2, controls): the share of each arm with the control recorded
     levelled: dict[int, float]  # basis columns to replace with a constant
@@ -30,12 +35,13 @@ class Survey:
 
 def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Survey:
     """Stops at the first block after which no count is small, unless controls need every row counted."""
-    basis, question = request.basis, request.question
+    basis, question, plenty = request.basis, request.question, always_enough(limits)
     groups, flags = len(question.subgroups), len(basis.flag_columns)
     sources = sorted({term.source for term in basis.terms if term.kind in ("level", "blank")})
 
-    def count(start: int, stop: int) -> Counts:
-        """By arm, flag and side: the patients with an outcome, and then the rows."""
+    def count(start: int, stop: int) -> tuple[Counts, Counts]:
+        """By arm, flag and side: the patients with an outcome, and then the rows. Then, for each subgroup,
+        the patients with any row outside it."""
         block = cohort.block(start, stop, sources)
         codes = {source: block.codes[source] for source in sources}
         marks = [*(basis.flag(column, codes, block.subgroups) for column in basis.flag_columns)]
@@ -43,38 +49,48 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         patients = [
             [*_sides(marks, arm & counted), *_sides(block.controls_known, arm & block.first)] for arm in arms
         ]
-        return np.array([patients, [_sides([*marks, *block.controls_known], arm) for arm in arms]], np.int64)
+        rows, places = [_sides([*marks, *block.controls_known], arm) for arm in arms], np.cumsum(block.first)
+        outside = [patients_among(~inside, places) for inside in block.subgroups]
+        return np.array([patients, rows], np.int64), np.array(outside, np.int64)
 
     tally = np.zeros((2, 2, flags + len(question.negative_controls), 2), np.int64)
+    outside = np.zeros(groups, np.int64)
     spans = ((start, start + _ROWS) for start in range(0, cohort.rows if tally.size else 0, _ROWS))
     if not question.negative_controls:  # the first block is usually enough, so none is begun ahead
         workspace = replace(workspace, threads=1)
-    for counts in blocks.each_block(count, spans, workspace):
-        tally += counts
-        if not question.negative_controls and (tally[0] >= limits.min_cell).all():
+    for counts, more in blocks.each_block(count, spans, workspace):
+        tally, outside = tally + counts, outside + more
+        if not question.negative_controls and (tally[0] >= 3 * plenty).all():
             break
-    patients, rows = tally
-    enough, nobody = patients >= limits.min_cell, rows == 0
-    inside = enough[:, :groups, 0].all(0) | nobody[:, :groups, 0].all(0)
-    subgroups = inside & (enough | nobody)[:, :groups, 1].all(0)
-    subgroups &= np.array(
-        [_can_form(question.subgroups[name], cohort) for name in sorted(question.subgroups)], bool
-    )
-    varies = (patients[:, :flags].sum(0) >= limits.min_cell).all(1)
-    varies[:groups] &= subgroups
-    levelled = {
-        column: _rough_share(rows[:, flag].sum(0), limits)
-        for flag, column in enumerate(basis.flag_columns)
-        if not varies[flag]
-    }
-    controls = enough[:, flags:, 0].all(0)
+    (patients, rows), about = tally, (counted_by(question), question.derived or {})
+    texts = [question.subgroups[name] for name in sorted(question.subgroups)]
+    names = [*texts, *(basis.names[column] for column in basis.flag_columns[groups:])]
+    is_large = is_enough(cohort.census.eligible_patients, limits, "large", about, least=_LARGE * plenty)
+    subgroups, whole, close = np.zeros((3, groups), bool)
+    for at, text in enumerate(texts):
+        if _can_form(text, cohort):
+            whole[at] = is_large and not is_enough(outside[at], limits, "outside", text, about)
+            subgroups[at] = whole[at] or are_enough(patients[:, at], limits, "subgroup", text, about).all()
+            close[at] = not is_enough(patients[:, at].min(), limits, "close", text, about, least=2 * plenty)
+    varies, sides = np.zeros(flags, bool), patients[:, :flags].sum(0)
+    varies[:groups], levelled = subgroups & ~whole, {}
+    for at, (column, name) in enumerate(zip(basis.flag_columns, names, strict=True)):
+        enough = are_enough(sides[at], limits, "flag", name, about)
+        varies[at] |= at >= groups and enough.all()
+        if not varies[at]:
+            share = _rough_share(rows[:, at].sum(0) * enough, limits, name, about)
+            levelled[column] = 1.0 if at < groups and whole[at] else share
+    controls = np.zeros(len(question.negative_controls), bool)
+    for at, text in enumerate(question.negative_controls):
+        controls[at] = are_enough(patients[:, flags + at, 0], limits, "control", text, about).all()
     cells = {
-        "subgroups": patients[:, :groups][:, subgroups].ravel().tolist(),
-        "flags": patients[:, :flags].sum(0)[varies].ravel().tolist(),
+        "subgroups": patients[:, :groups][:, varies[:groups]].ravel().tolist(),
+        "flags": sides[varies].ravel().tolist(),
         "negative controls": patients[:, flags:, 0][:, controls].ravel().tolist(),
     }
     known = np.maximum(rows[:, flags:, 0], 1) / np.array(cohort.census.rows)[:, None]
-    return Survey(tuple(subgroups.tolist()), tuple(map(bool, np.ravel(controls))), known, levelled, cells)
+    released, as_whole, near, shown = (tuple(each.tolist()) for each in (subgroups, whole, close, controls))
+    return Survey(released, as_whole, near, shown, known, levelled, cells)
 
 
 def _can_form(condition: str, cohort: EncodedCohort) -> bool:
@@ -89,7 +105,7 @@ def _sides(flags: list[Mask] | Mask, rows: Mask) -> list[tuple[int, int]]:
     return [(some, count - some) for some in inside]
 
 
-def _rough_share(sides: Counts, limits: Limits) -> float:
-    """A flag's share, from counts in whole smallest cells, so that a few patients look like none."""
-    inside, outside = (sides // limits.min_cell).tolist()
-    return float(inside / max(inside + outside, 1))
+def _rough_share(sides: Counts, limits: Limits, *about: object) -> float:
+    """A flag's share, from noisy counts of its rows. A side with too few patients comes as 0."""
+    noisy = np.maximum(raised(sides, limits, "share", about) - noise_room(limits) // 2, 1) * (sides > 0)
+    return float(noisy[0] / max(noisy.sum(), 1))

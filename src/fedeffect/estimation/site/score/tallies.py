@@ -1,5 +1,6 @@
 """Crude counts that a paper reports beside its estimates. This code is traced."""
 
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,6 +12,11 @@ from fedeffect.estimation.site.score.estimands import ByPatient
 from fedeffect.exact.maths import Floats
 
 
+def once_each(by_patient: ByPatient, rows: NDArray[Any]) -> NDArray[Any]:
+    """Counts a patient once. Where no patient has two rows, the rows are returned as they are."""
+    return rows if (each := by_patient(rows)) is rows else each > 0
+
+
 def terms(block: Block, by_patient: ByPatient, *, survival: bool) -> dict[str, Floats]:
     """By arm: the patients with an event, and for survival the rows with one and the time at risk.
 
@@ -18,14 +24,13 @@ def terms(block: Block, by_patient: ByPatient, *, survival: bool) -> dict[str, F
     """
     arms = np.stack([~block.treated, block.treated])
     events = arms & (block.ending == Ending.EVENT if survival else block.outcome == 1)
-
-    def patients(rows: NDArray[Any]) -> NDArray[Any]:
-        """Counts a patient once. Where no patient has two rows, the rows are returned as they are."""
-        return rows if (each := by_patient(rows)) is rows else each > 0
-
-    found = {"events": patients(events)}
+    patients = partial(once_each, by_patient)
+    unknown = block.ending == Ending.CENSORED if survival else ~block.known
+    found = {"events": patients(events), "patients unknown": patients(arms & unknown)}
     if survival:
         found |= {"event rows": events, "time at risk": arms * block.outcome}
+        found["patients reached"] = patients(arms & (block.ending == Ending.HORIZON))
+        found["patients with further events"] = by_patient(events * 1.0) > 1
     for index, inside in enumerate(block.subgroups):
         found[f"tally {index}"] = np.vstack([patients(events & inside), block.treated & inside])
     return found
