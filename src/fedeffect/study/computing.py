@@ -4,7 +4,7 @@ Only IEEE operations and `exact.maths` are used, so the values have the same bit
 """
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, log
 from fedeffect.exact.random import Keys
-from fedeffect.study.conditions import COMPARISONS, ColumnMismatch, Condition
+from fedeffect.study.conditions import COMPARISONS, ColumnMismatch, Condition, is_odd
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, spelt
 from fedeffect.study.table import Kind, Labels, Listed, Table, Values, is_blank, read_columns, to_precision
@@ -85,7 +85,9 @@ def derived_kinds(formulas: Mapping[str, Formula], kinds: Mapping[str, Kind]) ->
 class WithDerived:
     """A table with a study's derived columns. It lacks any of them whose sources it lacks."""
 
-    def __init__(self, table: Table, formulas: Mapping[str, Formula]) -> None:
+    def __init__(self, table: Table, formulas: Mapping[str, Formula], flags: Collection[str] = ()) -> None:
+        """In the derived columns that `flags` names, any value but 0 and 1 is read as blank."""
+        self._flags = flags
         self._table, self._derived, self.rows = table, derived_kinds(formulas, table.kinds), table.rows
         self.kinds = {name: kind for name, kind in table.kinds.items() if name not in formulas}
         self.kinds |= {name: each.kind for name, each in self._derived.items()}
@@ -99,7 +101,8 @@ class WithDerived:
         with np.errstate(all="ignore"):
             values = np.broadcast_to(derived.values(self, start, stop), min(stop, self.rows) - start)
             values = _finite(values) + 0.0
-            return values if derived.kind in TEMPORAL else _single(values)
+            values = values if derived.kind in TEMPORAL else _single(values)
+            return np.where(is_odd(values), np.nan, values) if column in self._flags else values
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return None if column in self._derived else self._table.flag(column, start, stop)

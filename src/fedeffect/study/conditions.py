@@ -50,6 +50,11 @@ class Truth(NamedTuple):
         return Truth(self.known & ~self.holds, self.known)
 
 
+def is_odd(values: NDArray[Any]) -> Mask:
+    """Where a flag is neither 0, 1 nor blank."""
+    return np.asarray((values != 0) & (values != 1) & ~np.isnan(values))
+
+
 class Condition:
     def signed_tests(self, sign: bool = True) -> Iterator[tuple["Test", bool]]:
         """Each test, and whether it is under an even number of NOTs."""
@@ -105,10 +110,8 @@ class Test(Condition):
             holds = self._compare(np.asarray(values), tuple(values.parse(str(c)) for c in self.constants))
         elif self.operator == "flag":
             holds = values == 1
-            if (known & ~holds & (values != 0)).any():
-                raise self._mismatch(
-                    f"values other than 0 and 1. Write a condition, such as {self.column} = 1"
-                )
+            if is_odd(values).any():
+                raise self.not_a_flag()
         else:
             holds = self._compare(values, tuple(to_precision([float(c) for c in self.constants]).tolist()))
         return Truth(holds & known, known)
@@ -184,6 +187,9 @@ class Test(Condition):
                 "text, which does not sort as numbers do. Compare it with a number without quotes, list "
                 "the codes with IN, or have the site save it as numbers"
             )
+
+    def not_a_flag(self) -> ColumnMismatch:
+        return self._mismatch(f"values other than 0 and 1. Write a condition, such as {self.column} = 1")
 
     def _mismatch(self, holds: str) -> ColumnMismatch:
         return ColumnMismatch(f"Column {self.column!r} holds {holds}.")

@@ -57,6 +57,11 @@ def drawn_margins(noise: Noise, count: int, limits: Limits) -> NDArray[np.int64]
     return noise.dice(_faces(limits), 2 * count).reshape(count, 2).sum(1)
 
 
+def slack(limits: Limits, *about: object) -> float:
+    """A margin as a share of the most that it can be, for a threshold that is not a count of patients."""
+    return int(margins(1, limits, *about)[0]) / max(always_enough(limits) - limits.min_cell, 1)
+
+
 def lowered(count: int, among: int, limits: Limits, *about: object) -> int:
     """A count for a decision with several thresholds, such as a rounding.
 

@@ -15,6 +15,8 @@ from fedeffect.estimation.site.table.absent_columns import WithBlanks
 from fedeffect.estimation.site.table.cache import TableCache
 from fedeffect.estimation.site.vetting import direction
 from fedeffect.estimation.site.vetting.columns import vet
+from fedeffect.estimation.site.table.without_codes import WithoutCodes
+from fedeffect.estimation.site.vetting.missing_codes import summed_codes
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.study.conditions import ColumnMismatch
@@ -25,11 +27,14 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
     """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
     header = header_of(request)
     direction.check_named(header, site)
-    table = WithBlanks(table, header.question, TableCache.of(table, workspace))
+    whole, table = table, WithBlanks(table, header.question, cache := TableCache.of(table, workspace))
     try:
         vet(header, table, limits, workspace.memo)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
+    if codes := summed_codes(header.question, table, workspace.memo):  # of too few patients to refuse for
+        blanked = WithoutCodes(whole, codes, cache)
+        return WithBlanks(blanked, header.question, blanked.table_cache)
     return table
 
 
@@ -45,7 +50,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
             return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
-                direction.check(request, cohort)
+                direction.check(request, cohort, limits)
                 models = site_models(request, cohort, table, limits, workspace)
                 draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
                 return with_excluded(draft, header.question, table, limits)

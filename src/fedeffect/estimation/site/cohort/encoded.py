@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from itertools import pairwise
 
@@ -132,6 +132,7 @@ class EncodedCohort:
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
+        self.fence, self._scaling = note.encoder.fence, encoding.outcome
         self.is_rescaled = bool(note.encoder.moves)
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
         """Names all that the site has changed in the network's encoding."""
@@ -160,7 +161,8 @@ class EncodedCohort:
 
     def read(self, start: int, stop: int) -> ModelRows:
         self.checkpoint()
-        return self.block(start, stop).labelled(self.models)
+        block = self.block(start, stop)
+        return replace(block, outcome=self.fence.labels(block.outcome, start, self._scaling)).labelled(self.models)
 
     def runs(self) -> list[list[blocks.Span]]:
         """Blocks that never split a patient, grouped into runs for one thread each.

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, lowered, slack
 from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number, Typical
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.level_rates import LevelRates
@@ -68,20 +69,24 @@ class Encoder:
         limits: Limits,
         workspace: Workspace,
     ) -> "Encoder":
-        moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample)
+        moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample, limits)
+        study = counted_by(question), question.derived or {}
         for index, column in enumerate(encoding.described):
             values, kind = sample.read(column.name), sample.table.kinds[column.name]
-            if _is_filler(column, values) and _is_filler(column, sample.table.read(column.name, 0, PATIENTS)):
+            about = column.name, study
+            if _is_filler(column, values, limits, about) and _is_filler(
+                column, sample.table.read(column.name, 0, PATIENTS), limits, [about, 'table']
+            ):
                 values, kind, moves[index] = np.full(len(values), np.nan), "blank", (np.nan, 0.0)
-            filled[column.name] = _filled(values, kind, limits)
+            filled[column.name] = _filled(values, kind, limits, about)
             leaks.check(column.name, values)
             strange = column.name in vetted.miscoded
             if isinstance(column, Category):
                 is_flag = "1" in column.levels and sample.table.flag(column.name, 0, 0) is not None
                 if index not in encoding.crowded and not is_flag:
-                    _check_named(column, values)
+                    _check_named(column, values, limits, about)
                 # Its own levels adjust a site as well as the network's would, but mean nothing to others.
-                strange |= column.name in question.modifiers and _has_odd_levels(column, values, limits)
+                strange |= column.name in question.modifiers and _has_odd_levels(column, values, limits, about)
             elif isinstance(values, Labels):
                 others = _NUMBERS_ELSEWHERE if column.typical else _UNSEEN
                 raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
@@ -91,14 +96,14 @@ class Encoder:
                 moves[index] = move
                 strange |= column.typical is not None
             if isinstance(column, Number) and isinstance(values, np.ndarray) and kind == "number":
-                numerals.check(column.name, values, sample)
+                numerals.check(column.name, values, sample, slack(limits, "numerals", about))
             odd |= {index} if strange else set()
         for role, name in reads(question):
             if role in ("subgroup", "negative_control") and name not in filled:
-                filled[name] = _filled(sample.read(name), sample.table.kinds[name], limits)
+                filled[name] = _filled(sample.read(name), sample.table.kinds[name], limits, (name, study))
         filled |= dict.fromkeys(sorted(vetted.unrecorded), FEW)
         crowded = (encoding.columns[index].name for index in encoding.crowded)
-        rates = tuple(LevelRates.of(name, question, sample.table, workspace) for name in crowded)
+        rates = tuple(LevelRates.of(name, question, sample.table, limits, workspace) for name in crowded)
         return cls(
             encoding, moves, tuple(sorted(odd)), fence, filled, vetted.miscoded | vetted.unrecorded, rates
         )
@@ -119,27 +124,33 @@ class Encoder:
         return column.encode(values)
 
 
-def _is_filler(column: Number | Category, values: Values) -> bool:
-    """Whether everyone has one value of a measurement that varies elsewhere. That value means a blank."""
+def _is_filler(column: Number | Category, values: Values, limits: Limits, about: object) -> bool:
+    """Whether all but a few have one value of a measurement that varies elsewhere. That means a blank."""
     if (
         isinstance(column, Category)
         or isinstance(values, Labels)
         or not (column.typical and column.typical.spread)
     ):
         return False
-    return bool(np.fmin.reduce(values) == np.fmax.reduce(values)) and int((~np.isnan(values)).sum()) >= 100
+    if not is_enough(len(filled := values[~np.isnan(values)]), limits, "filler", about, least=100):
+        return False
+    others = int(np.count_nonzero(filled != np.partition(filled, len(filled) // 2)[len(filled) // 2]))
+    return others <= 0 or (20 * others < len(filled) and not lowered(others, len(filled), limits, "others", about))
 
 
-def _filled(values: Values, kind: Kind, limits: Limits) -> float:
-    patients = np.count_nonzero(~is_blank(values))
-    return float(patients / len(values)) if patients >= limits.min_cell else FEW * (kind != "blank")
+def _filled(values: Values, kind: Kind, limits: Limits, about: object) -> float:
+    patients = int(np.count_nonzero(~is_blank(values)))
+    if not is_enough(patients, limits, "filled", about):
+        return FEW * (kind != "blank")
+    return max(lowered(patients, len(values), limits, "share filled", about), limits.min_cell) / len(values)
 
 
-def _check_named(column: Category, values: Values) -> None:
+def _check_named(column: Category, values: Values, limits: Limits, about: object) -> None:
     """Refuses a column with many patients in levels that the encoding does not name, which share a code."""
     unnamed = values[column.positions(values) == len(column.levels)]
     counts = np.unique(unnamed.codes if isinstance(unnamed, Labels) else unnamed, return_counts=True)[1]
-    if counts.sum() - counts.max(initial=0) > max(_MOST_MERGED * len(values), 100):
+    merged, most = int(counts.sum() - counts.max(initial=0)), max(_MOST_MERGED * len(values), 100)
+    if is_enough(merged, limits, "unnamed", about, least=most):
         raise NotEstimable(
             f"The covariate {column.name!r} cannot be adjusted for here: the sites that shaped the study "
             "have other values in it. Recode it in the site's mapping, or submit the study again."
@@ -170,9 +181,7 @@ def _rescaling_of_all(typical: Typical | None, values: Floats, limits: Limits) -
     return gain, typical.centre - centre * gain
 
 
-def _has_odd_levels(column: Category, values: Values, limits: Limits) -> bool:
+def _has_odd_levels(column: Category, values: Values, limits: Limits, about: object) -> bool:
     positions = column.positions(values)
     strange = (positions >= column.expected) & (positions <= len(column.levels))
-    return column.expected > 0 and int(np.count_nonzero(strange)) >= max(
-        limits.min_cell, _ODD_SHARE * len(positions)
-    )
+    return column.expected > 0 and is_enough(int(np.count_nonzero(strange)), limits, "odd levels", about, least=_ODD_SHARE * len(positions))

@@ -12,7 +12,7 @@ from fedeffect.study.computing import WithDerived
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
-from fedeffect.study.roles import formulas, reads
+from fedeffect.study.roles import every_test, formulas, reads
 from fedeffect.study.table import Table, Values
 
 _OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
@@ -23,14 +23,14 @@ class WithBlanks(CachedTable):
 
     def __init__(self, table: Table, question: Question, table_cache: TableCache | None = None) -> None:
         if derived := formulas(question):
+            flags = {test.column for _, test in every_test(question) if test.operator == "flag"}
             try:
-                table = WithDerived(table, derived)
+                table = WithDerived(table, derived, flags)
                 check_measures(question, table.kinds)
             except ColumnMismatch as error:
                 raise NotEstimable(str(error)) from error
-            table_cache = table_cache and replace(
-                table_cache, derived=tuple((n, spelt(f)) for n, f in sorted(derived.items()))
-            )
+            written = ((name, spelt(each) + " flag" * (name in flags)) for name, each in sorted(derived.items()))
+            table_cache = table_cache and replace(table_cache, derived=(*table_cache.derived, *written))
         super().__init__(table, table_cache)
         self._present = table.kinds
         self.kinds = {column: self._present.get(column, "blank") for _, column in reads(question)}

@@ -17,12 +17,13 @@ from fedeffect.estimation.messages.cohort.conventions import (
 )
 from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.linear import Linear
-from fedeffect.estimation.messages.protocol import NotEstimable
-from fedeffect.estimation.messages.request import Header, header_of
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.disclosure.decisions import slack
+from fedeffect.estimation.messages.request import Header, core_of, header_of
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 from fedeffect.study.conditions import Mask
 from fedeffect.study.roles import uses
 
@@ -43,7 +44,7 @@ def _refusal(header: Header, model: int) -> NotEstimable:
     return NotEstimable(reversed_flag(next(name for role, name in uses(header.question) if role == wanted)))
 
 
-def check(request: Message, cohort: Cohort) -> None:
+def check(request: Message, cohort: Cohort, limits: Limits) -> None:
     header, design = header_of(request), Design.of(request)
     if not header.sure:
         return
@@ -52,23 +53,24 @@ def check(request: Message, cohort: Cohort) -> None:
     fmap = design.columns.compile([design.terms[at] for at in used])
     models = Linear(design.spread(design.candidates[0, 0])[: OUTCOME + 1, used])
     expected = models.of_codes(fmap, with_arm(rows, np.arange(len(rows.first)), True))
+    strictness = 1 + slack(limits, "direction", sha256(core_of(request).encode())) / 5
     counted = rows.first & rows.known[OUTCOME]
     if OUTCOME in header.sure and _runs_against(
-        expected[OUTCOME], rows.labels[OUTCOME], counted & rows.treated, counted & ~rows.treated
+        expected[OUTCOME], rows.labels[OUTCOME], strictness, counted & rows.treated, counted & ~rows.treated
     ):
         raise _refusal(header, OUTCOME)
     for each in header.conventions:
         if (
             isinstance(each, Prescribing)
             and TREATMENT in header.sure
-            and _runs_against(expected[TREATMENT], rows.labels[TREATMENT], rows.first)
+            and _runs_against(expected[TREATMENT], rows.labels[TREATMENT], strictness, rows.first)
         ):
             raise _refusal(header, TREATMENT)
 
 
-def _runs_against(expected: Floats, found: Floats, *groups: Mask) -> bool:
+def _runs_against(expected: Floats, found: Floats, strictness: float, *groups: Mask) -> bool:
     """Whether their correlation within the groups is negative, both significantly and by enough to matter."""
     parts = [np.array([expected[group], found[group]]) for group in groups]
     x, y = np.hstack([part - total(part)[:, None] / max(part.shape[1], 1) for part in parts])
     chance = _LEAST_Z * np.sqrt(total(x * y * x * y))
-    return bool(-total(x * y) > max(chance, _LEAST_CORRELATION * np.sqrt(total(x * x) * total(y * y))))
+    return bool(-total(x * y) > strictness * max(chance, _LEAST_CORRELATION * np.sqrt(total(x * x) * total(y * y))))

@@ -5,18 +5,22 @@ how often sound sites are refused.
 """
 
 from collections.abc import Collection, Sequence
+from functools import partial
 
 import numpy as np
 
 from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME
-from fedeffect.estimation.messages.protocol import NotEstimable
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.site.memo import Memo
+from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, patients_among
+from fedeffect.study.formulas import spelt
 from fedeffect.estimation.site.cohort.selection import numbers, truth
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.estimation.site.vetting.unrecorded import has_pile_of_zeros
 from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import Condition, Constant, Mask
 from fedeffect.study.model import Question
-from fedeffect.study.roles import Role, conditions, operands
+from fedeffect.study.roles import Role, conditions, formulas, operands, selection_of
 from fedeffect.study.table import Table, read_columns, spans, to_precision
 
 _NINES = [10**digits - 1 for digits in range(2, 10)]
@@ -29,29 +33,65 @@ _CODES = to_precision(np.array([*_USUAL, *(-code for code in _USUAL), -9, -8, -7
 
 _LEAST_VALUES = 20  # other values that are needed to judge a code against
 _MOST_UNANSWERED = 0.01  # the share of rows from which a third value in a flag counts as a code
-_MOST_MISREAD = 0.005  # of the rows for which a condition holds; fewer cannot move an estimate noticeably
+_MOST_MISREAD = 0.005  # of the patients for whom a condition holds; fewer cannot move an estimate noticeably
 
 
-def check(question: Question, table: Table, positive: Collection[str]) -> None:
+def check(question: Question, table: Table, positive: Collection[str], limits: Limits) -> None:
     """Rows outside the cohort do not count, so an analyst can leave the codes out with a condition.
 
-    In the `positive` columns, 0 may be such a code too.
+    In the `positive` columns, 0 may be such a code too. Only the table's own columns are searched: after
+    arithmetic a code cannot be recognised, and a formula could make one for any patient.
     """
-    stop = min(CHECKED_PATIENTS, table.rows)
-    numeric = (column for column in positive if table.kinds[column] == "number")
+    stop, derived = min(CHECKED_PATIENTS, table.rows), formulas(question)
+    numeric = (column for column in positive if table.kinds[column] == "number" and column not in derived)
     zeroed = {column for column in numeric if has_pile_of_zeros(numbers(table, column, 0, stop))}
     for role, condition in conditions(question):
-        _check_condition(question, role, condition, table, stop, zeroed)
+        _check_condition(question, role, condition, table, stop, zeroed, limits)
+    summed, found = _summed(question, table), summed_codes(question, table, Memo())
     for role, column in operands(question):
         if role not in ("covariate", "modifier", "proxy") and table.kinds[column] == "number":
-            _check_operand(question, role, column, table, stop, column in zeroed)
-    if question.outcome_type == "continuous":
-        _check_outcome(question, table, stop, question.outcome in zeroed)
-    if question.follow_up:  # for a patient with no event, a time beyond the horizon is read rightly
-        times = numbers(table, question.follow_up.time, 0, stop)
-        dated = _in_cohort(question, table, 0, stop) & truth(question.outcome, table, 0, stop).holds
-        if np.isin(times[dated & (times > 0)], codes_among(times[dated])).any():
-            raise _refusal(question.follow_up.time)
+            values, inside = numbers(table, column, 0, stop), _in_cohort(question, table, 0, stop)
+            coded = np.isin(values, np.append(codes_among(values), [0.0] * (column in zeroed)))
+            _refuse_for(coded & inside, inside, column, question, table, limits, "operand")
+    for column in summed:  # a few codes are enough to move a mean, so every row is looked at
+        codes, patients = [*found.get(column, ()), *[0.0] * (column in zeroed)], 0
+        for span in spans(table) if codes else ():
+            coded = np.isin(numbers(table, column, *span), codes) & _in_cohort(question, table, *span)
+            patients += patients_among(coded, table.keys(*span))
+        if is_enough(patients, limits, "summed codes", column, codes, selection_of(question)):
+            raise _refusal(column)
+    if question.follow_up and (column := question.follow_up.time) not in derived:
+        # For a patient with no event, a time beyond the horizon is read rightly.
+        times, dated = numbers(table, column, 0, stop), truth(question.outcome, table, 0, stop).holds
+        coded = dated & (times > 0) & np.isin(times, codes_among(times[dated]))
+        coded &= _in_cohort(question, table, 0, stop)
+        _refuse_for(coded, coded, column, question, table, limits, "time")
+
+
+def summed_codes(question: Question, table: Table, memo: Memo) -> dict[str, list[float]]:
+    """The codes in each of the table's columns that a continuous outcome is made of, if it has any."""
+
+    def search(column: str) -> list[float]:
+        """The leading rows set the range."""
+        leading = numbers(table, column, 0, CHECKED_PATIENTS)
+        leading = leading[np.abs(leading) < LARGEST_OUTCOME]
+        low, high = leading.min(initial=np.inf), leading.max(initial=-np.inf)
+        outer = [leading]
+        for start, end in spans(table) if table.rows > CHECKED_PATIENTS else ():
+            values = numbers(table, column, start, end)
+            outer.append(values[((values < low) | (values > high)) & (np.abs(values) < LARGEST_OUTCOME)])
+        return list(codes_among(np.concatenate(outer)).tolist())
+
+    found = {name: memo.recall(("codes", name), partial(search, name)) for name in _summed(question, table)}
+    return {name: codes for name, codes in found.items() if codes}
+
+
+def _summed(question: Question, table: Table) -> list[str]:
+    if question.outcome_type != "continuous":
+        return []
+    if question.outcome not in formulas(question):
+        return [question.outcome]
+    return [name for role, name in operands(question) if role == "outcome" and table.kinds[name] == "number"]
 
 
 def codes_among(values: Floats) -> Floats:
@@ -94,42 +134,23 @@ def _in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
     )
 
 
-def _check_operand(
-    question: Question, role: Role, column: str, table: Table, stop: int, is_zeroed: bool
+def _refuse_for(
+    misread: Mask, among: Mask, column: str, question: Question, table: Table, limits: Limits, label: str
 ) -> None:
-    """Checks a column that a formula reads, since after arithmetic a code cannot be recognised."""
-    values, inside = numbers(table, column, 0, stop), _in_cohort(question, table, 0, stop)
-    is_summed = role == "outcome" and question.outcome_type == "continuous"
-    allowed = 0 if is_summed else max(2, _MOST_MISREAD * np.count_nonzero(inside))
-    if (
-        np.count_nonzero(np.isin(values, np.append(codes_among(values), [0.0] * is_zeroed)) & inside)
-        > allowed
-    ):
+    """Refuses if enough of the leading rows' patients are misread."""
+    patients, others = (patients_among(each, table.keys(0, len(each))) for each in (misread, among))
+    about = "codes", label, column, counted_by(question), question.derived or {}
+    if is_enough(patients, limits, *about, least=_MOST_MISREAD * others):
         raise _refusal(column)
 
 
-def _check_outcome(question: Question, table: Table, stop: int, is_zeroed: bool) -> None:
-    """A few codes are enough to move a mean, so every row is looked at. The leading ones set the range."""
-    leading = numbers(table, question.outcome, 0, stop)
-    leading = leading[np.abs(leading) < LARGEST_OUTCOME]
-    low, high = leading.min(initial=np.inf), leading.max(initial=-np.inf)
-    outer = [leading]
-    for start, end in spans(table) if stop < table.rows else ():
-        values = numbers(table, question.outcome, start, end)
-        outer.append(values[((values < low) | (values > high)) & (np.abs(values) < LARGEST_OUTCOME)])
-    codes = np.append(codes_among(np.concatenate(outer)), [0.0] * is_zeroed)
-    for span in spans(table) if len(codes) else ():
-        if np.isin(numbers(table, question.outcome, *span)[_in_cohort(question, table, *span)], codes).any():
-            raise _refusal(question.outcome)
-
-
 def _check_condition(
-    question: Question, role: Role, condition: Condition, table: Table, stop: int, zeroed: Collection[str]
+    question: Question, role: Role, condition: Condition, table: Table, stop: int, zeroed: Collection[str], limits: Limits
 ) -> None:
     """A code matters only where a blank in its place would change the answer."""
     ordered = {test.column for test in condition.tests() if test.operator in ("<", "<=", ">", ">=")}
     tested = ordered if role in ("cohort", "subgroup") else set(condition.columns())
-    for column in sorted(name for name in tested if table.kinds[name] == "number"):
+    for column in sorted(name for name in tested - formulas(question).keys() if table.kinds[name] == "number"):
         values = numbers(table, column, 0, stop)
         named = [
             constant
@@ -148,8 +169,7 @@ def _check_condition(
         meant = condition.evaluate(columns | {column: np.where(np.isin(values, codes), np.nan, values)})
         misread = read.holds != meant.holds if role in ("cohort", "subgroup") else read.known != meant.known
         inside = _in_cohort(question, table, 0, stop)
-        if np.count_nonzero(misread & inside) > max(2, _MOST_MISREAD * np.count_nonzero(read.holds & inside)):
-            raise _refusal(column)
+        _refuse_for(misread & inside, read.holds & inside, column, question, table, limits, spelt(condition))
 
 
 def _refusal(column: str) -> NotEstimable:
