@@ -52,7 +52,9 @@ def scales(noise: Noise, exact: Message, limits: Limits) -> Scales:
     arrays = exact.arrays
     rows = np.maximum(np.rint(noise.add(ROWS, arrays["rows"], 1.0).values), limits.min_cell)
     # A mean over an arm moves by about one part in its patients.
-    patients = np.maximum(rows / _rows_each(noise, arrays["rows"], arrays["patients"], limits), limits.min_cell)
+    patients = np.maximum(
+        rows / _rows_each(noise, arrays["rows"], arrays["patients"], limits), limits.min_cell
+    )
     (rows_each,) = _rows_each(noise, total(arrays["rows"])[None], arrays["eligible"][None], limits).tolist()
     everyone = float(total(patients))
     weight, heavy, effective, (riesz, tilt) = noise.scale(
@@ -62,7 +64,9 @@ def scales(noise: Noise, exact: Message, limits: Limits) -> Scales:
     if "fence" in arrays:
         reach, least = arrays["fence"].tolist()
         one = reach * reach / patients
-        noisy = noise.add(FENCED_RESIDUALS, arrays["residuals"][0], np.maximum(one, _LEAST_RESIDUAL / patients))
+        noisy = noise.add(
+            FENCED_RESIDUALS, arrays["residuals"][0], np.maximum(one, _LEAST_RESIDUAL / patients)
+        )
         residual = np.maximum(noisy.values, np.maximum(one, max(least, _LEAST_RESIDUAL)))
         kurtosis = 2 + np.maximum(reach * reach / residual, 1.0)
     elif "residuals" in arrays:
@@ -73,7 +77,11 @@ def scales(noise: Noise, exact: Message, limits: Limits) -> Scales:
         )
     if not noise.is_off:  # no weights can be smaller than equal ones
         weight = np.maximum(weight, np.square(total(rows) / patients))
-    heavy, effective, kurtosis = np.maximum(heavy, weight), np.minimum(effective, 1.0), np.maximum(kurtosis, 1.0)
+    heavy, effective, kurtosis = (
+        np.maximum(heavy, weight),
+        np.minimum(effective, 1.0),
+        np.maximum(kurtosis, 1.0),
+    )
     return Scales(rows, patients, rows_each, weight, heavy, effective, riesz, tilt, residual, kurtosis, reach)
 
 

@@ -13,9 +13,9 @@ from fedeffect.estimation.site.score import scoring
 from fedeffect.estimation.site.score.site_models import site_models
 from fedeffect.estimation.site.table.absent_columns import WithBlanks
 from fedeffect.estimation.site.table.cache import TableCache
+from fedeffect.estimation.site.table.without_codes import WithoutCodes
 from fedeffect.estimation.site.vetting import direction
 from fedeffect.estimation.site.vetting.columns import vet
-from fedeffect.estimation.site.table.without_codes import WithoutCodes
 from fedeffect.estimation.site.vetting.missing_codes import summed_codes
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message

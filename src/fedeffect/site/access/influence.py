@@ -15,12 +15,12 @@ from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.site.table.cache import CachedTable
-from fedeffect.study.ranges import ANYTHING, Range, range_of
 from fedeffect.study.computing import WithDerived, typed_operands
 from fedeffect.study.conditions import All, ColumnMismatch, Condition, Mask, Not, Test
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.derived import Formulas, sources
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, nodes
+from fedeffect.study.ranges import ANYTHING, Range, range_of
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
 # By judgement: the values tried across a column's range, and the most with those that its tests tell apart.

@@ -125,6 +125,7 @@ class EncodedCohort:
         table: Table,
         workspace: Workspace,
         packer: Packer | None,
+        limits: Limits,
     ) -> None:
         """`packer` is the one that has just stored the leading chunks, if any has."""
         self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
@@ -137,7 +138,7 @@ class EncodedCohort:
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
         """Names all that the site has changed in the network's encoding."""
         self.models = problem(question, encoding).models
-        self._question = question
+        self.question, self.limits = question, limits
         self._columns = columns = (
             packer.columns if packer else CovariateCodes(coders(note.encoder), table, workspace)
         )
@@ -162,7 +163,9 @@ class EncodedCohort:
     def read(self, start: int, stop: int) -> ModelRows:
         self.checkpoint()
         block = self.block(start, stop)
-        return replace(block, outcome=self.fence.labels(block.outcome, start, self._scaling)).labelled(self.models)
+        return replace(block, outcome=self.fence.labels(block.outcome, start, self._scaling)).labelled(
+            self.models
+        )
 
     def runs(self) -> list[list[blocks.Span]]:
         """Blocks that never split a patient, grouped into runs for one thread each.
@@ -186,7 +189,7 @@ class EncodedCohort:
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
         """With `only`, the other covariates' codes are left unset, and there are no proxies."""
-        question, stop = self._question, min(stop, self.rows)
+        question, stop = self.question, min(stop, self.rows)
         crowded_places = range(self._described, len(self._is_flag))  # their rates say who is matched
         wanted = (
             range(self._described)
@@ -275,5 +278,7 @@ def encoded_cohort(
         spill.create(
             path, packer.leading(workspace), msgspec.msgpack.encode(_Note(census, encoder, packer.stops()))
         )
-    with closing(EncodedCohort(question, encoding, spill.Spill(path), table, workspace, packer)) as cohort:
+    with closing(
+        EncodedCohort(question, encoding, spill.Spill(path), table, workspace, packer, limits)
+    ) as cohort:
         yield cohort

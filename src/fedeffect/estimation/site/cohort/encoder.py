@@ -75,7 +75,7 @@ class Encoder:
             values, kind = sample.read(column.name), sample.table.kinds[column.name]
             about = column.name, study
             if _is_filler(column, values, limits, about) and _is_filler(
-                column, sample.table.read(column.name, 0, PATIENTS), limits, [about, 'table']
+                column, sample.table.read(column.name, 0, PATIENTS), limits, [about, "table"]
             ):
                 values, kind, moves[index] = np.full(len(values), np.nan), "blank", (np.nan, 0.0)
             filled[column.name] = _filled(values, kind, limits, about)
@@ -86,7 +86,9 @@ class Encoder:
                 if index not in encoding.crowded and not is_flag:
                     _check_named(column, values, limits, about)
                 # Its own levels adjust a site as well as the network's would, but mean nothing to others.
-                strange |= column.name in question.modifiers and _has_odd_levels(column, values, limits, about)
+                strange |= column.name in question.modifiers and _has_odd_levels(
+                    column, values, limits, about
+                )
             elif isinstance(values, Labels):
                 others = _NUMBERS_ELSEWHERE if column.typical else _UNSEEN
                 raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
@@ -135,7 +137,9 @@ def _is_filler(column: Number | Category, values: Values, limits: Limits, about:
     if not is_enough(len(filled := values[~np.isnan(values)]), limits, "filler", about, least=100):
         return False
     others = int(np.count_nonzero(filled != np.partition(filled, len(filled) // 2)[len(filled) // 2]))
-    return others <= 0 or (20 * others < len(filled) and not lowered(others, len(filled), limits, "others", about))
+    return others <= 0 or (
+        20 * others < len(filled) and not lowered(others, len(filled), limits, "others", about)
+    )
 
 
 def _filled(values: Values, kind: Kind, limits: Limits, about: object) -> float:
@@ -184,4 +188,6 @@ def _rescaling_of_all(typical: Typical | None, values: Floats, limits: Limits) -
 def _has_odd_levels(column: Category, values: Values, limits: Limits, about: object) -> bool:
     positions = column.positions(values)
     strange = (positions >= column.expected) & (positions <= len(column.levels))
-    return column.expected > 0 and is_enough(int(np.count_nonzero(strange)), limits, "odd levels", about, least=_ODD_SHARE * len(positions))
+    return column.expected > 0 and is_enough(
+        int(np.count_nonzero(strange)), limits, "odd levels", about, least=_ODD_SHARE * len(positions)
+    )

@@ -12,10 +12,10 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.decisions import counted_by, is_enough
 from fedeffect.estimation.messages.cohort.encoding import Codes
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.disclosure.decisions import counted_by, is_enough
 from fedeffect.estimation.site.cohort.selection import select
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats, logit
@@ -39,7 +39,9 @@ class LevelRates(Struct, frozen=True):
     codes: bytes  # by level
 
     @classmethod
-    def of(cls, column: str, question: Question, table: Table, limits: Limits, workspace: Workspace) -> "LevelRates":
+    def of(
+        cls, column: str, question: Question, table: Table, limits: Limits, workspace: Workspace
+    ) -> "LevelRates":
         first = table.read(column, 0, 1)
         numbers = np.zeros(0) if isinstance(first, Labels) else _distinct(table, column)
         size = 1 + len(first.levels if isinstance(first, Labels) else numbers)
@@ -50,7 +52,10 @@ class LevelRates(Struct, frozen=True):
             cells = 2 * _places(table.read(column, *span), numbers) + selection.treated
             counts += np.bincount(cells[selection.kept], minlength=len(counts))
         treated, rows = counts[1::2], counts[::2] + counts[1::2]
-        alone, about = int(np.count_nonzero(rows == 1)), (column, counted_by(question), question.derived or {})
+        alone, about = (
+            int(np.count_nonzero(rows == 1)),
+            (column, counted_by(question), question.derived or {}),
+        )
         if is_enough(alone, limits, "alone", about, least=_MOST_ALONE * rows.sum()):
             raise NotEstimable(
                 f"The covariate {column!r} cannot be adjusted for here: too many patients have a value "

@@ -24,7 +24,9 @@ from fedeffect.exact.maths import Floats
 from fedeffect.study.table import Labels, Values, is_blank
 
 
-def describe(values: Values, limits: Limits, most_levels: int = MOST_LEVELS, about: object = None) -> tuple[Description, list[int]]:
+def describe(
+    values: Values, limits: Limits, most_levels: int = MOST_LEVELS, about: object = None
+) -> tuple[Description, list[int]]:
     """The description, and the number of patients in each of its levels or bins, for the release gate.
 
     `about` names patients whom a study has chosen. Every threshold and rounding then has noise.

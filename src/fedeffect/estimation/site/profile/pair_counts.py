@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.decisions import noise_room, raised
 from fedeffect.estimation.messages.cohort.description import FEW_VALUES
 from fedeffect.estimation.messages.cohort.pairs import (
     MOST_INDICATORS,
@@ -26,7 +27,6 @@ from fedeffect.estimation.messages.cohort.standing import StandingProfile, Tally
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.profile.tallying import is_worth_keeping
-from fedeffect.estimation.disclosure.decisions import noise_room, raised
 from fedeffect.estimation.site.table.cache import CachedTable, TableCache
 from fedeffect.estimation.site.table.masks import stored_flag
 from fedeffect.estimation.site.workspace import Workspace

@@ -8,11 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.disclosure.decisions import always_enough, are_enough, counted_by
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.score.balance_terms import LEADING_ROWS
-from fedeffect.study.model import Question
 from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.score.balance_terms import LEADING_ROWS
 from fedeffect.estimation.messages.score.baseline_terms import (
     ColumnTerms,
     column_terms,
@@ -31,14 +30,12 @@ _LEAST_FILLED = 0.99
 """The share filled that a column needs if its encoding has no code for a blank; a judgement."""
 
 
-def measure(
-    question: Question, encoding: Encoding, cohort: EncodedCohort, predictor: Predictor, limits: Limits
-) -> Floats:
+def measure(encoding: Encoding, cohort: EncodedCohort, predictor: Predictor) -> Floats:
     """Each term's mean: (before and after weighting, arms, terms).
 
     Where too few patients have a level, their rows count for no more than those of as many usual patients.
     """
-    columns = column_terms(encoding)
+    columns, question, limits = column_terms(encoding), cohort.question, cohort.limits
     starts = np.cumsum([0, *(2 * _bins(terms.column) for terms in columns)]).tolist()
     cells = np.zeros((starts[-1] + CELLS, 2))  # each column's grid begins where the last one's bins end
     rows_each, patients = cohort.rows / cohort.census.eligible_patients, np.zeros(starts[-1])
@@ -57,7 +54,10 @@ def measure(
     for terms, (start, stop) in zip(columns, pairwise(starts), strict=True):
         histograms = cells[start:stop].T.reshape(2, 2, -1).copy()
         if rows_each > 1:
-            counts, about = patients[start:stop].reshape(2, -1), (counted_by(question), question.derived or {})
+            counts, about = (
+                patients[start:stop].reshape(2, -1),
+                (counted_by(question), question.derived or {}),
+            )
             is_few = ~are_enough(counts, limits, "Table 1", terms.column.name, about)
             is_few[:, 1:] &= isinstance(terms.column, Category)  # of a number, only the blanks are a level
             kept = np.minimum(counts * np.ceil(rows_each - 0.5) / np.maximum(histograms[0], 1.0), 1.0)

@@ -120,7 +120,9 @@ def balance_sums(block: Block, weight: Floats, encoding: Encoding, count: int) -
     return np.vstack([sums, squares, np.count_nonzero(firsts, 1)])
 
 
-def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits, question: Question) -> Floats:
+def balance(
+    sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limits, question: Question
+) -> Floats:
     """Standardised differences before and after weighting, or NaN for a term in which few patients differ."""
     plain, weighted, (squares,), (differing,) = np.split(sums["balance"], [2, 4, 5])
     if not plain[:, 0].all():  # an arm so rare that the sample missed it
@@ -128,7 +130,9 @@ def balance(sums: dict[str, Floats], terms: Sequence[BalanceTerm], limits: Limit
     mean = (plain[0] + plain[1]) / squares[0]
     deviation = np.sqrt(np.maximum(squares / squares[0] - mean * mean, 0.0))[1:]
     about = counted_by(question), question.covariates, question.derived or {}
-    fewest = np.minimum(differing[1:], differing[0] - differing[1:] * [term.code is not None for term in terms])
+    fewest = np.minimum(
+        differing[1:], differing[0] - differing[1:] * [term.code is not None for term in terms]
+    )
     shown = (deviation > 1e-6) & are_enough(fewest, limits, "balance", about, least=2 * limits.min_cell)
     deviation = np.where(shown, deviation, 1.0)
     gaps = np.array([arms[1, 1:] / arms[1, 0] - arms[0, 1:] / arms[0, 0] for arms in (plain, weighted)])

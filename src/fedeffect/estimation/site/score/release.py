@@ -190,7 +190,9 @@ def _whole_subgroups(survey: Survey, sums: dict[str, Floats], census: Census) ->
     return found
 
 
-def _row_counts(census: Census, sums: dict[str, Floats], limits: Limits, question: Question) -> dict[str, Floats]:
+def _row_counts(
+    census: Census, sums: dict[str, Floats], limits: Limits, question: Question
+) -> dict[str, Floats]:
     """Counts of rows, each of which is 0 unless they are the rows of enough patients."""
     about = replace(question, subgroups={}, modifiers=(), noise=UNSET, sites=UNSET)
     equipoise, *unlikely = sums["groups"]

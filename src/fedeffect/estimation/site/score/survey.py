@@ -5,7 +5,15 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.disclosure.decisions import always_enough, are_enough, counted_by, is_enough, noise_room, patients_among, raised
+from fedeffect.estimation.disclosure.decisions import (
+    always_enough,
+    are_enough,
+    counted_by,
+    is_enough,
+    noise_room,
+    patients_among,
+    raised,
+)
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.site import blocks

@@ -29,7 +29,9 @@ class WithBlanks(CachedTable):
                 check_measures(question, table.kinds)
             except ColumnMismatch as error:
                 raise NotEstimable(str(error)) from error
-            written = ((name, spelt(each) + " flag" * (name in flags)) for name, each in sorted(derived.items()))
+            written = (
+                (name, spelt(each) + " flag" * (name in flags)) for name, each in sorted(derived.items())
+            )
             table_cache = table_cache and replace(table_cache, derived=(*table_cache.derived, *written))
         super().__init__(table, table_cache)
         self._present = table.kinds

@@ -10,7 +10,9 @@ from fedeffect.study.table import Listed, Table, Values
 
 
 class WithoutCodes(CachedTable):
-    def __init__(self, table: Table, codes: Mapping[str, list[float]], table_cache: TableCache | None) -> None:
+    def __init__(
+        self, table: Table, codes: Mapping[str, list[float]], table_cache: TableCache | None
+    ) -> None:
         changes = tuple((column, f"without {each}") for column, each in sorted(codes.items()))
         super().__init__(table, table_cache and replace(table_cache, derived=changes))
         self._codes = codes

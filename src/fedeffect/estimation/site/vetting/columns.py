@@ -25,9 +25,9 @@ from fedeffect.estimation.site.vetting import deciding_blanks, lost_text, missin
 from fedeffect.estimation.site.vetting.unrecorded import is_unrecorded
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.computing import typed
-from fedeffect.study.formulas import spelt
 from fedeffect.study.conditions import Condition, Mask, Test, is_odd
 from fedeffect.study.derived import sources
+from fedeffect.study.formulas import spelt
 from fedeffect.study.model import FollowUp, Question
 from fedeffect.study.roles import Role, conditions, every_test, feeds_a_formula, formulas, measures, uses
 from fedeffect.study.spelling import some_of
@@ -75,7 +75,9 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
     if question.follow_up:
         _check_follow_up(question, question.follow_up, table, stop, limits)
     flags = (each for each in conventions if isinstance(each, Recorded))
-    unrecorded = frozenset(each.column for each in flags if _is_unrecorded(each, question, table, stop, limits))
+    unrecorded = frozenset(
+        each.column for each in flags if _is_unrecorded(each, question, table, stop, limits)
+    )
     derived = formulas(question)
     unrecorded |= {name for name in derived if sources([name], derived) & unrecorded}
     return Vetted(frozenset(miscoded), unrecorded)
@@ -136,14 +138,22 @@ def _check_condition(
     """Refuses a flag that is blank where it should be 0, as after a left join, and so never varies."""
     if role in ("subgroup", "follow_up"):  # for these, unknown is as good as false
         return
-    columns, keys, derived = read_columns(table, condition.columns(), 0, stop), table.keys(0, stop), formulas(question)
+    columns, keys, derived = (
+        read_columns(table, condition.columns(), 0, stop),
+        table.keys(0, stop),
+        formulas(question),
+    )
     holds, known = condition.evaluate(columns)
 
     def enough(label: str, marked: Mask, least: float = 0) -> bool:
         about = "left join", label, spelt(condition), question.derived or {}
         return is_enough(patients_among(marked, keys), limits, *about, least=least)
 
-    if role != "negative_control" and any(table.kinds[name] == "blank" for name in columns) and not enough("known", known):
+    if (
+        role != "negative_control"
+        and any(table.kinds[name] == "blank" for name in columns)
+        and not enough("known", known)
+    ):
         for name in columns:
             _check_filled(table, name)
     everyone = patients_among(np.ones(stop, bool), keys)
@@ -156,7 +166,9 @@ def _check_condition(
     if role != "cohort" and not enough("false", known & ~holds):
         tests = [(test, sign) for test, sign in condition.signed_tests() if test.column in own]
         suspects = [*ones, *(test.column for test, sign in tests if _never_fails(test, sign, own))]
-    elif ones and not enough("true", holds):  # an outcome that is 0 or blank is a rare one, with some patients lost
+    elif ones and not enough(
+        "true", holds
+    ):  # an outcome that is 0 or blank is a rare one, with some patients lost
         filled = columns | {name: np.nan_to_num(np.asarray(own[name])) for name in ones}
         suspects = ones * enough("if filled", condition.evaluate(filled).holds & ~known)
     if suspects:
@@ -170,7 +182,9 @@ def _check_condition(
 
 def _is_one_or_blank(values: Values) -> bool:
     blank = is_blank(values)
-    return isinstance(values, np.ndarray) and bool(0 < blank.sum() < len(blank) and (values[~blank] == 1).all())
+    return isinstance(values, np.ndarray) and bool(
+        0 < blank.sum() < len(blank) and (values[~blank] == 1).all()
+    )
 
 
 def _never_fails(test: Test, sign: bool, columns: Mapping[str, Values]) -> bool:
@@ -190,7 +204,9 @@ def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int
         return
     for lacking, usual_gap in ((~(time >= 0), 0.1), (~(time > 0), 0.5)):
         share = lowered(count(lacking & event), events, limits, "events", usual_gap, about) / events
-        if is_enough(count(lacking & eventless), limits, usual_gap, about, least=(share + usual_gap) * others):
+        if is_enough(
+            count(lacking & eventless), limits, usual_gap, about, least=(share + usual_gap) * others
+        ):
             raise NotEstimable(
                 f"Column {plan.time!r} gives no time for patients who had no event. For each of them it must "
                 "hold the time at which follow-up ended."
@@ -198,9 +214,9 @@ def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int
     # Those who are followed to the common end of follow-up are the ones who had no event.
     latest = in_order(time)[-limits.min_cell - margins(1, limits, "end", about)[0] :]
     last = known & np.isin(time, latest[:1])
-    if is_enough(ended := count(last), limits, "last", about, least=max(3 * limits.min_cell, stop / 200)) and (
-        lowered(count(last & event), ended, limits, "at the end", about) > 0.98 * ended
-    ):
+    if is_enough(
+        ended := count(last), limits, "last", about, least=max(3 * limits.min_cell, stop / 200)
+    ) and (lowered(count(last & event), ended, limits, "at the end", about) > 0.98 * ended):
         raise NotEstimable(
             f"The outcome {question.outcome!r} holds for the patients who reach the end of follow-up, so it "
             "seems to mark censoring and not the event. Recode it in the site's mapping, or reverse the "

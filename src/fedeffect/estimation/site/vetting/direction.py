@@ -8,6 +8,7 @@ noise.
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import slack
 from fedeffect.estimation.messages.cohort.conventions import (
     OUTCOME,
     TREATMENT,
@@ -18,7 +19,6 @@ from fedeffect.estimation.messages.cohort.conventions import (
 from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.linear import Linear
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.disclosure.decisions import slack
 from fedeffect.estimation.messages.request import Header, core_of, header_of
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.rows import Cohort
@@ -73,4 +73,6 @@ def _runs_against(expected: Floats, found: Floats, strictness: float, *groups: M
     parts = [np.array([expected[group], found[group]]) for group in groups]
     x, y = np.hstack([part - total(part)[:, None] / max(part.shape[1], 1) for part in parts])
     chance = _LEAST_Z * np.sqrt(total(x * y * x * y))
-    return bool(-total(x * y) > strictness * max(chance, _LEAST_CORRELATION * np.sqrt(total(x * x) * total(y * y))))
+    return bool(
+        -total(x * y) > strictness * max(chance, _LEAST_CORRELATION * np.sqrt(total(x * x) * total(y * y)))
+    )

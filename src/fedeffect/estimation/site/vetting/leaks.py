@@ -5,8 +5,8 @@ Such a column is recorded after the outcome. Adjusting for it removes the effect
 
 import numpy as np
 from numpy.typing import ArrayLike
-from fedeffect.estimation.disclosure.decisions import counted_by, slack
 
+from fedeffect.estimation.disclosure.decisions import counted_by, slack
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.estimation.site.profile.sample import PatientSample
@@ -56,7 +56,10 @@ class Leaks:
             )
 
     def _is_copy(self, values: Values) -> bool:
-        if isinstance(values, Labels) or len(both := np.flatnonzero(~is_blank(values))[:2048]) < 100 + 10 * self._beyond:
+        if (
+            isinstance(values, Labels)
+            or len(both := np.flatnonzero(~is_blank(values))[:2048]) < 100 + 10 * self._beyond
+        ):
             return False
         x, y = (np.clip(each[both], -1e30, 1e30) for each in (values, self._outcome))
         kept = len(x) - round(self._impure * min(len(x) / 50, 10))

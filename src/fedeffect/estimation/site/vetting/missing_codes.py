@@ -9,16 +9,16 @@ from functools import partial
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, patients_among
 from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.site.memo import Memo
-from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, patients_among
-from fedeffect.study.formulas import spelt
 from fedeffect.estimation.site.cohort.selection import numbers, truth
+from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.estimation.site.vetting.unrecorded import has_pile_of_zeros
 from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import Condition, Constant, Mask
+from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
 from fedeffect.study.roles import Role, conditions, formulas, operands, selection_of
 from fedeffect.study.table import Table, read_columns, spans, to_precision
@@ -145,12 +145,20 @@ def _refuse_for(
 
 
 def _check_condition(
-    question: Question, role: Role, condition: Condition, table: Table, stop: int, zeroed: Collection[str], limits: Limits
+    question: Question,
+    role: Role,
+    condition: Condition,
+    table: Table,
+    stop: int,
+    zeroed: Collection[str],
+    limits: Limits,
 ) -> None:
     """A code matters only where a blank in its place would change the answer."""
     ordered = {test.column for test in condition.tests() if test.operator in ("<", "<=", ">", ">=")}
     tested = ordered if role in ("cohort", "subgroup") else set(condition.columns())
-    for column in sorted(name for name in tested - formulas(question).keys() if table.kinds[name] == "number"):
+    for column in sorted(
+        name for name in tested - formulas(question).keys() if table.kinds[name] == "number"
+    ):
         values = numbers(table, column, 0, stop)
         named = [
             constant

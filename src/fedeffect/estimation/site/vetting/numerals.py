@@ -47,4 +47,7 @@ def _is_jagged(labels: Floats, places: NDArray[np.intp], counts: NDArray[np.intp
     )
     gaps = means[1:-1] - (means[:-2] + means[2:]) / 2
     squares = np.minimum(gaps * gaps / np.maximum(variances, 1e-300), _MOST_COUNTED)
-    return bool(total(squares) / len(squares) > 1 + (1 + slack / 2) * max(_LEAST_EXCESS, 3.5 * np.sqrt(4 / len(squares))))
+    return bool(
+        total(squares) / len(squares)
+        > 1 + (1 + slack / 2) * max(_LEAST_EXCESS, 3.5 * np.sqrt(4 / len(squares)))
+    )
