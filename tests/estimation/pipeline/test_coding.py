@@ -219,7 +219,7 @@ MISLEADING = {
     "cohort 1 or blank": ("hospice", only_if("hospice", "hospice"), {"cohort": "hospice = 0"}, "left join"),
     "outcome blank": ("days", lambda c: np.full(1500, np.nan), {}, "blank throughout"),
     "999": ("days", coded("days", 999), {}, "unknown"),
-    "one 9999": ("days", coded("days", 9999, 1500), {}, "unknown"),
+    "a few 9999s": ("days", coded("days", 9999, 70), {}, "unknown"),
     "99.9": ("days", coded("days", 99.9), {}, "unknown"),
     "-9": ("urea", coded("urea", -9), {"outcome": "urea"}, "unknown"),
     "-1": ("urea", coded("urea", -1), {"outcome": "urea"}, "unknown"),

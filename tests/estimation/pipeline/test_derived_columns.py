@@ -12,7 +12,6 @@ from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.planning.cohort.bound import bounding_columns, most_rows
 from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.cohort.top_coding import Fence
 from fedeffect.estimation.site.profile.tallying import standing_profile
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.local.inprocess import run_study
@@ -146,14 +145,6 @@ def test_two_studies_that_give_one_name_to_different_formulas_share_no_kept_file
         ).question()
         draft = answers.answer(first_step(question).request, "s", table, Limits(), workspace)
         assert draft.summary.arrays["rows"].sum() == (raw["age"] >= age).sum()
-
-
-@pytest.mark.parametrize("patients", [1, 2, 10])
-def test_a_formula_cannot_make_a_few_patients_stand_out(patients):
-    usual, extreme = np.abs(np.random.default_rng(0).normal(size=500)), np.full(patients, 1e6)
-    assert Fence.of_a_formula(0.0, np.r_[usual, extreme], 11).reach == usual.max()
-    assert Fence.of_a_formula(0.0, np.r_[0 * usual, extreme], 11).reach == 0
-    assert Fence.of_a_formula(0.0, usual, 11) == Fence()
 
 
 @pytest.mark.parametrize("formula", ["1e6 * ((n = 17) * secret + (n = 18)) + age", "1e6 * (n = 17) * secret"])

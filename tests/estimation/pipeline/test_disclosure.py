@@ -40,12 +40,12 @@ def released(**groups):
 @pytest.mark.parametrize(
     ("groups", "expected"),
     [
-        ({"a": range(22), "b": range(100, 121)}, {"a"}),
-        ({"a": range(1978), "b": range(3, 2000)}, {"a"}),
-        ({"a": range(500), "b": range(503), "c": range(0), "d": range(2000)}, {"a", "b", "c", "d"}),
+        ({"a": range(42), "b": range(100, 121), "c": range(0)}, {"a"}),
+        ({"a": range(1958), "b": [*range(0, 1980, 2), *range(1, 1800, 2)]}, {"a"}),
+        ({"a": range(500), "b": range(503), "c": range(3, 2000), "d": range(2000)}, {"a", "b", "c", "d"}),
         ({"a": range(0, 500, 2)}, set()),
     ],
-    ids=["ten in an arm", "few left out", "nested, empty and whole", "one arm"],
+    ids=["ten or none in an arm", "few left out of an arm", "nested and whole", "one arm"],
 )
 def test_a_subgroup_is_withheld_only_if_an_arm_has_few_patients_in_it_or_outside(groups, expected):
     assert released(**groups) == expected
@@ -53,7 +53,7 @@ def test_a_subgroup_is_withheld_only_if_an_arm_has_few_patients_in_it_or_outside
 
 def test_the_survey_reads_on_until_every_count_is_large_enough(monkeypatch):
     monkeypatch.setattr(survey, "_ROWS", 50)
-    assert released(a=range(22), b=range(100, 121), c=range(1000)) == {"a", "c"}
+    assert released(a=range(42), b=range(100, 121), c=range(1000)) == {"a", "c"}
 
 
 def levelled(finished, site="site_0"):

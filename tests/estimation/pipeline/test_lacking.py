@@ -141,7 +141,9 @@ def test_an_estimate_with_sites_set_aside_passes_its_audit(tmp_path):
     assert set_aside(audit(tmp_path / "bundle").estimate) == ["site_0"]
 
 
-@pytest.mark.parametrize("condition", ["sodium > 140", "sodium > 140 OR age > 70", "sodium IS NULL"])
+@pytest.mark.parametrize(
+    "condition", ["sodium > 140", "sodium > 140 OR age > 70", "sodium IS NULL OR age > 70"]
+)
 def test_a_subgroup_or_a_curve_lists_the_sites_that_lack_its_column(condition):
     sites = network([["sodium"]], count=3, rows=2000)
     estimate = study(sites, subgroups={"some": condition}, modifiers=["age", "sodium"]).estimate

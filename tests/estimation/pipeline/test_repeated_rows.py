@@ -2,8 +2,11 @@
 
 import numpy as np
 import pytest
+from scipy.special import expit
 
-from tests.estimation.pipeline.wards import BINARY, EXACT, rows_of, run, wards
+from fedeffect.estimation.combining.sums.decoding import read_summary
+from fedeffect.estimation.messages.request import ScoreRequest
+from tests.estimation.pipeline.wards import BINARY, EXACT, rows_of, run, ward, wards
 
 
 @pytest.mark.parametrize("outcome", [BINARY, {}], ids=["binary", "continuous"])
@@ -13,3 +16,35 @@ def test_six_copies_of_each_patient_give_the_answer_of_one(outcome):
     once, often = (run(tables, EXACT, features=None, **outcome).estimate for tables in (sites, copied))
     assert 0.9 < often.standard_error / once.standard_error < 1.15
     assert abs(often.effect.estimate - once.effect.estimate) < 0.7 * once.standard_error
+
+
+def visits(patients, rows_each):
+    columns = rows_of(
+        ward(patients, 0) | {"patient_id": np.arange(patients)}, np.arange(patients).repeat(rows_each)
+    )
+    risk = expit(columns["risk"] - 1 - 0.8 * columns["treated"])
+    return columns | {"died": (np.random.default_rng(1).random(len(risk)) < risk) * 1.0, "chance": risk}
+
+
+def test_twenty_rows_a_patient_get_no_more_noise_than_they_need():
+    many, fewer = (run({"unit": visits(1000, each)}, **BINARY).estimate for each in (20, 14))
+    assert many.standard_error < 1.5 * fewer.standard_error
+
+
+def test_an_outcome_that_is_seldom_recorded_gets_no_more_noise_than_it_needs():
+    def error(share):
+        columns = ward(40_000, 0)
+        columns["died"][round(share * 40_000) :] = np.nan
+        return run({"site": columns}, **BINARY).estimate.standard_error
+
+    assert error(0.05) < 1.5 * error(0.075)
+
+
+@pytest.mark.parametrize("rows_each", [1, 4])
+def test_the_sensitivity_analysis_has_the_outcomes_own_residual_variance(rows_each):
+    columns = visits(5000, rows_each)
+    finished = run({"site": columns}, **BINARY)
+    sums = read_summary(ScoreRequest.read(finished.request), finished.summaries["site"])
+    assert sums.sensitivity.means[1] == pytest.approx(
+        np.mean(columns["chance"] * (1 - columns["chance"])), rel=0.06
+    )

@@ -32,9 +32,7 @@ REGRESSIONS = Share(0.05, reads_outcome=True)
 
 _RIDGE = 0.05
 """Added to the basis's covariance before whitening, to hide a patient whom a few terms single out."""
-_REACHES = (
-    4.0  # of a fixed fence, in the outcome's unit, so that the sketch's ridge hides a patient out there
-)
+_REACHES = 4.0  # of a fixed fence, to the outcome's unit, so that the sketch's ridge hides a patient there
 _DRAWS_FOR_SHAPE = 10  # for each column; with fewer, the scores' variance is taken to be the same for all
 
 Index = NDArray[np.intp]

@@ -114,7 +114,7 @@ def _losses(
     implies no event, so that count reads the outcome.
     """
     arrays = exact.arrays
-    noisy = noise.add(LOST, np.r_[arrays["lost"][:-1], arrays["unknown"]], 1.0)
+    noisy = noise.add(LOST, np.r_[arrays["lost"][:-1], arrays["all unknown"]], 1.0)
     values, variance = (np.r_[each, total(each[-2:])] for each in (noisy.values, noisy.variance))
     lost = counts.shown(
         Noisy(values, variance), np.r_[arrays["lost"][:-1], arrays["unknown"], arrays["lost"][-1]], limits

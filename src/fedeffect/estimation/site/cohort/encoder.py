@@ -137,9 +137,7 @@ def _is_filler(column: Number | Category, values: Values, limits: Limits, about:
     if not is_enough(len(filled := values[~np.isnan(values)]), limits, "filler", about, least=100):
         return False
     others = int(np.count_nonzero(filled != np.partition(filled, len(filled) // 2)[len(filled) // 2]))
-    return others <= 0 or (
-        20 * others < len(filled) and not lowered(others, len(filled), limits, "others", about)
-    )
+    return 20 * others < len(filled) and lowered(others, len(filled), limits, "others", about) <= 2
 
 
 def _filled(values: Values, kind: Kind, limits: Limits, about: object) -> float:

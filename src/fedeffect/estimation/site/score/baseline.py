@@ -92,7 +92,7 @@ def comparable(encoding: Encoding, cohort: EncodedCohort) -> list[bool]:
     ]
 
 
-def _sample(cohort: EncodedCohort, length: int) -> Iterator[tuple[Block, NDArray[np.int64]]]:
+def _sample(cohort: EncodedCohort, length: int) -> Iterator[tuple[Block, NDArray[np.integer]]]:
     """Blocks with each arm's leading rows, until each has as many as `sampled_rows` asks. With each come
     numbers that tell its rows' patients apart."""
     wanted = sampled_rows(floats(cohort.census.rows)).astype(int)
@@ -103,13 +103,14 @@ def _sample(cohort: EncodedCohort, length: int) -> Iterator[tuple[Block, NDArray
         needed = int(1.1 * max(wanted * cohort.rows / floats(cohort.census.rows))) + 256
         block = cohort.block(start, start + min(length, needed))
         start += len(block.treated)
+        places = np.cumsum(block.first.view(np.uint8), dtype=np.int64)
         picked = [np.flatnonzero(block.treated == arm)[: wanted[arm]] for arm in (0, 1)]
         wanted -= [len(rows) for rows in picked]
         if len(rows := np.concatenate(picked)) == len(block.treated):
-            yield block, np.cumsum(block.first)
+            yield block, places
         elif len(rows):
             taken = (getattr(block, field.name).take(rows, -1) for field in fields(block))
-            yield Block(*taken), np.cumsum(block.first)[rows]
+            yield Block(*taken), places[rows]
 
 
 def _bins(column: Number | Category) -> int:

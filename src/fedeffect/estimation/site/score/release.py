@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
 from fedeffect.estimation.disclosure.decisions import are_enough, counted_by, margins
 from fedeffect.estimation.disclosure.draft import Draft, PartSize, fits
@@ -158,7 +159,12 @@ def draft(
     levelled[list(survey.levelled)] = "vectors" in released
     odd = np.zeros(len(request.encoding.described) + 1, np.uint8)
     odd[list(cohort.odd_columns)] = 1
-    counts = {"rows": census.rows, "patients": census.patients, "eligible": census.eligible_patients}
+    counts = {
+        "all unknown": census.unknown,
+        "rows": census.rows,
+        "patients": census.patients,
+        "eligible": census.eligible_patients,
+    }
     arrays = {
         **{name: np.array(count, float) for name, count in counts.items()},
         **{name: sums[name] for name in _AS_SUMMED if name in sums},
@@ -196,7 +202,7 @@ def _row_counts(
     """Counts of rows, each of which is 0 unless they are the rows of enough patients."""
     about = replace(question, subgroups={}, modifiers=(), noise=UNSET, sites=UNSET)
     equipoise, *unlikely = sums["groups"]
-    found = {
+    found: dict[str, tuple[ArrayLike, ArrayLike]] = {
         "lost": (census.lost, census.lost_patients),
         "unknown": (census.unknown, sums["patients unknown"]),
         "groups": ([equipoise, sum(census.rows) - equipoise, *unlikely], sums["patients in groups"]),

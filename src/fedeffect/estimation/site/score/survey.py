@@ -57,7 +57,10 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         patients = [
             [*_sides(marks, arm & counted), *_sides(block.controls_known, arm & block.first)] for arm in arms
         ]
-        rows, places = [_sides([*marks, *block.controls_known], arm) for arm in arms], np.cumsum(block.first)
+        rows, places = (
+            [_sides([*marks, *block.controls_known], arm) for arm in arms],
+            np.cumsum(block.first.view(np.uint8)),
+        )
         outside = [patients_among(~inside, places) for inside in block.subgroups]
         return np.array([patients, rows], np.int64), np.array(outside, np.int64)
 

@@ -173,9 +173,9 @@ def _check_condition(
         suspects = ones * enough("if filled", condition.evaluate(filled).holds & ~known)
     if suspects:
         raise NotEstimable(
-            f"Column {some_of(list(map(repr, dict.fromkeys(suspects))), 3)} is filled in only for one answer, "
-            "and blank for the other, as a left join leaves it. A blank is read as unknown, so the "
-            f"{role.replace('_', ' ')} never varies. Fill the blanks in the site's mapping, or write the "
+            f"Column {some_of(list(map(repr, dict.fromkeys(suspects))), 3)} is filled in only for one "
+            "answer, and blank for the other, as a left join leaves it. A blank is read as unknown, so "
+            f"the {role.replace('_', ' ')} never varies. Fill the blanks in the site's mapping, or write the "
             "condition with IS NULL or IS NOT NULL."
         )
 

@@ -1,0 +1,163 @@
+"""A study that is written for one patient gets the same kind of answer whatever that patient's secret."""
+
+import math
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation.combining.sums.decoding import read_summary
+from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.disclosure.score import VERDICTS
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import ScoreRequest
+from tests.estimation.pipeline.wards import BINARY, covers, entry, rows_of, run, ward, wards
+
+CHOSEN = "n = 700 AND hiv = 1"
+EVERYONE_ELSE = f"NOT ({CHOSEN})"
+
+
+def hospitals(secret, rows=1000):
+    sites = wards(rows, rows)
+    for at, columns in enumerate(sites.values()):
+        n = np.arange(rows) + at * rows
+        columns |= {"n": n, "patient_id": n, "hiv": np.where(n == 700, secret, n % 29 == 0) * 1.0}
+        columns["lactate"] = np.where(n % 2, 1.5 + n / rows, np.nan)
+        columns["treated"][: 60 * (at == 0)] = np.arange(60 * (at == 0)) % 2
+    return sites
+
+
+def answer(secret, limits=None, **changes):
+    finished = run(hospitals(secret), {"limits": limits}, **changes)
+    refusals = [each.reason for each in finished.non_contributors if each.site == "site_0"]
+    return refusals[0] if refusals else finished.summaries["site_0"].arrays
+
+
+def verdicts(secret, limits=None, **changes):
+    """All that has no noise of its own: the refusal, or which parts and figures are there."""
+    if isinstance(found := answer(secret, limits, **changes), str):
+        return found
+    there = [found["balance"] == found["balance"].min(), found["attrition"] > 0, found["excluded"] > 0]
+    return [
+        each.tolist()
+        for each in (*(found[name] for name in VERDICTS), there[0] * (found["balance"] < -32000), *there[1:])
+    ]
+
+
+def derived(formula, **changes):
+    return {"derived": {"x": formula}, **changes}
+
+
+AIMED = {
+    "a subgroup": BINARY | {"subgroups": {"a": CHOSEN}},
+    "outside a subgroup": BINARY | {"subgroups": {"a": EVERYONE_ELSE}},
+    "outside a small cohort's subgroup": BINARY
+    | {"subgroups": {"a": EVERYONE_ELSE}, "cohort": "n BETWEEN 600 AND 1400"},
+    "an odd flag": BINARY
+    | {"covariates": ["age", "y"], "derived": {"x": "2 * hiv * (n = 700)", "y": "x OR age > 65"}},
+    "a code for unknown": derived(f"days + (9999 - days) * ({CHOSEN})", outcome="x"),
+    "an outcome that never fails": BINARY | {"outcome": f"lactate > 0 AND NOT ({CHOSEN})"},
+    "a flag's balance": BINARY | derived(f"({CHOSEN}) OR n >= 1500", covariates=["age", "x"]),
+    "a number's balance": BINARY
+    | derived(f"({CHOSEN}) + age * (n >= 1000)", covariates=["x"], cohort="n < 1000 OR n > 1000"),
+}
+
+
+@pytest.mark.parametrize("name", AIMED)
+def test_nobody_and_one_patient_look_alike(name):
+    assert verdicts(0, **AIMED[name]) == verdicts(1, **AIMED[name])
+
+
+def test_ten_known_patients_seldom_give_an_eleventh_away():
+    subgroups = {str(k): f"n < 20 OR n = 20 OR (n = 21 AND hiv = 0 AND n > -{k})" for k in range(30)}
+    sums = read_summary(
+        ScoreRequest.read((finished := run(hospitals(0), **BINARY, subgroups=subgroups)).request),
+        finished.summaries["site_0"],
+    )
+    assert not any(sums.subgroups.values())
+
+
+def test_a_cohort_with_a_few_outside_a_subgroup_stands_for_it():
+    found = run(hospitals(1), subgroups={"nearly all": EVERYONE_ELSE}).estimate
+    assert found.subgroups["nearly all"].omitted == ()
+    assert found.subgroups["nearly all"].estimate == pytest.approx(found.effect.estimate)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        derived("treated + 2 * hiv * (n = 700)", outcome="x"),
+        derived("age + lab + 150 * hiv * (n = 700)", outcome="x"),
+        derived("1e6 * hiv * (n = 700)", outcome="x"),
+        derived("1 / (1e-3 + ABS(n - 700) + 1 - hiv)", outcome="x"),
+        derived("treated + 2 * hiv", outcome="x", cohort="hiv = 0 OR n = 700"),
+        {"outcome": "hiv", "cohort": "n / 29 > FLOOR(n / 29)"},
+    ],
+    ids=repr,
+)
+def test_the_size_of_the_noise_does_not_show_one_patient(changes):
+    def errors(secret):
+        runs = (run({"site_0": hospitals(secret)["site_0"]}, seed=seed, **changes) for seed in range(6))
+        return np.log([each.estimate.standard_error for each in runs])
+
+    without, found = errors(0), errors(1)
+    assert abs(found.mean() - without.mean()) < 0.35
+
+
+@pytest.mark.parametrize("change", [{"mu": 0.25}, {"min_cell": 20}, {"rows_per_entry": 5}])
+def test_another_limit_draws_other_noise(change):
+    first, second = (Noise(limits, b"sums").normal(500) for limits in (Limits(), Limits(**change)))
+    assert abs(np.corrcoef(first, second)[0, 1]) < 0.15
+
+
+def with_a_frequent_patient():
+    columns = ward(3000, 0) | {"patient_id": np.arange(3000), "transplant": (np.arange(3000) == 17) * 1.0}
+    return rows_of(columns, np.r_[np.arange(3000), np.full(149, 17)])
+
+
+@pytest.mark.parametrize(("column", "step"), [("treated", 1), ("days", -1)])
+def test_one_patients_many_rows_are_not_counted_as_lost(column, step):
+    columns = with_a_frequent_patient()
+    columns[column][columns["patient_id"] == 17] = np.nan
+    assert not run({"site_0": columns}).estimate.sites[0].attrition[step].lost
+
+
+def test_one_patients_many_rows_make_no_level_in_table_one():
+    lines = run(
+        {"site_0": with_a_frequent_patient()}, covariates=["age", "transplant"]
+    ).estimate.table_one.lines
+    (line,) = (line.before for line in lines if line.covariate == "transplant")
+    assert line.treated.value is line.control.value is None
+
+
+def test_a_lone_code_for_unknown_is_read_as_blank():
+    sites = wards(1500)
+    sites["site_0"]["days"][:2] = 9999
+    exact = {"limits": Limits(mu=math.inf)}
+    found = run(sites, exact).estimate
+    sites["site_0"]["days"][:2] = np.nan
+    assert entry(found, "site_0").status == "included"
+    assert found.effect.estimate == pytest.approx(run(sites, exact).estimate.effect.estimate, abs=0.005)
+
+
+def rare_costs(sizes, chances, cost):
+    sites, random = wards(*sizes), np.random.default_rng(1)
+    for columns in sites.values():
+        count = len(columns["age"])
+        columns["event"] = (random.random(count) < np.take(chances, columns["treated"].astype(int))) * 1.0
+        columns["bill"] = np.rint(random.gamma(4, cost / 4, count))
+        columns["days"] = columns["event"] * columns["bill"]
+    return sites
+
+
+@pytest.mark.parametrize("formula", ["0.7 * days + 0.3 * days", "bill * (event = 1)", "GREATEST(days, 0)"])
+def test_a_derived_cost_that_few_have_at_each_site_keeps_its_mean(formula):
+    found = run(rare_costs([200] * 40, [0.045, 0.015], 10_000), **derived(formula, outcome="x")).estimate
+    assert covers(found.effect, -300) and covers(found.arms.control.outcome, 450)
+    assert found.standard_error < 250
+
+
+def test_a_site_with_no_costly_event_is_not_sure_of_no_effect():
+    sites = rare_costs([30_000, 20_000, *[300] * 9], [0.006, 0.002], 50_000)
+    found = run(sites).estimate
+    empty = [entry(found, name) for name, columns in sites.items() if not columns["days"].any()]
+    assert empty and all(covers(site.own, -200) for site in empty)
