@@ -49,7 +49,7 @@ def test_sites_with_one_arm_no_patients_or_three_treated_are_listed_with_their_r
     assert [site.status for site in estimate.sites] == ["included", *["not_estimable"] * 3]
     assert "one arm" in entry(estimate, "site_1").reason
     assert "eligible" in entry(estimate, "site_2").reason
-    assert "fewer than 11 patients" in entry(estimate, "site_3").reason
+    assert "too few patients" in entry(estimate, "site_3").reason
     assert estimate.whole_network.low < estimate.effect.low
 
 

@@ -72,7 +72,7 @@ async def test_the_child_drafts_every_round_as_the_node_would(site, busy, tmp_pa
         if step.final:
             break
         step = next_step(step, dict.fromkeys(step.asked or (SITE, "twin"), ours.summary))
-    with pytest.raises(NotEstimable, match="no eligible patients, or fewer than 11"):
+    with pytest.raises(NotEstimable, match="no eligible patients, or too few"):
         nobody = first_step(question(cohort="n < 0")).request
         busy.answer(nobody, SITE, snapshot, limits, Workspace(tmp_path), spare=False)
 

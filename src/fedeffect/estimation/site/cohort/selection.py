@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fedeffect.estimation.disclosure.decisions import are_enough, is_enough
 from fedeffect.estimation.disclosure.small_cells import is_small, rounded
 from fedeffect.estimation.messages.cohort.criteria import MOST_CRITERIA
 from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME
@@ -70,7 +71,8 @@ class Census(Struct, frozen=True):
         could be worked out.
         """
         lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
-        return np.where(is_small(self.lost_patients, limits), MASKED, lost).astype(np.int64)
+        is_few = ~are_enough(self.lost_patients, limits, "lost", self.about) & np.greater(self.lost, 0)
+        return np.where(is_few, MASKED, lost).astype(np.int64)
 
     def unknown_by_arm(self, limits: Limits) -> NDArray[np.int64]:
         return rounded(self.unknown, limits)
@@ -84,11 +86,13 @@ class Census(Struct, frozen=True):
 
         It reads whether outcomes were recorded or could be, so that sites are not selected by their effect.
         """
-        few = f"fewer than {limits.min_cell}"
-        if self.eligible_patients < limits.min_cell:
-            raise NotEstimable(f"The site has no eligible patients, or {few}.", 0)
-        if min(self.patients) < limits.min_cell:
-            reason = f"The site has only one arm, or {few} patients with a recorded outcome in an arm."
+        few = f"It needs {limits.min_cell}, and at random a few more."
+        if not is_enough(self.eligible_patients, limits, "eligible", self.about):
+            raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0)
+        if not are_enough(self.patients, limits, "arms", self.about).all():
+            reason = (
+                f"The site has only one arm, or too few patients with a recorded outcome in an arm. {few}"
+            )
             raise NotEstimable(reason, sum(self.rows))
         if any(each.stops_short(limits, arms, self.about) for arms, each in enumerate(self.followed)):
             reason = (

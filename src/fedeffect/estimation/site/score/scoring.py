@@ -57,7 +57,8 @@ def answer(
     if request.times:
         scorer = survival_scorer(cohort, recall("hazards", lambda: fit_hazards(predictor, cohort)), survey)
     blind = recall("barred", lambda: positivity.BlindSpots.find(request.encoding, cohort, predictor))
-    fourier = FourierAccumulator.if_allowed(request.basis.fourier, cohort.rows, limits)
+    rows = sum(release.rows_to_spare(request.question, cohort.census, limits))
+    fourier = FourierAccumulator.if_allowed(request.basis.fourier, rows, limits)
     row_pass = RowPass(
         request,
         KeptPredictions(predictor, cohort, repr(core)),
