@@ -7,7 +7,7 @@ from scipy.special import expit
 from fedeffect.estimation.combining.estimate.intervals import reach
 from fedeffect.estimation.combining.sums.decoding import read_summary
 from fedeffect.estimation.messages.request import ScoreRequest
-from tests.estimation.pipeline.wards import run
+from tests.estimation.pipeline.wards import EXACT, run
 
 DRAWS, ROWS = 150, 500
 
@@ -25,20 +25,25 @@ def costs(risk, treated, random):
     return mean * (1 + 0.5 * treated) * random.lognormal(-1.125, 1.5, ROWS), 0.5 * mean.mean()
 
 
+def headline(columns, outcome_type, options):
+    finished = run({"only": columns}, options, covariates=["risk"], outcome="y", outcome_type=outcome_type)
+    return read_summary(ScoreRequest.read(finished.request), finished.summaries["only"]).everyone
+
+
 @pytest.mark.parametrize(
     ("law", "outcome_type", "widest"),
     [(common, "binary", 1.15), (rare, "binary", 1.6), (costs, "continuous", 1.3)],
 )
 def test_coverage_and_width(law, outcome_type, widest):
-    errors, reaches = np.zeros((2, DRAWS))
+    errors, reaches, sampling, noise = np.zeros((4, DRAWS))
     for seed in range(DRAWS):
         random = np.random.default_rng(seed)
         risk = random.normal(size=ROWS)
         treated = random.random(ROWS) < expit(0.7 * risk - 1)
         outcome, truth = law(risk, treated, random)
         columns = {"risk": risk, "treated": treated, "y": outcome}
-        finished = run({"only": columns}, covariates=["risk"], outcome="y", outcome_type=outcome_type)
-        effect = read_summary(ScoreRequest.read(finished.request), finished.summaries["only"]).everyone
+        effect, exact = (headline(columns, outcome_type, options) for options in (None, EXACT))
+        sampling[seed], noise[seed] = exact.estimate - truth, effect.noise_variance
         errors[seed], reaches[seed] = effect.estimate - truth, reach(effect)
     assert np.mean(np.abs(errors) < reaches) >= 0.91  # two Monte Carlo errors under 95%
-    assert np.median(reaches) < widest * 1.96 * errors.std()
+    assert np.median(reaches) < widest * 1.96 * np.sqrt(sampling.var() + noise.mean())

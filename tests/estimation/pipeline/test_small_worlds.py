@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import check, joined, run
+from tests.estimation.pipeline.wards import EXACT, check, joined, run
 
 STUDY = {
     "outcome": "y",
@@ -107,7 +107,9 @@ def test_separation_in_both_models_gives_the_right_effect_for_every_population(s
     assert miss(estimate.estimands.treated, tilted(sites, lambda e: e)) < 3
     overlap = estimate.estimands.overlap
     assert miss(overlap, tilted(sites, lambda e: e * (1 - e))) < 3
-    assert overlap.high - overlap.low < 12 / np.sqrt(estimate.rows)
+    exact = run(sites, EXACT, **STUDY).estimate.estimands.overlap  # a draw of the noise can double the width
+    assert exact.high - exact.low < 11 / np.sqrt(estimate.rows)
+    assert overlap.high - overlap.low < 3 * (exact.high - exact.low)
 
 
 @pytest.mark.parametrize(("rule", "arm"), [(rule, at % 2) for at, rule in enumerate(RULES)])
