@@ -69,3 +69,9 @@ UNOBSERVED = MethodChange(4)
 allow for any outcome of theirs, and a check says so."""
 UNASSIGNED = MethodChange(4)
 """A warning names the sites at which many of the cohort's patients are left out for a blank treatment."""
+CARRIED_LACK = MethodChange(4)
+"""The bias of a lacking covariate is pooled by its noise, and allowed for in the lacking site's own mix and
+in each subgroup. No site is set aside over one that confounds little."""
+POSSIBLE_FIGURES = MethodChange(4)
+"""No figure is outside its possible range, and sums that are far outside it fail the study. A ratio is null
+where the allowance for bias could take an arm's risk to nothing."""

@@ -9,7 +9,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors
-from fedeffect.estimation.combining.estimate.intervals import within
 from fedeffect.estimation.combining.estimate.profiles import Profiles
 from fedeffect.estimation.combining.estimate.types import Interval, Range
 from fedeffect.estimation.messages.protocol import NonContributor
@@ -55,4 +54,4 @@ def _like_present(network: Contributors, headline: Interval, profiles: Profiles 
     margin = max(between, 0.0 if profiles is None else profiles.patient_spread())
     low, high = min(headline.low - margin, np.min(effects)), max(headline.high + margin, np.max(effects))
     like = Interval(headline.estimate, float(low), float(high))
-    return within(like, -1.0, 1.0) if network.is_risk else like
+    return network.possible(like)

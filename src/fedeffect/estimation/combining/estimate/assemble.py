@@ -14,6 +14,7 @@ from fedeffect.estimation.combining.estimate.correction import corrected
 from fedeffect.estimation.combining.estimate.diagnostics import network_diagnostics
 from fedeffect.estimation.combining.estimate.estimands import arms, estimands, everyone, survival
 from fedeffect.estimation.combining.estimate.fine_profiles import refined
+from fedeffect.estimation.combining.estimate.impossible import refuse_impossible
 from fedeffect.estimation.combining.estimate.intervals import interval, spanning
 from fedeffect.estimation.combining.estimate.modifier_curves import along_modifiers
 from fedeffect.estimation.combining.estimate.omissions import omissions
@@ -33,6 +34,7 @@ from fedeffect.estimation.messages.methods import (
     DESCRIPTIONS,
     LACKING_COLUMNS,
     OMISSIONS,
+    POSSIBLE_FIGURES,
     SIGNED_BIAS,
     SPANS_CALIBRATED,
     UNSEEN_PROFILES,
@@ -65,6 +67,8 @@ def combine(
         raise ValueError("An estimate needs at least one summary, and each site listed once.")
     network, files, set_aside = _read(request, summaries, method)
     non_contributors = [*non_contributors, *set_aside]
+    if POSSIBLE_FIGURES.applies(network.request.method):
+        refuse_impossible(network)
     headline, consensus = _headline(network)
     profiles, weights = Profiles.of(network, headline), weights_of(network)
     sites = site_entries(network, weights, files, non_contributors)

@@ -27,7 +27,7 @@ from fedeffect.estimation.combining.estimate.types import Interval
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.estimation.combining.transfer.posterior import Borrowing, borrow
-from fedeffect.estimation.messages.methods import FACTORED_WEIGHTS, JOINT_DISCORDANCE
+from fedeffect.estimation.messages.methods import FACTORED_WEIGHTS, JOINT_DISCORDANCE, POSSIBLE_FIGURES
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.moments import ROWS, Effect, pooled, pooled_figures
 from fedeffect.exact.linalg import dot, matmul
@@ -103,7 +103,12 @@ class Contributors:
         return tuple(self.names[index] for index in np.flatnonzero(sites).tolist())
 
     def possible(self, found: Interval) -> Interval:
-        return within(found, -1.0, 1.0) if self.is_risk else found
+        return within(found, -1.0, 1.0, self.request.method) if self.is_risk else found
+
+    def limited(self, found: Interval | None, most: float = 1.0) -> Interval | None:
+        """A secondary difference, which cannot exceed `most` either way."""
+        method = self.request.method
+        return within(found, -most, most, method) if found and POSSIBLE_FIGURES.applies(method) else found
 
     def part(self, pick: Pick) -> SiteEffects:
         effects = list(map(pick, self.sums))

@@ -1,23 +1,31 @@
 """Takes out of a site's sums the bias of its models, and that of any covariates that it lacks."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import replace
 
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.model_bias import model_bias
-from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.combining.sums.types import BasisSums, SiteSums
+from fedeffect.estimation.messages.methods import CARRIED_LACK
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.moments import PRODUCTS, TOTALS, Effect
 from fedeffect.exact.maths import Floats
 
+_TAIL, _RAREST = 0.2, 0.005
+"""Shares of a site's patients, by judgement: a number's tail, and a level that it has next to none of."""
+
 
 def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str, SiteSums]:
     biases = model_bias(request, list(sites.values())).tolist()
-    return {name: _corrected(site, *pair) for (name, site), pair in zip(sites.items(), biases, strict=True)}
+    return {
+        name: _corrected(request, site, *pair)
+        for (name, site), pair in zip(sites.items(), biases, strict=True)
+    }
 
 
-def _corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:
+def _corrected(request: ScoreRequest, site: SiteSums, bias: float, allowance: float) -> SiteSums:
     """The site's sums less the bias, with each allowance as a new term of `Effect.bias`.
 
     The models' allowance is signed, so that it pools over sites as a bias does.
@@ -28,13 +36,17 @@ def _corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:
     shares = {effect: 1.0 for effect in whole if effect is not None} | _over_time(site)
     figures, factors = np.array([effect.figures for effect in shares]), np.array([*shares.values()])
     terms = (factors * figures[:, TOTALS.start])[:, None] * allowances
+    uneven = [site.lack.uneven if site.lack else 0.0] * CARRIED_LACK.applies(request.method)
+    distances = np.array([_distance(site, effect) for effect in shares])
+    terms = np.hstack([terms, (distances * figures[:, TOTALS.start])[:, None] * uneven])
     moved = dict(zip(shares, map(Effect, np.hstack([_shifted(figures, bias * factors), terms])), strict=True))
 
     def new(effect: Effect | None) -> Effect | None:
         return None if effect is None else moved[effect]
 
     if (basis := site.basis) is not None:
-        terms = np.vstack([basis.bias, allowances[:, None] * basis.mix])
+        furthest = _furthest_profile(request, basis) * np.array(uneven)
+        terms = np.vstack([basis.bias, np.r_[allowances, furthest][:, None] * basis.mix])
         basis = replace(basis, scores=basis.scores - bias * basis.mix, bias=terms)
     return replace(
         site,
@@ -47,6 +59,25 @@ def _corrected(site: SiteSums, bias: float, allowance: float) -> SiteSums:
         curve=site.curve and tuple(moved[point] for point in site.curve),
         basis=basis,
     )
+
+
+def _distance(site: SiteSums, effect: Effect) -> float:
+    """How many standard deviations the mean of any trait can differ between these patients and all."""
+    if effect is site.treated or effect is site.overlap:
+        return 1.0
+    return _apart(effect.rows / site.everyone.rows) if effect.rows else 0.0
+
+
+def _furthest_profile(request: ScoreRequest, basis: BasisSums) -> float:
+    """The same for any profile: that of the rarest level of a modifier, or of a number's tail."""
+    flags = [at for at in request.basis.flag_columns if request.basis.terms[at - 1].kind != "subgroup"]
+    shares = np.clip(basis.mix[flags] / basis.mix[0], 0.0, 1.0)
+    rarest = np.minimum(shares, 1 - shares)
+    return _apart(float(np.min(rarest[rarest > _RAREST], initial=_TAIL)))
+
+
+def _apart(share: float) -> float:
+    return math.sqrt(max(1 / share - 1, 0.0))
 
 
 def _over_time(site: SiteSums) -> dict[Effect, float]:

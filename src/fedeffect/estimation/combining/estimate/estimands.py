@@ -18,12 +18,14 @@ from fedeffect.estimation.combining.estimate.types import (
     SurvivalPoint,
 )
 from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.messages.methods import POSSIBLE_FIGURES
 from fedeffect.estimation.messages.protocol import SMALLEST_CELL
 from fedeffect.estimation.messages.score.moments import Effect
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, exp, log, logit, t_quantile, total
 
 CONTROL, TREATED = 0, 1
+_WIDEST_LOG_RATIO = 14.0  # a ratio that is known only to within a factor of a million says nothing
 _SURE = 2.0
 """A count must exceed `SMALLEST_CELL` by this many standard deviations of its noise, by judgement."""
 
@@ -59,8 +61,10 @@ def estimands(network: Contributors, headline: Interval) -> Estimands:
 
     risk = network.is_risk
     return Estimands(
-        risk_ratio=network.state(everyone, risk_ratio) if risk else None,
-        odds_ratio=network.state(everyone, _odds_ratio) if risk else None,
+        risk_ratio=risk_ratio(network, everyone) if risk else None,
+        odds_ratio=network.state(everyone, partial(_odds_ratio, method=network.request.method))
+        if risk
+        else None,
         number_needed_to_treat=_number_needed(headline) if risk else None,
         treated=difference(lambda site: site.treated),
         overlap=difference(lambda site: site.overlap),
@@ -69,7 +73,7 @@ def estimands(network: Contributors, headline: Interval) -> Estimands:
 
 
 def survival(network: Contributors) -> Survival | None:
-    if network.request.question.outcome_type != "survival":
+    if (plan := network.request.question.follow_up) is None:
         return None
 
     def point(index: int, time: float) -> SurvivalPoint:
@@ -77,11 +81,13 @@ def survival(network: Contributors) -> Survival | None:
             return None if site.curve is None else site.curve[index]
 
         by_arm = arm_outcome(network, pick, TREATED), arm_outcome(network, pick, CONTROL)
-        return SurvivalPoint(float(time), *by_arm, network.state(pick))
+        return SurvivalPoint(float(time), *by_arm, network.limited(network.state(pick)))
 
     curve = tuple(point(index, time) for index, time in enumerate(network.request.times))
-    times = network.state(lambda site: site.restricted_mean), network.state(lambda site: site.time_lost)
-    return Survival(restricted_mean=times[0], curve=curve, time_lost=times[1])
+    period = plan.horizon - (plan.landmark or 0.0)
+    free = network.limited(network.state(lambda site: site.restricted_mean), period)
+    lost = network.limited(network.state(lambda site: site.time_lost), period)
+    return Survival(restricted_mean=free, curve=curve, time_lost=lost)
 
 
 def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:
@@ -91,7 +97,7 @@ def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:
 
 def arm_outcome(network: Contributors, pick: Pick, arm: int) -> Interval | None:
     found = network.state(pick, partial(arm_interval, arm=arm))
-    return within(found, 0.0, 1.0) if found is not None and network.is_risk else found
+    return within(found, 0.0, 1.0, network.request.method) if found is not None and network.is_risk else found
 
 
 def _linked(
@@ -110,19 +116,29 @@ def _linked(
     return float(link(risks)[TREATED] - link(risks)[CONTROL]), math.sqrt(max(variance, floor))
 
 
-def _ratio(effect: Effect, linked: tuple[float, float] | None) -> Interval | None:
+def _ratio(effect: Effect, linked: tuple[float, float] | None, room: float, method: int) -> Interval | None:
+    """`room` is how far a risk can move before the ratio is 0 or infinite."""
     if linked is None:
         return None
-    found = around(linked[0], linked[1] * reach(effect) / effect.standard_error)
+    half = linked[1] * reach(effect) / effect.standard_error
+    if POSSIBLE_FIGURES.applies(method):
+        if (used := effect.allowance / room) >= 1 or half > _WIDEST_LOG_RATIO:
+            return None
+        half -= float(log(1 - used)) + used  # what the delta method misses of a large allowance
+    found = around(linked[0], half)
     return Interval(*exp([found.estimate, found.low, found.high]).tolist())
 
 
-def risk_ratio(effect: Effect) -> Interval | None:
-    return _ratio(effect, log_risk_ratio(effect))
+def risk_ratio(network: Contributors, pick: Pick) -> Interval | None:
+    method = network.request.method
+    return network.state(
+        pick, lambda effect: _ratio(effect, log_risk_ratio(effect), effect.arms.min(), method)
+    )
 
 
-def _odds_ratio(effect: Effect) -> Interval | None:
-    return _ratio(effect, _linked(effect, logit, lambda risk: 1 / (risk * (1 - risk))))
+def _odds_ratio(effect: Effect, method: int) -> Interval | None:
+    linked = _linked(effect, logit, lambda risk: 1 / (risk * (1 - risk)))
+    return _ratio(effect, linked, min(effect.arms.min(), 1 - effect.arms.max()), method)
 
 
 def _number_needed(effect: Interval) -> NumberNeeded | None:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from numpy.typing import ArrayLike
 
 from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.estimation.messages.methods import POSSIBLE_FIGURES
 from fedeffect.estimation.messages.score.moments import Effect
 from fedeffect.exact.maths import Floats, exp, floats, t_quantile
 
@@ -60,7 +61,12 @@ def spanning(first: Interval, second: Interval) -> Interval:
     return Interval(first.estimate, min(first.low, second.low), max(first.high, second.high))
 
 
-def within(found: Interval, least: float, most: float) -> Interval:
-    """The interval clipped to the possible values, unless nothing of it would be left."""
+def within(found: Interval, least: float, most: float, method: int) -> Interval:
+    """The interval clipped to the possible values. One that is wholly outside is moved to the edge."""
     low, high = max(found.low, least), min(found.high, most)
-    return Interval(min(max(found.estimate, low), high), low, high) if low < high else found
+    if low < high:
+        return Interval(min(max(found.estimate, low), high), low, high)
+    if not POSSIBLE_FIGURES.applies(method):
+        return found
+    edge, half = min(max(found.estimate, least), most), (found.high - found.low) / 2
+    return Interval(edge, max(edge - half, least), min(edge + half, most))

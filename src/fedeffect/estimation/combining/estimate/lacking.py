@@ -4,7 +4,7 @@ The sites that have it measure the bias of leaving it out. Whoever chose the tre
 it may have known it or not, so the bias there may be anything from none of that to twice as much. The
 site's sums are corrected by the measured bias, and its intervals allow as much again either way. Where that
 would cost the headline more than the site adds to it, the site is set aside. Both figures fade as the site's
-own estimate shows that it lacks the bias.
+own estimate shows that it lacks the bias. `lacking_measures` allows for another mix of patients.
 
 journal/lacking-columns.md has the trials. The constants are judgements, which trade a narrow interval against
 keeping sites in the study.
@@ -19,11 +19,13 @@ import numpy as np
 from fedeffect.estimation.combining.estimate.contributors import stack
 from fedeffect.estimation.combining.estimate.discordance import MARGIN
 from fedeffect.estimation.combining.estimate.intervals import with_bias
+from fedeffect.estimation.combining.estimate.lacking_measures import Donors
 from fedeffect.estimation.combining.estimate.types import Diagnostic
 from fedeffect.estimation.combining.sums.types import Lack, SiteSums
 from fedeffect.estimation.combining.transfer.evidence import median
 from fedeffect.estimation.combining.transfer.posterior import borrow
 from fedeffect.estimation.messages.gaps import Gap, gaps_of
+from fedeffect.estimation.messages.methods import CARRIED_LACK
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, expit, total
@@ -36,6 +38,9 @@ _FAR_OUT = 3.0  # standard errors against the bias's sign, beyond which a site's
 _FEWEST_WITNESSES, _MOST_WITNESSES = 3, 40
 """Sites with no material bias, which predict a lacking site's effect. Fewer cannot show how far sound sites
 differ, and more cost time."""
+_LITTLE = 0.01
+"""No site is set aside over an allowance of under this many standard deviations of the scores, beyond its
+noise. That is about a point of risk for a common outcome."""
 _MOST_NAMED = 5
 
 
@@ -47,7 +52,7 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
     kept, aside = dict(sorted(sums.items())), dict[str, str]()
     while kept and any(lacks := _lacks(request, list(kept.values()))):
         names, lacks = list(kept), _weighed(request, list(kept.values()), lacks)
-        if not (leaving := _leaving(list(kept.values()), lacks)):
+        if not (leaving := _leaving(request, list(kept.values()), lacks)):
             marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
             return kept | marked, aside
         for at in leaving:
@@ -78,7 +83,7 @@ def diagnostic(sites: Sequence[SiteSums]) -> list[Diagnostic]:
 
 @dataclass(frozen=True)
 class _Donors:
-    """Each site's ablations, to be pooled over the sites that have the covariates in question."""
+    """Method 3's pooling of the sites' ablations, over those that have the covariates in question."""
 
     weights: Floats
     variance: Floats
@@ -106,13 +111,16 @@ def _lacks(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Lack | None
     for row, site, gap in zip(has, sites, gaps, strict=True):
         row[slice(None) if site.ablations is None else list(gap)] = 0.0
     variance = np.array([site.everyone.variance for site in sites])
-    measures = np.array([nothing if site.ablations is None else site.ablations for site in sites])
+    measures = np.array([nothing if site.ablations is None else site.ablations[:, :3] for site in sites])
     # At a site that lacks a confounder, other covariates stand in for it, and seem to confound too.
     precision = has / variance[:, None]
     alone = total(precision * measures[:, len(request.gaps) :, 0], 0) / np.maximum(
         total(precision, 0), 1e-300
     )
     own = matvec(1 - has, np.abs(alone))
+    if CARRIED_LACK.applies(request.method):
+        carrying = Donors(request, sites, has, variance + own * own)
+        return [carrying.lack(site, gap) if gap else None for site, gap in zip(sites, gaps, strict=True)]
     donors = _Donors(1 / (variance + own * own), variance, has, measures)
     found = {gap: _lack(request, donors, gap) for gap in set(gaps) if gap}
     return [found.get(gap) for gap in gaps]
@@ -149,30 +157,42 @@ def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
         (own[suspects] - others.implied[:count]) * np.sign(biases[suspects]),
     )
     # A site that is far out on the other side differs in some way of its own, and shows nothing.
-    chances = np.where(gaps < -_FAR_OUT * np.sqrt(doubt), 1.0, expit(sizes * (gaps - sizes / 2) / doubt))
+    far_out, by_mix = (
+        gaps < -_FAR_OUT * np.sqrt(doubt),
+        np.array([lack.by_mix if lack else 0.0 for lack in lacks]),
+    )
+    # Its allowance fades only if it shows that it lacks even the least bias that its mix could have.
+    chances, least = (
+        np.where(far_out, 1.0, expit(size * (gaps - size / 2) / doubt)).tolist()
+        for size in (sizes, np.maximum(sizes - by_mix[suspects], 0.0))
+    )
     weighed = list(lacks)
-    for at, chance, gap in zip(suspects.tolist(), chances.tolist(), gaps.tolist(), strict=True):
-        lack = weighed[at]
+    for at, chance, possible, gap in zip(suspects.tolist(), chances, least, gaps.tolist(), strict=True):
+        lack, fading = weighed[at], min(2 * math.sqrt(possible), 1.0)
         assert lack is not None
-        allowance = max(lack.allowance * min(2 * math.sqrt(chance), 1.0), min(gap, lack.allowance))
-        weighed[at] = replace(lack, bias=chance * lack.bias, allowance=allowance)
+        allowance = max(lack.allowance * fading, min(gap, lack.allowance))
+        weighed[at] = replace(lack, bias=chance * lack.bias, allowance=allowance, uneven=lack.uneven * fading)
     return weighed
 
 
-def _leaving(sites: Sequence[SiteSums], lacks: Sequence[Lack | None]) -> list[int]:
+def _leaving(request: ScoreRequest, sites: Sequence[SiteSums], lacks: Sequence[Lack | None]) -> list[int]:
     """The fewest sites, from the largest allowance down, without which the rest are all worth keeping."""
     allowances = np.array([lack.allowance if lack else 0.0 for lack in lacks])
     if np.isinf(allowances).any():
         return np.flatnonzero(np.isinf(allowances)).tolist()
     rows, variance = np.array([(site.rows, site.everyone.variance) for site in sites]).T
-    limits = np.unique(allowances)[::-1]
-    kept = (allowances <= limits[:, None]) * rows
+    ranks, deviation = allowances, math.sqrt(median(rows * variance))
+    if CARRIED_LACK.applies(request.method):
+        by_chance = np.array([lack.by_chance if lack else 0.0 for lack in lacks])
+        ranks = allowances * (allowances - by_chance > _LITTLE * deviation)
+    limits = np.unique(ranks)[::-1]
+    kept = (ranks <= limits[:, None]) * rows
     shares = kept / total(kept)[:, None]
     allowed = matvec(shares, allowances)
     reach = with_bias(Z_95, np.sqrt(matvec(shares * shares, variance)), allowed)
-    immaterial = allowed <= MARGIN * math.sqrt(median(rows * variance))
+    immaterial = allowed <= MARGIN * deviation
     limit = limits[np.argmax(immaterial | (reach <= _WORTH_KEEPING * np.min(reach)))]
-    return np.flatnonzero(allowances > limit).tolist()
+    return np.flatnonzero(ranks > limit).tolist()
 
 
 def _reason(lack: Lack | None) -> str:

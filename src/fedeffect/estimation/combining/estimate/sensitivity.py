@@ -27,7 +27,8 @@ _NEGLIGIBLE = 1e-60
 
 
 def negative_controls(network: Contributors) -> dict[str, Interval | None]:
-    return {name: network.state(_control(name)) for name in network.request.question.negative_controls}
+    names = network.request.question.negative_controls
+    return {name: network.limited(network.state(_control(name))) for name in names}
 
 
 def sensitivity(

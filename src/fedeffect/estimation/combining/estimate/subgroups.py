@@ -42,7 +42,7 @@ def subgroups(network: Contributors) -> dict[str, Subgroup]:
                 one.estimate, one.low, one.high, rows, omitted, Range(joint.low, joint.high)
             )
         if DESCRIPTIONS.applies(network.request.method):
-            ratio = network.state(_inside(name), risk_ratio) if network.is_risk else None
+            ratio = risk_ratio(network, _inside(name)) if network.is_risk else None
             found[name] = replace(found[name], arms=_arms(network, name, part), risk_ratio=ratio)
     return found
 
@@ -97,6 +97,7 @@ def _contrast(
         both = first.released & second.released
         first, second, omitted = first.only(both), second.only(both), network.named(~both)
     shown = _difference(network.readings(first), network.readings(second), correlation)
+    shown = network.limited(shown, 2.0) if network.is_risk else shown
     return None if shown is None else Contrast(*names, shown, omitted)
 
 

@@ -1,28 +1,31 @@
 """What leaving some covariates out would do to this site's estimate, read from its fitted models.
 
-Give each patient another patient's values of those covariates, and predict again. With u the change in the
-log odds of treatment and v the change in the outcome's mean, half the mean of u v is, to first order, the
-confounding that the covariates carry. What the other covariates predict of u and v would still be adjusted
-for, so it is taken off.
+Give each patient another patient's values of those covariates, and predict again. With u and v the changes in
+each of the `channels`, half the mean of u v is, to first order, the confounding that the covariates carry.
+What the other covariates predict of u and v would still be adjusted for, so it is taken off. Two more swaps
+give each patient a second, independent measure, and the covariance of the two says how the bias varies.
 """
 
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import product
 
 import numpy as np
 
 from fedeffect.estimation.messages.gaps import Gap
 from fedeffect.estimation.messages.nuisance.fixed_terms import linear_terms
+from fedeffect.estimation.messages.proximal.measures import Measures
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES
 from fedeffect.estimation.site.cohort.encoded import EncodedCohort
-from fedeffect.estimation.site.nuisance.bias import selection
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.nuisance.rows import ModelRows
+from fedeffect.estimation.site.score import channels
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, accumulate, curvature
-from fedeffect.exact.maths import Floats, expit, total
+from fedeffect.exact.maths import Floats, total
 
 # Rows for each gap (a set of covariates that some site lacks), and for each single covariate: the least, the
 # most, and the total over all of them. They are judgements, between time and noise.
@@ -38,7 +41,10 @@ def measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor) 
     The single covariates are for sites whose gap was not known in time. They skip the regression, which
     overstates what a covariate with a close proxy adds.
     """
-    plain, count = request.encoding.plain, len(request.encoding.columns)
+    plain, count, bridge = request.encoding.plain, len(request.encoding.columns), None
+    if request.question.proxies:
+        measures = Measures(request.question, request.encoding)
+        bridge = channels.Bridge.of(measures, predictor, cohort.read(0, _ROWS_AT_ONCE))
 
     def codes_of(gap: Gap) -> list[int]:
         return [*gap, *(count + at for at, index in enumerate(plain) if index in gap)]
@@ -51,33 +57,38 @@ def measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor) 
         if gaps:
             rows = cohort.read(0, min(max(budget // len(gaps), least), most))
             sets = list(map(codes_of, gaps))
-            for codes, changes in zip(sets, _changes(predictor, rows, sets), strict=True):
-                products = total(changes[[0, 0, 1]] * changes[[1, 0, 1]]) / (2 * len(rows.lots))
-                bias = _adjusted(predictor, rows, codes, changes, products[0]) if adjusted else products[0]
-                found.append([bias, *np.sqrt(products[1:])])
+            for codes, (changes, again) in zip(sets, _changes(predictor, bridge, rows, sets), strict=True):
+                first, second = (total(u * v, 0) / 2 for u, v in (changes, again))
+                bias = _mean(first)
+                uneven = math.sqrt(max(_mean(first * second) - bias * _mean(second), 0.0))
+                bias = _adjusted(predictor, rows, codes, changes, bias) if adjusted else bias
+                u, v = np.abs(changes)
+                spreads = (math.sqrt(_mean(each * each) / 2) for each in (total(u, 0), total(v, 0) / len(v)))
+                found.append([bias, *spreads, uneven])
     return np.reshape(found, (-1, ABLATION_FIGURES))
 
 
-def _changes(predictor: Predictor, rows: ModelRows, sets: Sequence[list[int]]) -> Floats:
-    """(set, 2, row): u and v, when each set of codes is taken from the patient half the sample away."""
-    count, swapped = len(rows.lots), np.roll(rows.codes, len(rows.lots) // 2, axis=1)
-    versions, step, parts = [[], *sets], max(_ROWS_AT_ONCE // count, 1), []
-    for start in range(0, len(versions), step):
-        some = versions[start : start + step]
-        copies = ModelRows(*(np.tile(part, len(some)) for part in vars(rows).values()))
-        for at, codes in enumerate(some):
+def _changes(
+    predictor: Predictor, bridge: channels.Bridge | None, rows: ModelRows, sets: Sequence[list[int]]
+) -> Iterator[tuple[Floats, Floats]]:
+    """For each set: the changes from a patient's codes to another's, and from a third's to a fourth's."""
+    count, others = (
+        len(rows.lots),
+        [np.roll(rows.codes, len(rows.lots) * part // 4, axis=1) for part in (2, 1, 3)],
+    )
+    own, step = channels.levels(predictor.predict(rows).means, bridge), max(_ROWS_AT_ONCE // (3 * count), 1)
+    for start in range(0, len(sets), step):
+        versions = list(product(sets[start : start + step], others))
+        copies = ModelRows(*(np.tile(part, len(versions)) for part in vars(rows).values()))
+        for at, (codes, swapped) in enumerate(versions):
             copies.codes[codes, at * count : (at + 1) * count] = swapped[codes]
-        parts.append(predictor.predict(copies).means)
-    means = {name: np.concatenate([part[name] for part in parts], -1) for name in parts[0]}
-    odds, outcome = (values.reshape(-1, count) for values in (selection(means), _outcome(means)))
-    # A change in a chance is bounded, so a large change in its log odds counts for less.
-    return np.stack([8 * expit((odds[0] - odds[1:]) / 2) - 4, outcome[0] - outcome[1:]], 1)
+        levels = np.split(channels.levels(predictor.predict(copies).means, bridge), len(versions), -1)
+        for at in range(0, len(versions), 3):
+            yield channels.changes(own, levels[at]), channels.changes(levels[at + 1], levels[at + 2])
 
 
-def _outcome(means: Mapping[str, Floats]) -> Floats:
-    """With censoring the model predicts a seen event, which is rarer than the event."""
-    seen = 1 - total(means["censored"].ravel()) / means["censored"].size if "censored" in means else 1.0
-    return total(means["outcome"], 0) / (2 * max(float(seen), 0.1))
+def _mean(values: Floats) -> float:
+    return float(total(values)) / len(values)
 
 
 def _adjusted(
@@ -93,12 +104,14 @@ def _adjusted(
     terms = [(), *linear_terms(columns)]
     if _ROWS_PER_TERM * len(terms) > count:
         return plain
+    changes = changes.reshape(-1, count)
     others = rows.codes.copy()
     others[codes] = 0
     features = columns.compile(terms).features(with_arm(replace(rows, codes=others), np.arange(count), True))
     gram, unit = np.zeros((len(terms), len(terms)), np.int64), np.abs(changes).max(1) / 32767 + 1e-30
     curvature(features, features, gram)
     sums = accumulate(features, np.rint(changes / unit[:, None]).astype(np.int16)) * unit[:, None]
-    slopes = linalg.solve(gram + FULL_SCALE * np.eye(len(terms)), sums[0][:, None])[:, 0]
-    left = (2 * count * plain - float(linalg.dot(slopes, sums[1]))) / (count - len(terms))
+    of_u, of_v = np.split(sums, 2)
+    slopes = linalg.solve(gram + FULL_SCALE * np.eye(len(terms)), of_u.T).T
+    left = (2 * count * plain - float(total((slopes * of_v).ravel()))) / (count - len(terms))
     return left - plain

@@ -1,0 +1,121 @@
+"""Survival where loss depends on the covariates, hazards cross, or some patients cannot reach the horizon."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.test_survival import near
+from tests.estimation.pipeline.wards import EXACT, check, covers, entry, run
+
+HORIZON = 100
+
+
+def hospital(rows, seed, law):
+    """`law` gives the cumulative hazard at the horizon, its Weibull shape, and the time of loss."""
+    random = np.random.default_rng(seed)
+    severity, entered = random.normal(0, 1.1, rows), random.uniform(0, 5, rows)
+    treated = random.random(rows) < expit(0.5 * severity)
+    hazard, shape, lost = law(severity, treated, entered, random.standard_exponential(rows))
+    event = (random.standard_exponential(rows) / (hazard * 0.7**treated)) ** (1 / shape)
+    return {
+        "severity": severity,
+        "year": 2018.0 + entered // 1,
+        "treated": treated * 1.0,
+        "time": HORIZON * np.minimum(event, lost),
+        "died": (event <= lost) * 1.0,
+        "untreated risk": 1 - np.exp(-hazard),
+        "treated risk": 1 - np.exp(-0.7 * hazard),
+    }
+
+
+def sicker_lost_sooner(severity, treated, _, draw):
+    return 0.45 * np.exp(0.7 * severity), 1.0, draw / (0.9 * np.exp(0.7 * severity + 0.7 * treated))
+
+
+def both_hazards_cross(severity, treated, _, draw):
+    early = expit(-2 * severity)
+    lost = (draw / (0.8 * np.exp(0.3 * severity + 0.4 * treated))) ** (1 / (0.5 + 2 * early))
+    return 0.5 * np.exp(0.5 * severity), 0.5 + 1.5 * early, lost
+
+
+def to_the_extract(severity, _, entered, __):
+    return 0.55 * np.exp(0.3 * severity), 1.0, (5 - entered) / 3
+
+
+def new_drug(severity, treated, entered, _):
+    return 0.7 * np.exp(0.3 * severity), 1.0, entered / 5 * np.where(treated, 0.55, 4)
+
+
+def study(sites, options=None, covariates=("severity",), horizon=HORIZON):
+    plan = {"time": "time", "horizon": horizon}
+    changes = {"outcome": "died", "outcome_type": "survival", "follow_up": plan, "features": None}
+    return run(sites, options, covariates=list(covariates), **changes).estimate
+
+
+def risks(sites):
+    return [np.mean([site[f"{arm} risk"] for site in sites.values()]) for arm in ("untreated", "treated")]
+
+
+@pytest.mark.parametrize("law", [sicker_lost_sooner, both_hazards_cross])
+def test_both_risks_are_right_when_loss_depends_on_the_covariates(law):
+    sites = {f"site_{at}": hospital(100_000, at, law) for at in range(3)}
+    estimate, (control, treated) = study(sites), risks(sites)
+    found = [
+        each.estimate
+        for each in (estimate.arms.control.outcome, estimate.arms.treated.outcome, estimate.effect)
+    ]
+    assert found == pytest.approx([control, treated, treated - control], abs=2.5 * estimate.standard_error)
+    assert estimate.standard_error < 0.006
+
+
+def test_late_entrants_are_bounded_if_the_year_is_a_covariate_and_only_after_they_were_last_seen():
+    sites = {f"site_{at}": hospital(30_000, at, to_the_extract) for at in range(2)}
+    estimate, (control, treated) = study(sites, covariates=["severity", "year"]), risks(sites)
+    assert estimate.arms.control.outcome.estimate == pytest.approx(control, abs=0.02)
+    assert estimate.arms.treated.outcome.estimate == pytest.approx(treated, abs=0.02)
+    assert estimate.bias_allowance > 0.3 and "'year'" in check(estimate, "unobserved_outcomes").sentence
+    assert check(estimate, "unobserved_outcomes").sentence in estimate.warnings
+    early = estimate.survival.curve[1].difference
+    assert early.high - early.low < 0.02
+    without = study(sites)
+    assert without.bias_allowance < 0.005 and near(without.effect, treated - control)
+
+
+def test_a_site_with_one_arm_that_stops_short_is_refused_with_its_size():
+    sites = {"short": hospital(4000, 0, new_drug), "long": hospital(4000, 1, to_the_extract)}
+    short = entry(study(sites), "short")
+    assert short.status == "not_estimable" and "horizon" in short.reason
+
+
+def test_a_site_that_stops_short_is_refused_though_most_of_its_patients_had_the_event():
+    def grave(severity, _, entered, __):
+        return 3.0 * np.exp(0.2 * severity), 1.0, 0.3 + entered / 20
+
+    sites = {"short": hospital(4000, 0, grave), "long": hospital(4000, 1, to_the_extract)}
+    assert sites["short"]["died"].mean() > 0.5 and entry(study(sites), "short").status == "not_estimable"
+
+
+def test_a_site_whose_patients_all_have_the_event_before_the_horizon_is_complete():
+    def fatal(severity, _, __, draw):
+        return 25 * np.exp(0.1 * severity), 1.0, draw / 6
+
+    estimate = study({"only": hospital(4000, 0, fatal)})
+    assert covers(estimate.effect, 0.0) and estimate.effect.high - estimate.effect.low < 0.03
+
+
+def test_sites_too_small_to_refuse_bound_the_stretch_that_an_arm_never_shows():
+    sites = {f"site_{at}": hospital(150, at, new_drug) for at in range(20)}
+    estimate, (_, treated) = study(sites), risks(sites)
+    assert all(site.summary for site in estimate.sites) and estimate.bias_allowance > 0.3
+    assert estimate.arms.treated.outcome.estimate == pytest.approx(treated, abs=0.06)
+
+
+@pytest.mark.parametrize("tenths", [3, 7])
+def test_an_event_on_a_horizon_that_binary_cannot_hold_counts(tenths):
+    columns = hospital(3000, 0, to_the_extract) | {"patient_id": np.arange(3000)}
+    whole = np.minimum(np.ceil(columns["time"] / 10), 7)
+    found = [
+        study({"only": columns | {"time": whole / unit}}, EXACT, horizon=tenths / unit) for unit in (1, 10)
+    ]
+    assert found[0].arms.treated.events == found[1].arms.treated.events
+    assert found[0].effect.estimate == pytest.approx(found[1].effect.estimate, abs=1e-4)
