@@ -80,8 +80,8 @@ class Donors:
         )
 
     def _measure(self, place: int, columns: Gap) -> _Measure | None:
-        donors = np.flatnonzero(np.min(self.has[:, columns], axis=1))
-        if not len(donors):
+        donors = np.flatnonzero(np.min(self.has[:, columns], axis=1)).tolist()
+        if not donors:
             return None
         figures = np.array(
             [measures[place] for at in donors if (measures := self.sites[at].ablations) is not None]

@@ -68,6 +68,11 @@ def _sensitivity(figures: Floats, everyone: Effect, scale: float) -> Moments:
     return Moments(rows * point, rows * point[:, None] * point + np.diag(variances * (rows * rows)))
 
 
+def _ablations(sent: Floats, scale: float) -> Floats:
+    """All but the second figure are in the outcome's units."""
+    return sent * np.where(np.arange(sent.shape[1]) == 1, 1.0, scale)
+
+
 def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     arrays, question, outcome = summary.arrays, request.question, request.encoding.outcome
     # An older method can read a newer summary, and has no use for the parts at its end.
@@ -101,9 +106,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         fourier=_fourier_sums(summary, outcome.scale),
         bias=BiasEvidence(*arrays.get("bias", np.zeros(0)).tolist()).scaled(outcome.scale),
         filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
-        ablations=arrays["knockouts"] * [outcome.scale, 1, outcome.scale]
-        if released.get("knockouts")
-        else None,
+        ablations=_ablations(arrays["knockouts"], outcome.scale) if released.get("knockouts") else None,
         baseline=_baseline(summary) if released.get("baseline") else None,
         excluded=excluded_rows(summary),
         tallies=arrays.get("tallies"),

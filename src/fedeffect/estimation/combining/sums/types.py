@@ -104,6 +104,9 @@ class Lack:
     columns: tuple[str, ...]
     bias: float
     allowance: float  # infinite if nobody could measure it
+    uneven: float = 0.0  # the bias's standard deviation over the site's patients
+    by_mix: float = 0.0  # the part of the allowance that is for the site's own mix of patients
+    by_chance: float = 0.0  # as much of it as the noise on the measures could explain
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,13 @@ from numpy.typing import ArrayLike
 from fedeffect.estimation.messages import layout
 from fedeffect.estimation.messages.cohort.criteria import STEPS, criteria
 from fedeffect.estimation.messages.layout import MASKED
-from fedeffect.estimation.messages.methods import DESCRIPTIONS, LACKING_COLUMNS, NOISE, UNOBSERVED
+from fedeffect.estimation.messages.methods import (
+    CARRIED_LACK,
+    DESCRIPTIONS,
+    LACKING_COLUMNS,
+    NOISE,
+    UNOBSERVED,
+)
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score import legacy, off_basis_grids
 from fedeffect.estimation.messages.score.balance_terms import BINS, PROXY_FIGURES, THOUSAND, balance_terms
@@ -23,9 +29,10 @@ FURTHEST_MEAN = 4.0
 """A continuous outcome's conditional mean is taken to lie within this many standard deviations of its overall
 mean. It is a judgement, and sets the width of the bounds where an arm is empty."""
 
-ABLATION_FIGURES = 3
-"""For each set of covariates: the bias of leaving it out, and the standard deviations that it gives to the
-log odds of treatment and to the outcome."""
+ABLATION_FIGURES = 4
+"""For each set of covariates: the bias of leaving it out; the standard deviations that it gives to the log
+odds of treatment and to the outcome; and that of the bias over patients. A summary adds that of the noise on
+the bias. Method 3 has only the first three."""
 
 # An effect's figures, in order. Pairs run (control, treated), and variances are those of totals.
 ROWS, WEIGHT, SQUARED_WEIGHT, MEANS = 0, 1, 2, slice(3, 5)
@@ -74,9 +81,10 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "count_noise": ("float64", (2,)),  # its variance in an arm's events, and in a standardised difference
     }
     covariates = len(request.question.covariates)
+    figures = ABLATION_FIGURES + 1 if CARRIED_LACK.applies(request.method) else 3
     lacking: layout.Shapes = {
         "filled": ("uint8", (covariates,)),  # as `gaps.halvings` gives it
-        "knockouts": ("float64", (len(request.gaps) + covariates, ABLATION_FIGURES)),
+        "knockouts": ("float64", (len(request.gaps) + covariates, figures)),
     }
     return {
         **(lacking if LACKING_COLUMNS.applies(request.method) else {}),
