@@ -149,3 +149,10 @@ def test_a_study_that_derives_nothing_keeps_its_bytes():
         b'"negative_controls":[],"outcome":"died","outcome_type":"binary","proxies":null,"seed":0,'
         b'"subgroups":{},"treatment":"drug"}'
     )
+
+
+@pytest.mark.parametrize("function", ["COALESCE", "LEAST", "GREATEST"])
+def test_a_quoted_date_or_time_stands_in_for_a_column_that_is_blank_throughout(function):
+    blank, days = np.full(2, NAN), np.array(["2024-01-01", "2024-01-31"], "M8[D]")
+    assert computed(f"{function}(a, '2024-02-01') - b", a=blank, b=days).tolist() == [31, 1]
+    assert computed(f"{function}(a, '8:30')", a=blank).tolist() == [8.5, 8.5]

@@ -96,3 +96,20 @@ def test_a_mistake_names_its_study(document, cause):
 def test_the_example_is_a_series_of_twelve():
     path = Path(__file__).parents[2] / "examples/series/readmission.toml"
     assert len(parse_series(tomllib.loads(path.read_text()))) == 12
+
+
+def test_each_study_stands_under_its_own_outcome():
+    outcomes, variants = {"stroke": {"outcome": "stroke"}}, {"cardiac": {"outcome": "cardiac_death"}}
+    members = parse_series(MAIN | {"outcomes": outcomes, "variants": variants})
+    assert {member.name: member.measure for member in members} == {
+        "main": "Risk difference in died",
+        "cardiac": "Risk difference in cardiac_death",
+        "stroke": "Risk difference in stroke",
+    }
+
+
+def test_a_variant_of_the_horizon_is_run_for_the_one_outcome_that_has_one():
+    timed = {"outcome_type": "survival", "follow_up": MAIN["follow_up"]}
+    sections = {"outcomes": {"timed": timed}, "variants": {"short": {"follow_up": {"horizon": 30}}}}
+    members = parse_series(MAIN | {"outcome_type": "binary", "follow_up": None} | sections)
+    assert [member.name for member in members] == ["main", "timed", "timed, short"]

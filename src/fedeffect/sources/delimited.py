@@ -16,7 +16,6 @@ import pyarrow.csv
 from fedeffect.sources import headers, stray_quotes
 from fedeffect.sources.files import check_tail
 from fedeffect.sources.source import Source, TableError
-from fedeffect.study.keys import fold_texts
 from fedeffect.study.table import fold
 
 _SEPARATORS = ",;\t|"
@@ -69,7 +68,9 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool) -> Iterator[An
             rows += len(batch)
             yield batch.rename_columns(header)
             if len(batch):
-                is_total = pc.is_in(fold_texts(batch.column(0)), pa.array(_TOTALS))
+                is_total = pc.is_in(
+                    pc.ascii_lower(pc.ascii_trim_whitespace(batch.column(0))), pa.array(_TOTALS)
+                )
                 totals, ends_in_total = totals + is_total.true_count, is_total[-1].as_py()
     except (pa.ArrowInvalid, UnicodeError) as error:
         if ragged:

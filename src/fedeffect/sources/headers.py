@@ -28,7 +28,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     words_above_figures = figures = figures_alike = words_alike = 0
     for at, name in enumerate(map(fold, header)):
         below = [cell for row in rows if (cell := fold(row[at])) not in _BLANKS]
-        if name in _BLANKS:
+        if name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
             continue
         if is_figure(name):
             figures += 1
@@ -38,9 +38,9 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
         elif 2 * sum(map(is_figure, below)) > len(below):
             words_above_figures += 1
     if words_above_figures:
-        return figures_alike > words_above_figures
+        return figures_alike > 0 and figures_alike + words_alike > words_above_figures
     names = sum(fold(name) not in _BLANKS for name in header)
-    return figures_alike > 0 or words_alike > 1 or figures == names or (figures > 0 and words_alike > 0)
+    return figures_alike > 0 or words_alike > 1 or 0 < figures == names or (figures > 0 and words_alike > 0)
 
 
 def _could_be_among(figure: str, cells: Sequence[str]) -> bool:

@@ -168,3 +168,26 @@ def test_a_site_refuses_a_date_as_a_duration_and_a_search_for_a_blank(tmp_path):
         permit(consent, outcome_type="binary", cohort="when IN ('Y', 'NA')")
     permit(consent, outcome_type="binary", cohort="when NOT IN ('N', 'NA')")
     permit(from_csv(tmp_path, ["Y", "NA"], missing=()), outcome_type="binary", cohort="when = 'NA'")
+
+
+@pytest.mark.parametrize("listed", ["1900-01-01", "01/01/1900", "01JAN1900", "1900-01-01 00:00:00"])
+@pytest.mark.parametrize("written", ["1900-01-01 00:00:00.000", "1900/1/1", "01.01.1900"])
+def test_a_date_is_missing_however_either_is_spelt(tmp_path, listed, written):
+    expected = from_parquet(tmp_path, [*MOMENTS, None]).version
+    assert from_csv(tmp_path, [*MOMENTS, written], missing=(listed,)).version == expected
+
+
+def test_a_missing_date_covers_its_whole_day(tmp_path):
+    table = from_parquet(tmp_path, [*MOMENTS, dt.datetime.max], missing=("9999-12-31",))
+    assert matches(table, "when IS NULL") == 1
+
+
+def test_sparks_timestamps_hold_any_year(tmp_path):
+    columns, path = (
+        {"n": [1, 1], "when": [dt.datetime(9999, 12, 31), dt.datetime(1, 1, 1)]},
+        tmp_path / "a.parquet",
+    )
+    table = snapshot_of(
+        write_parquet(path, columns, use_deprecated_int96_timestamps=True, store_schema=False)
+    )
+    assert table.version == from_parquet(tmp_path, columns["when"]).version

@@ -15,6 +15,7 @@ from fedeffect.sources import statistical
 from fedeffect.sources.sas_pages import SasPages
 from fedeffect.sources.source import TableError
 from tests.site.tables.sas import write_sas7bdat
+from tests.site.tables.test_dates import matches
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 
@@ -164,3 +165,73 @@ assert "pandas" not in sys.modules
     paths = sorted(tmp_path.iterdir())
     run = subprocess.run([sys.executable, "-c", script, *paths], capture_output=True, text=True, check=False)
     assert (run.returncode, run.stdout.split()) == (0, [snapshot_of(p).version for p in paths]), run.stderr
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        b'70,f,"icu\n60,m,ward\n\n(302 rows affected)\n',
+        b'70,f,"icu\n60,m,ward\n\x1a',
+        b'70,f,"icu\n60,m,ward\nrows,\n50,f,bed 5"\n',
+    ],
+    ids=["before a footer", "before an end mark", "closed by inches"],
+)
+def test_a_stray_quote_is_found_whatever_follows_it(tmp_path, rest):
+    with pytest.raises(TableError, match=r"quote .* in row 302 "):
+        snapshot_of(saved(tmp_path / "a.csv", b"age,sex,unit\n" + b"80,m,ward\n" * 300 + rest))
+
+
+@pytest.mark.parametrize("note", [b"gout, AF.\nTakes iron", b"Plan:\niron, rest, review", b"a,b\n\nc,d,e\nf"])
+def test_a_note_may_have_as_many_commas_as_a_row(tmp_path, note):
+    assert snapshot_of(saved(tmp_path / "a.csv", b'age,sex,note\n80,m,"' + note + b'"\n70,f,\n')).rows == 2
+
+
+def test_the_last_row_may_be_of_the_category_total(tmp_path):
+    assert snapshot_of(saved(tmp_path / "a.csv", b"hip,age\n" + b"partial,80\ntotal,70\n" * 9)).rows == 18
+
+
+def test_a_version_5_transport_file_is_refused_at_every_cut_that_leaves_no_sound_file(tmp_path):
+    def content(rows):
+        frame = pd.DataFrame(np.arange(1.0, 1 + 3 * rows).reshape(rows, 3), columns=["a", "b", "c"])
+        pyreadstat.write_xport(frame, tmp_path / "whole.xpt", file_format_version=5)
+        return (tmp_path / "whole.xpt").read_bytes()
+
+    whole, header = content(40), len(content(40)) - 40 * 24
+    for size in range(80, 40 * 24, 80):
+        cut = saved(tmp_path / "a.xpt", whole[: header + size])
+        if size % 24:
+            with pytest.raises(TableError, match="cut short"):
+                snapshot_of(cut)
+        else:  # past the times at which they were written, no byte tells it from a table of fewer rows
+            assert cut.read_bytes()[560:] == content(size // 24)[560:]
+
+
+@pytest.mark.parametrize("name", ["a.xpt", "a.dta", "a.csv"])
+def test_the_zeros_of_an_unfinished_copy_are_not_patients(tmp_path, name):
+    frame, path = pd.DataFrame({"age": np.arange(5000.0), "lab": 1.25}), tmp_path / name
+    pyreadstat.write_xport(frame, tmp_path / "a.xpt")
+    frame.to_stata(tmp_path / "a.dta", version=114)
+    frame.to_csv(tmp_path / "a.csv")
+    with pytest.raises(TableError, match="unfinished copy"):
+        snapshot_of(saved(path, path.read_bytes()[:-8000] + bytes(8000)))
+
+
+def test_codes_that_pandas_wrote_with_decimals_are_whole_but_true_decimals_stay(tmp_path):
+    path = saved(tmp_path / "a.csv", b"drg,dx,mixed\n291.0,428.0,486.0\n292.0,250.00,401.9\n-9.0,428,\n")
+    table = snapshot_of(path, text=("drg", "dx", "mixed"), missing=("-9",))
+    assert table.read("drg", 0, 3).levels == ("291", "292")
+    assert table.read("dx", 0, 3).levels == ("250.00", "428", "428.0")
+    conditions = ["drg = '291'", "drg = '291.0'", "dx = '428.0'", "mixed = '486'", "dx = '250'"]
+    assert [matches(table, text) for text in conditions] == [1, 1, 1, 1, 0]
+
+
+def test_long_numbers_stay_different_codes_or_are_set_aside(tmp_path):
+    columns = {
+        "concept": ["a", "b", "c"],
+        "snomed": [1e17, 2.0, 3.0],
+        "dx": np.float32([401.9, 1, 2]).astype(float),
+    }
+    codes = {"concept": {"a": 4329847.0, "b": 4329848.0, "c": "other"}}
+    table = snapshot_of(write_parquet(tmp_path / "a.parquet", columns), codes=codes, text=("snomed", "dx"))
+    assert table.read("concept", 0, 3).levels == ("4329847", "4329848", "other")
+    assert (list(table.problems), table.read("dx", 0, 3).levels) == (["snomed"], ("1", "2", "401.9"))

@@ -73,3 +73,28 @@ def test_a_table_whose_patients_cannot_be_told_is_refused_until_its_settings_say
     with pytest.raises(TableError, match=cause):
         table_of(tmp_path, columns)
     assert patients(snapshot_of(tmp_path / "t.parquet", columns=remedy)) == 300
+
+
+@pytest.mark.parametrize("others", [{}, {"patient_id": ROWS}, {"subject_id": ROWS}, {"chart": ROWS}])
+def test_a_usual_identifier_is_never_a_column(tmp_path, others):
+    settings = {"columns": {"patient_id": "chart"}} if "chart" in others else {}
+    columns = {"age": ROWS % 90, "mrn": [None, *ROWS[1:].tolist()]} | others
+    table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns), **settings)
+    assert list(table.kinds) == ["age"] and any("'mrn'" in note for note in table.notes)
+
+
+@pytest.mark.parametrize(
+    "identifiers", [[f"{1_234_000_000_000 + 400_000 * row:.5E}" for row in ROWS], 1e18 + ROWS]
+)
+def test_identifiers_that_have_lost_their_last_digits_are_refused(tmp_path, identifiers):
+    with pytest.raises(TableError, match=r"patient_id .* lost their last digits"):
+        table_of(tmp_path, {"patient_id": identifiers})
+
+
+def test_round_identifiers_as_r_writes_them_are_sound(tmp_path):
+    assert patients(table_of(tmp_path, {"patient_id": [f"{row // 100 + 1}e+05" for row in ROWS]})) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing tells an identifier of unknown name from a ward or a doctor")
+def test_rows_that_repeat_an_identifier_of_unknown_name_are_one_patients(tmp_path):
+    assert patients(table_of(tmp_path, {"fallnummer": PEOPLE})) == 100

@@ -1,5 +1,6 @@
 """How a snapshot stores its rows never changes what they are, nor their order."""
 
+import itertools
 import os
 import shutil
 from pathlib import Path
@@ -15,19 +16,21 @@ from fedeffect.estimation.site.cohort.packing import flag_masks
 from fedeffect.estimation.site.profile.pair_counts import count_pairs
 from fedeffect.estimation.site.profile.tallying import standing_profile
 from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.rows import unpack
 from fedeffect.site.database import Database
 from fedeffect.site.tables import ordering, permutation, spill
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tasks.pins import Pins, token
 from fedeffect.sources import readers
+from fedeffect.sources.files import signature
 from fedeffect.sources.source import Source, TableError
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.table import Labels
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 STORED = Path(__file__).parents[2] / "fixtures" / "snapshots"
-"""Releases 0.1.0 and 0.2.0 wrote layouts 1 and 2 from table.csv. Never write them again."""
+"""Releases 0.1.0 to 0.3.0 wrote layouts 1 to 3, the first two from table.csv. Never write them again."""
 
 
 def assert_same_rows(ours, theirs):
@@ -219,7 +222,22 @@ def test_no_flipped_bit_in_a_manifest_changes_what_it_says(tmp_path):
     source = Source(path=str(write_parquet(tmp_path / "t.parquet", {"age": [1, 2]})))
     sound = Snapshots(tmp_path / "s", source).current()
     text = (path := sound.folder / "manifest.json").read_bytes()
-    for at, byte in enumerate(text):
-        path.write_bytes(text[:at] + bytes([byte ^ 1]) + text[at + 1 :])
+    for (at, byte), bit in itertools.product(enumerate(text), range(8)):
+        path.write_bytes(text[:at] + bytes([byte ^ 1 << bit]) + text[at + 1 :])
         found = Snapshots(tmp_path / "s", source).open(sound.version)
         assert found is None or found.manifest == sound.manifest
+
+
+def test_rows_that_release_0_3_misread_serve_only_the_studies_that_began_on_them(tmp_path):
+    """That release read the code "N/A" as a blank, and recorded the source as unchanged since."""
+    folder = shutil.copytree(STORED / "layout-3", tmp_path / "snapshots")
+    (version,) = (path.name for path in folder.iterdir())
+    (tmp_path / "t.csv").write_text("age,back\n80,Yes\n70,N/A\n")
+    source = Source(path=str(tmp_path / "t.csv"), codes={"back": {"Yes": 1.0, "N/A": 0.0}})
+    (folder / f"{sha256(canonical_json([3, source, signature(source)]))}.state").write_text(version)
+    database = Database(Path(":memory:"))
+    database.change("INSERT INTO pins VALUES (?, ?)", "unanswered", version)
+    pins = Pins(database, Snapshots(folder, source))
+    tasks = {"begun": token("begun", version), "unanswered": None, "new": None}
+    tables = [pins.snapshot(SimpleNamespace(study=study, pin=pin)) for study, pin in tasks.items()]
+    assert [np.isnan(table.read("back", 0, 2)).sum() for table in tables] == [1, 0, 0]

@@ -1,5 +1,6 @@
 """Runs against a real PostgreSQL server, and skips where none is installed."""
 
+import asyncio
 import os
 import shutil
 import subprocess
@@ -9,8 +10,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.site.tables import snapshots as building
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.sources.source import Source, TableError
+from tests.site.harness import Hospital, question, until
 
 dbapi = pytest.importorskip("adbc_driver_postgresql.dbapi")
 INITDB = shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb"), default=None)
@@ -140,3 +144,115 @@ def test_a_query_cannot_write(server, tmp_path):
 def test_a_failed_query_gives_the_servers_reason(server, tmp_path):
     with pytest.raises(TableError, match='"nowhere" does not exist'):
         Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM nowhere")).current()
+
+
+def test_the_omop_example_finds_each_kind_of_admission_by_an_index(server, tmp_path):
+    execute(server, "CREATE DATABASE cdm")
+    execute(
+        cdm := server.replace("/postgres?", "/cdm?"),
+        *OMOP,
+        "UPDATE visit_occurrence SET visit_concept_id = 262 WHERE visit_occurrence_id = 2",
+        "UPDATE visit_occurrence SET visit_concept_id = 8717 WHERE visit_occurrence_id = 3",
+        "INSERT INTO concept_ancestor VALUES (9201, 8717)",
+        "CREATE INDEX by_person ON visit_occurrence (person_id)",
+    )
+    query = (Path(__file__).parents[3] / "examples/omop/readmission.sql").read_text()
+    table = Snapshots(tmp_path, Source(postgres=cdm, query=query)).current()
+    sums = [
+        np.nansum(table.read(name, 0, 9)) for name in ("readmitted", "early_anticoagulation", "treatment_day")
+    ]
+    assert (table.rows, sums) == (3, [1, 1, 2])
+    with dbapi.connect(cdm) as connection, connection.cursor() as cursor:
+        cursor.execute("SET enable_seqscan = off")
+        cursor.execute(
+            "CREATE FUNCTION plan(query text) RETURNS SETOF text LANGUAGE plpgsql "
+            "AS $$ BEGIN RETURN QUERY EXECUTE 'EXPLAIN ' || query; END $$"
+        )
+        cursor.execute(f"SELECT * FROM plan($q${query}$q$)")
+        assert "CTE Scan on stay later" not in str(cursor.fetchall())
+
+
+def test_rows_are_filed_under_their_own_checksum(server, tmp_path, monkeypatch):
+    """A load is run twice, and is half done between the site's look at the table and its reading."""
+    execute(server, "CREATE TABLE loaded AS SELECT generate_series(1, 40) AS age")
+    snapshots, ingest = Snapshots(tmp_path, Source(postgres=server, query="TABLE loaded")), building.ingest
+
+    def half_loaded(*arguments):
+        execute(server, "DELETE FROM loaded WHERE age > 20")
+        read = ingest(*arguments)
+        execute(server, "INSERT INTO loaded SELECT generate_series(21, 40)")
+        return read
+
+    with monkeypatch.context() as patch:
+        patch.setattr(building, "ingest", half_loaded)
+        assert snapshots.current().rows == 20
+    assert snapshots.current().rows == 40
+    monkeypatch.setattr(building, "ingest", None)
+    assert snapshots.current().rows == 40
+
+
+def test_a_change_of_type_is_seen(server, tmp_path):
+    execute(server, "CREATE TABLE labs AS SELECT (generate_series(1, 99) + 0.5)::text AS lab")
+    snapshots = Snapshots(tmp_path, Source(postgres=server, query="TABLE labs"))
+    assert list(snapshots.current().problems) == ["lab"]
+    execute(server, "ALTER TABLE labs ALTER lab TYPE numeric USING lab::numeric")
+    assert snapshots.current().kinds["lab"] == "number"
+
+
+def test_arrays_of_any_type_are_set_aside(server, tmp_path):
+    query = "SELECT 80 AS age, ARRAY[1.5] AS a, ARRAY[gen_random_uuid()] AS b, ARRAY['{}'::jsonb] AS c"
+    assert list(Snapshots(tmp_path, Source(postgres=server, query=query)).current().problems) == [*"abc"]
+
+
+@pytest.mark.parametrize("encoding", ["WIN1252", "SQL_ASCII"])
+def test_a_database_need_not_be_in_utf8(server, tmp_path, encoding):
+    execute(server, f"CREATE DATABASE {encoding} ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0")
+    address = server.replace("/postgres?", f"/{encoding.lower()}?")
+    source = Source(postgres=address, query="SELECT 80 AS age, 'K' || chr(246) || 'ln' AS town")
+    table = Snapshots(tmp_path, source).current()
+    if encoding == "SQL_ASCII":  # which does not say what its bytes mean
+        assert list(table.problems) == ["town"]
+    else:
+        assert table.read("town", 0, 1).levels == ("köln",)
+
+
+def test_a_cell_that_the_server_quotes_is_for_the_operator_alone(server, tmp_path):
+    execute(server, "CREATE TABLE names AS SELECT 'jane doe' AS name")
+    with pytest.raises(TableError) as refusal:
+        Snapshots(tmp_path, Source(postgres=server, query="SELECT name::int AS age FROM names")).current()
+    assert "jane" not in str(refusal.value) and "jane" in refusal.value.in_full
+
+
+def test_an_address_may_be_a_list_of_settings(server, tmp_path):
+    address = f"host={server.partition('host=')[2]} user=test dbname=postgres connect_timeout=5"
+    assert Snapshots(tmp_path, Source(postgres=address, query="SELECT 80 AS age")).current().rows == 1
+
+
+async def test_a_blocked_query_stops_neither_a_begun_study_nor_a_signal(server, tmp_path):
+    execute(
+        server,
+        "CREATE TABLE pause AS SELECT 0 AS seconds",
+        "CREATE TABLE busy AS SELECT n % 70 AS age, 'a' AS ward, n AS lab, n % 2 AS drug, n % 3 = 0 AS died "
+        "FROM generate_series(1, 600) n",
+    )
+    query = "SELECT busy.* FROM busy, (SELECT pg_sleep(seconds) FROM pause) paused"
+    async with Hospital(tmp_path) as site, asyncio.timeout(60):
+        site.home.settings_file.write_text(f"[source]\npostgres = '{server}'\nquery = '{query}'\n")
+        site.start()
+        first = await site.script.ask("s", first_step(question()))
+        with dbapi.connect(server) as connection, connection.cursor() as cursor:
+            cursor.execute("LOCK TABLE busy")
+            site.script.post("t", first_step(question(seed=1)))
+            await until(lambda: b'"trouble":"table"' in site.script.sent("poll")[-1].body)
+            again = await site.script.ask("s", first_step(question()), 1, pin=first.parts["pin"])
+            assert again.route == "summary"
+            execute(server, "UPDATE pause SET seconds = 600")
+        await until(lambda: is_sleeping(server))
+        site.process.terminate()
+        await until(lambda: site.process.poll() == 0)
+
+
+def is_sleeping(server):
+    with dbapi.connect(server) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+        return cursor.fetchone()[0]

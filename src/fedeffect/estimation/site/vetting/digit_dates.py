@@ -1,0 +1,49 @@
+"""Refuses sums of dates that are held as numbers such as 20240131, from which the next day is 70 away."""
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.decisions import is_enough
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.site.profile.sample import PatientSample
+from fedeffect.exact.maths import Floats
+from fedeffect.study.conditions import Mask
+from fedeffect.study.formulas import ColumnReference, Operation, nodes
+from fedeffect.study.model import Question
+from fedeffect.study.roles import formulas
+
+_YEARS = 1880, 2100
+_LEAST_SHARE = 0.9  # of the values, but for codes for never, such as 0 or 99991231; a judgement
+_A_YEAR = 10_000.0
+
+
+def check(question: Question, sample: PatientSample, limits: Limits) -> None:
+    for column in sorted(_summed(question)):
+        if sample.table.kinds.get(column) == "number":
+            values = np.asarray(sample.read(column))
+            dated = int(np.count_nonzero(_are_dates(values)))
+            least = _LEAST_SHARE * np.count_nonzero((values > 0) & (values < _YEARS[1] * _A_YEAR))
+            if is_enough(dated, limits, "digit dates", column, least=least):
+                raise NotEstimable(
+                    f"Column {column!r} seems to hold dates as numbers, such as 20240131, whose differences "
+                    "are not days. Save them as YYYY-MM-DD."
+                )
+
+
+def _summed(question: Question) -> set[str]:
+    """The table's columns in a sum or difference. One that is divided by 10,000 gives years, and is right."""
+    derived = formulas(question)
+    operations = {node for each in derived.values() for node in nodes(each) if isinstance(node, Operation)}
+    years = {each.operands[0] for each in operations if (each.operator, each.operands[-1]) == ("/", _A_YEAR)}
+    return {
+        operand.name
+        for each in operations - years
+        if each.operator in "+-" and not any(isinstance(operand, Operation) for operand in each.operands)
+        for operand in each.operands
+        if isinstance(operand, ColumnReference) and operand.name not in derived
+    }
+
+
+def _are_dates(values: Floats) -> Mask:
+    year, month, day = values // _A_YEAR, values // 100 % 100, values % 100
+    is_day = np.isin(month, np.arange(1, 13)) & np.isin(day, np.arange(1, 32))
+    return is_day & (year >= _YEARS[0]) & (year < _YEARS[1])

@@ -1,0 +1,72 @@
+"""Each profile gets its own effect, or none if the study had no such patient."""
+
+import datetime as dt
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedeffect.client import profiles
+from fedeffect.estimation.combining.bundle import Bundle
+from tests.estimation.pipeline.wards import COVARIATES, run, wards
+
+ROWS = 3000
+
+
+def bundle_of(modifier, codes=("a",), **study):
+    sites = wards(ROWS, ROWS)
+    for at, columns in enumerate(sites.values()):
+        random = np.random.default_rng([5, at])
+        columns["dx"] = random.choice(np.array(codes, object), ROWS)
+        columns["came"] = np.datetime64("2022-01-01") + random.integers(0, 700, ROWS)
+        columns["clock"] = random.integers(0, 24 * 60, ROWS).astype("m8[m]")
+        columns["lab"][::10] = np.nan
+    done = run(sites, covariates=[*{*COVARIATES, modifier}], modifiers=[modifier], features=None, **study)
+    return Bundle("", 1, "", done.estimate, done.request, done.summaries)
+
+
+def predict(tmp_path, bundle, *lines):
+    (path := tmp_path / "profiles.csv").write_text("".join(f"{line}\n" for line in lines))
+    return profiles.effects(bundle, profiles.read_profiles(path, bundle), None)
+
+
+def test_an_empty_line_is_a_profile_with_a_blank(tmp_path):
+    bundle = bundle_of("lab")
+    assert predict(tmp_path, bundle, "lab", 138, "", 143) == predict(tmp_path, bundle, "lab", 138, "NA", 143)
+
+
+@pytest.mark.parametrize(
+    "study",
+    [
+        {"cohort": "eligible", "derived": {"eligible": "age NOT BETWEEN 60 AND 69"}},
+        {"cohort": "(age NOT BETWEEN 60 AND 69 AND diabetes < 9) AND payer IS NOT NULL"},
+        {"cohort": "FLOOR(age / 10) <> 6"},
+    ],
+)
+def test_a_profile_outside_the_cohort_has_no_effect_however_that_is_written(tmp_path, study):
+    found = predict(tmp_path, bundle_of("age", **study), "age", 50, 65, 75)
+    assert [*map(bool, found)] == [True, False, True]
+
+
+def test_a_date_may_be_a_modifier_and_bound_the_cohort(tmp_path):
+    bundle = bundle_of("came", cohort="came >= '2022-03-01'")
+    assert [*map(bool, predict(tmp_path, bundle, "came", "2022-06-01", "2022-02-22"))] == [True, False]
+
+
+def test_a_time_of_day_may_come_from_a_frame(tmp_path):
+    bundle = bundle_of("clock")
+    found = profiles.effects(bundle, pa.table({"clock": [dt.time(8, 30)]}), None)
+    assert found[0] and found == predict(tmp_path, bundle, "clock", "08:30")
+
+
+def test_a_code_has_its_effect_whatever_else_the_file_holds(tmp_path):
+    codes = ["401.9", "250.0", "250.00", "V58.1"]
+    bundle = bundle_of("dx", codes)
+    expected = predict(tmp_path, bundle, "dx", *codes)
+    assert len(set(expected)) == 4 and all(expected)
+    assert [predict(tmp_path, bundle, "dx", code)[0] for code in codes] == expected
+
+
+def test_codes_that_a_spreadsheet_has_stripped_of_zeros_are_still_known(tmp_path):
+    bundle = bundle_of("dx", ["01", "02", "10"])
+    assert predict(tmp_path, bundle, "dx", 1, 10) == predict(tmp_path, bundle, "dx", "01", "10")

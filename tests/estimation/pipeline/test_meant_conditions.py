@@ -1,0 +1,148 @@
+"""A condition selects the patients that its author meant at every site, or that site refuses it by name."""
+
+import numpy as np
+import pytest
+
+from tests.estimation.pipeline.test_coding import refused
+from tests.estimation.pipeline.wards import BINARY, EXACT, run, wards
+
+ROWS = 1500
+LENIENT = {"coverage": {"min_patient_share": 0.0}}
+
+
+def network(first, others):
+    """Three sites. Each function takes a generator and a site's columns, and gives it more."""
+    sites = wards(ROWS, ROWS, ROWS)
+    for at, columns in enumerate(sites.values()):
+        columns["patient_id"] = np.arange(ROWS)
+        columns |= (others if at else first)(np.random.default_rng([3, at]), columns)
+    return sites
+
+
+def coded(codes, kind=object):
+    return lambda random, _: {"dx": random.choice(np.array(codes, object), ROWS).astype(kind)}
+
+
+def reasons(sites, **study):
+    return {each.site: each.reason for each in run(sites, **LENIENT | study).non_contributors}
+
+
+DOTTED, UNDOTTED = ["038.9", "041.1", "410.71", "428.0", "486"], ["4280", "42731", "436", "5849", "486"]
+STRIPPED = ["38.9", "41.1", "410.71", "428", "486"]
+SOUND = ["410.71", "486", "V58.1"]
+
+
+@pytest.mark.parametrize(
+    ("cohort", "held", "kind", "elsewhere"),
+    [
+        ("dx NOT LIKE '038%'", DOTTED, float, DOTTED),
+        ("dx NOT LIKE '038%'", STRIPPED, object, SOUND),
+        ("dx LIKE '41%'", DOTTED, float, DOTTED),
+        ("dx NOT LIKE '428.0%'", STRIPPED, object, SOUND),
+        ("dx BETWEEN '390' AND '459'", UNDOTTED, float, [*UNDOTTED, "V5811"]),
+    ],
+)
+def test_a_test_of_text_that_the_site_has_lost_is_refused(cohort, held, kind, elsewhere):
+    found = reasons(network(coded(held, kind), coded(elsewhere)), cohort=cohort)
+    assert list(found) == ["site_0"] and "'dx'" in found["site_0"]
+
+
+@pytest.mark.parametrize(
+    ("cohort", "codes", "held", "kind"),
+    [
+        ("dx IN ('038.9', '428.0')", DOTTED, DOTTED, float),
+        ("dx BETWEEN '390' AND '459'", [*DOTTED, "V58.1"], [*DOTTED, "999"], float),
+        ("dx LIKE '428%' OR dx LIKE '43%'", UNDOTTED, UNDOTTED, float),
+        ("dx IN ('038.9', '428.0')", DOTTED, STRIPPED, object),
+    ],
+)
+def test_codes_held_as_numbers_select_the_same_patients_as_their_text(cohort, codes, held, kind):
+    expected = run(network(coded(codes), coded(codes)), EXACT, cohort=cohort).estimate
+    found = run(
+        network(coded(held, kind), coded(codes if kind is float else held)), EXACT, cohort=cohort, **LENIENT
+    ).estimate
+    assert (refused(found), found.effect) == ({}, expected.effect)
+
+
+def test_a_few_patients_whose_codes_sort_otherwise_do_not_show():
+    def few(random, _):
+        return {"dx": np.where(np.arange(ROWS) < 10, 4280, random.choice([410.0, 436, 486], ROWS))}
+
+    assert reasons(network(few, few), cohort="dx BETWEEN '390' AND '459'") == {}
+
+
+@pytest.mark.parametrize("codes", [["401.9", "518.81", "486"], ["50458057830", "50458057831", "3089421"]])
+@pytest.mark.parametrize("others", [object, float])
+def test_a_covariate_of_codes_is_adjusted_for_where_it_is_held_as_numbers(codes, others):
+    def confounded(kind):
+        def columns(random, _):
+            place = random.choice(3, ROWS, p=[0.1, 0.1, 0.8])
+            treated = random.random(ROWS) < np.array([0.15, 0.85, 0.5])[place]
+            days = 40 * (place == 1) + 2 * treated + random.normal(0, 1, ROWS)
+            return {"dx": np.array(codes, object)[place].astype(kind), "treated": treated * 1.0, "days": days}
+
+        return columns
+
+    estimate = run(network(confounded(float), confounded(others)), EXACT, covariates=["dx"]).estimate
+    assert refused(estimate) == {}
+    assert estimate.sites[0].own.estimate == pytest.approx(2, abs=0.3)
+
+
+def strokes(blank_rows):
+    def columns(random, _):
+        return {"stroke": np.where(np.arange(ROWS) < blank_rows, np.nan, random.random(ROWS) < 0.05)}
+
+    return columns
+
+
+EITHER = "died = 1 OR stroke = 1"
+FOLLOWED = {"outcome_type": "survival", "follow_up": {"time": "lab", "horizon": 140}}
+
+
+@pytest.mark.parametrize("blank_rows", [ROWS, ROWS // 5])
+@pytest.mark.parametrize(
+    "study",
+    [
+        {"outcome": EITHER},
+        {"outcome": "died = 1 AND stroke = 0"},
+        {"outcome": "bad", "derived": {"bad": EITHER}},
+        {"outcome": "bad", "outcome_type": "continuous", "derived": {"bad": f"3 * ({EITHER})"}},
+        {"outcome": EITHER, "covariates": ["age"]} | FOLLOWED,
+        {"negative_controls": ["sprain = 1 OR stroke = 1"]},
+    ],
+)
+def test_an_outcome_that_is_known_for_one_answer_only_is_refused(study, blank_rows):
+    found = reasons(network(strokes(blank_rows), strokes(0)), **BINARY | study)
+    assert list(found) == ["site_0"] and "'stroke'" in found["site_0"]
+
+
+@pytest.mark.parametrize(
+    ("blank_rows", "study"),
+    [
+        (10, {"outcome": EITHER}),
+        (500, {"outcome": "died = 1 OR (stroke IS NOT NULL AND stroke = 1)"}),
+        (500, {"outcome": f"COALESCE({EITHER}, 0) = 1"}),
+        (500, {"outcome": EITHER, "cohort": "stroke IS NOT NULL"}),
+    ],
+)
+def test_a_few_blanks_and_each_remedy_pass(blank_rows, study):
+    assert reasons(network(strokes(blank_rows), strokes(0)), **BINARY | study) == {}
+
+
+def test_patients_with_no_part_of_an_outcome_recorded_are_merely_lost():
+    def lost(random, columns):
+        stroke = strokes(500)(random, columns)["stroke"]
+        return {"stroke": stroke, "died": columns["died"] + 0 * stroke}
+
+    assert reasons(network(lost, lost), **BINARY | {"outcome": EITHER}) == {}
+
+
+def test_dates_held_as_digits_are_not_subtracted():
+    def dated(random, _):
+        came = np.datetime64("2024-01-01") + random.integers(0, 300, ROWS)
+        days = {"came": came, "left": came + random.integers(0, 60, ROWS), "born": came - 20_000}
+        return {name: np.char.replace(day.astype(str), "-", "").astype(float) for name, day in days.items()}
+
+    sites = network(dated, dated)
+    assert "YYYY-MM-DD" in reasons(sites, cohort="left - came <= 30")["site_0"]
+    assert reasons(sites, cohort="FLOOR((came - born) / 10000) >= 18 AND left > came") == {}

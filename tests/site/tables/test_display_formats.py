@@ -1,0 +1,61 @@
+"""SAS and Stata dates and times are read by their format's family."""
+
+import datetime as dt
+
+import numpy as np
+import pandas as pd
+import pyreadstat
+import pytest
+
+from tests.site.tables.test_dates import from_parquet
+from tests.site.tables.test_snapshots import snapshot_of
+
+MOMENT = dt.datetime(2024, 7, 1, 8, 30)
+SECONDS = (MOMENT - dt.datetime(1960, 1, 1)).total_seconds()
+DAYS = SECONDS // 86_400
+
+
+def saved(tmp_path, shown_as, *values):
+    frame = pd.DataFrame({"n": 1.0, "when": [*map(float, values), np.nan]})
+    name, write = ("t.dta", pyreadstat.write_dta) if "%" in shown_as else ("t.xpt", pyreadstat.write_xport)
+    write(frame, tmp_path / name, variable_format={"when": shown_as})
+    return snapshot_of(tmp_path / name)
+
+
+CASES = [
+    ("DATETIME20. E8601DZ. E8601DN10. NLDATM. DTDATE9. DTMONYY7. MDYAMPM. TOD8.", SECONDS, MOMENT),
+    ("DATE9. WORDDATE18. MONYY7. JULIAN7. YYMMDDC10. YEAR4. MMYYS7. E8601DA10.", DAYS, MOMENT.date()),
+    ("TIME8. HHMM5. HOUR2. MMSS5. TOD8. E8601TM8.", 8.5 * 3600, MOMENT.time()),
+    ("%tc %tcnn/dd/ccYY_hh:MM %-tcCCYY-NN-DD %tcHH:MM", SECONDS * 1000, MOMENT),
+    ("%tC", (SECONDS + 27) * 1000, MOMENT),
+    ("%tcHH:MM %tchh:MM_am", 8.5 * 3_600_000, MOMENT.time()),
+    ("%td %tdDD/NN/CCYY %dD_m_Y", DAYS, MOMENT.date()),
+    ("%tm %tmMon_CCYY", 64 * 12 + 6, MOMENT.date()),
+    ("%tq", 64 * 4 + 2, MOMENT.date()),
+    ("%th", 64 * 2 + 1, MOMENT.date()),
+    ("%tw", 64 * 52 + 26, MOMENT.date()),
+    ("DATE9. %td", (dt.date.max - dt.date(1960, 1, 1)).days, dt.date.max),
+    ("BEST12. YEARFMT4. DOLLAR8.2 %ty %9.0g", 2024, 2024),
+]
+
+
+@pytest.mark.parametrize(
+    ("shown_as", "value", "meant"), [(each, *rest) for formats, *rest in CASES for each in formats.split()]
+)
+def test_a_value_means_what_its_format_shows(tmp_path, shown_as, value, meant):
+    assert saved(tmp_path, shown_as, value).version == from_parquet(tmp_path, [meant, None]).version
+
+
+@pytest.mark.parametrize(
+    ("shown_as", "value", "cause"),
+    [
+        ("TIME8.", 30 * 3600, "lengths of time"),
+        ("HHMM5.", -3600, "lengths of time"),
+        ("%tcHH:MM", 30 * 3_600_000, "lengths of time"),
+        ("DATE9.", SECONDS, "too large"),
+        ("%tbwards", 5, "business calendar"),
+    ],
+)
+def test_what_is_neither_a_date_nor_a_time_of_day_spoils_only_its_column(tmp_path, shown_as, value, cause):
+    table = saved(tmp_path, shown_as, 60, value)
+    assert list(table.problems) == ["when"] and cause in table.problems["when"]

@@ -1,0 +1,86 @@
+"""A folder's snapshot is of the very files that are its table."""
+
+import pytest
+
+from fedeffect.sources.source import TableError, find_sources
+from tests.site.tables.test_snapshots import snapshot_of, write_parquet
+
+
+def part(path, *ages):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    return write_parquet(path, {"age": list(ages)})
+
+
+def test_a_change_behind_a_link_is_seen(tmp_path):
+    (table := tmp_path / "sites" / "t").mkdir(parents=True)
+    (table / "year=2026").symlink_to(part(tmp_path / "volume" / "0.parquet", 80).parent)
+    assert list(find_sources(table.parent)) == ["t"]
+    assert snapshot_of(table).read("age", 0, 9).tolist() == [80]
+    part(tmp_path / "volume" / "0.parquet", 70)
+    assert snapshot_of(table).read("age", 0, 9).tolist() == [70]
+    (tmp_path / "volume").rename(tmp_path / "unmounted")
+    with pytest.raises(TableError, match="No such file"):
+        snapshot_of(table)
+
+
+def test_a_renamed_partition_is_seen(tmp_path):
+    arm = part(tmp_path / "t" / "arm=2" / "0.parquet", 80).parent
+    assert snapshot_of(tmp_path / "t").read("arm", 0, 9).tolist() == [2]
+    arm.rename(arm.with_name("arm=1"))
+    assert snapshot_of(tmp_path / "t").read("arm", 0, 9).tolist() == [1]
+
+
+@pytest.mark.parametrize(
+    "stray",
+    [
+        "a/1.parquet.bak",
+        "a/2.parquet.new",
+        "a/1.old.parquet",
+        "a/1 - Copy.parquet",
+        "a/1 (2).parquet",
+        "a.bak/1.parquet",
+        "backup/a/1.parquet",
+        "a/old/1.parquet",
+    ],
+)
+def test_a_copy_of_a_part_is_never_more_patients(tmp_path, stray):
+    part(tmp_path / "t" / "a" / "1.parquet", 80)
+    part(tmp_path / "t" / stray, 80)
+    with pytest.raises(TableError) as refusal:
+        snapshot_of(tmp_path / "t")
+    assert stray in str(refusal.value)
+
+
+@pytest.mark.parametrize("target", ["a", "."])
+def test_a_link_never_repeats_a_part(tmp_path, target):
+    part(tmp_path / "t" / "a" / "1.parquet", 80)
+    (tmp_path / "t" / "latest").symlink_to(target)
+    with pytest.raises(TableError, match="latest"):
+        snapshot_of(tmp_path / "t")
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["000000_0", "000001_0", "_SUCCESS", ".000000_0.crc"],
+        ["age=old/0.parquet", "age=new/0.parquet", "_temporary/0.parquet"],
+        ["york.parquet", "newyork.parquet"],
+    ],
+)
+def test_the_parts_that_usual_writers_leave_are_read(tmp_path, names):
+    for name in names:
+        part(tmp_path / "t" / name, 80)
+    assert snapshot_of(tmp_path / "t").rows == 2
+
+
+def test_a_partitions_name_is_read_as_a_csv_cell(tmp_path):
+    part(tmp_path / "t/dx=041/_on=true/ward=a%2Fb/0.parquet", 80)
+    part(tmp_path / "t/dx=410/_on=false/ward=__HIVE_DEFAULT_PARTITION__/0.parquet", 70)
+    (tmp_path / "t.csv").write_text("age,dx,_on,ward\n80,041,true,a/b\n70,410,false,\n")
+    assert snapshot_of(tmp_path / "t").version == snapshot_of(tmp_path / "t.csv").version
+
+
+def test_a_delta_table_within_the_folder_is_refused(tmp_path):
+    (part(tmp_path / "t" / "stays" / "0.parquet", 80).parent / "_delta_log").mkdir()
+    with pytest.raises(TableError, match="Delta"):
+        snapshot_of(tmp_path / "t")

@@ -1,0 +1,81 @@
+"""A patient's values never pass for a column's name, and never reach a message that may be logged."""
+
+import io
+
+import pandas as pd
+import pytest
+
+from fedeffect.sources import delimited
+from fedeffect.sources.source import TableError
+from tests.site.harness import Hospital, patients, until
+from tests.site.tables.test_snapshots import snapshot_of
+
+REST = "".join(
+    f"MRN{n},Sam Roe,19{50 + n}-01-02,{40 + n},{n % 2},{'yes' if n % 3 else 'no'}\n" for n in range(40)
+)
+FIRST_ROWS = [
+    "MRN77,Jane Doe,1961-05-06,69,1,yes",
+    "MRN77,Jane Doe,1961-05-06,unknown,1,maybe",
+    "MRN77,Jane Doe,NA,>89,,yes",
+]
+
+
+def saved(tmp_path, text):
+    (tmp_path / "t.csv").write_text(text)
+    return tmp_path / "t.csv"
+
+
+@pytest.mark.parametrize("settings", [{}, {"skip_lines": 0}, {"columns": {"patient_id": "MRN"}}])
+@pytest.mark.parametrize("first", FIRST_ROWS)
+@pytest.mark.parametrize("as_parquet", [False, True])
+def test_a_table_that_has_lost_its_header_is_refused(tmp_path, first, settings, as_parquet):
+    path = saved(tmp_path, f"{first}\n{REST}")
+    if as_parquet:
+        pd.read_csv(io.StringIO(path.read_text())).to_parquet(path := tmp_path / "t.parquet")
+    with pytest.raises(TableError) as refusal:
+        snapshot_of(path, **settings)
+    assert not any(value in str(refusal.value).lower() for value in ("jane", "mrn77", "1961"))
+
+
+def test_a_headerless_table_of_words_is_refused(tmp_path):
+    with pytest.raises(TableError, match="no header"):
+        snapshot_of(
+            saved(tmp_path, "Jane Doe,heparin,died\n" + "Sam Roe,heparin,lived\nAl Poe,none,died\n" * 9)
+        )
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "age,4280,25000,486,2024-01-31\n80,0,1,0,1\n70,1,0,0,0\n",
+        "age,cost,2019\n80,9,2000\n70,8,2100\n",
+        "age,asthma,gout\n80,asthma,\n70,,gout\n",
+        "na\n140\n",
+        "arm,sex\na,f\narm,sex\nb,m\n",
+    ],
+)
+def test_names_may_be_codes_dates_or_their_own_values(tmp_path, text):
+    assert list(snapshot_of(saved(tmp_path, text)).kinds) == sorted(text.split("\n")[0].split(","))
+
+
+def test_only_the_operator_is_shown_the_names_or_a_librarys_words(tmp_path, monkeypatch):
+    path = saved(tmp_path, "age,jane doe\n80,1\n")
+    with pytest.raises(TableError, match="Did you mean 'age'"):
+        snapshot_of(path, text=("agee",))
+    for settings in ({"columns": {"patient_id": "MRN"}}, {}):
+        with pytest.raises(TableError, match="site check") as refusal:
+            snapshot_of(path, **settings)
+        assert "jane doe" in refusal.value.in_full and "jane doe" not in str(refusal.value)
+        monkeypatch.setattr(delimited, "read_cells", lambda *_: int("jane doe"))
+
+
+async def test_a_table_with_none_of_the_policys_columns_is_not_registered(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text(
+            '[columns]\ntreatment = ["drug"]\noutcome = ["died"]\ncovariate = ["*"]\n'
+        )
+        site.start()
+        await until(lambda: site.script.sent("register"))
+        site.replace_table({"jane doe": patients()["ward"], "hiv positive": patients()["drug"]})
+        await until(lambda: len(site.script.sent("register")) > 1 or b'"table"' in site.script.calls[-1].body)
+        assert not any(b"jane" in call.body for call in site.script.calls)
