@@ -170,3 +170,10 @@ def test_two_registrations_do_not_show_the_patient_in_whom_they_differ():
             table = hospital(3000, seed)
     assert np.mean(np.array(changes[False]) != 0) > 0.6
     assert abs(np.mean(changes[True]) - np.mean(changes[False])) < 0.6 * np.std(changes[False])
+
+
+def test_a_code_is_bounded_at_a_site_that_has_lost_its_zeros():
+    columns = {"treated": np.arange(900) % 2, "days": np.ones(900), "dx": np.resize(["38.9", "486"], 900)}
+    table = MemoryTable.of(columns)
+    bound, truth = bound_and_truth(table, registered(table), "dx = '038.9'")
+    assert bound >= truth == 450

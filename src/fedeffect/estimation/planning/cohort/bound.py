@@ -16,6 +16,7 @@ from fedeffect.estimation.messages.cohort.description import Kind
 from fedeffect.estimation.messages.cohort.pairs import Counts, Indicator, Pairs
 from fedeffect.estimation.messages.cohort.standing import ColumnProfile, StandingProfile, Tally
 from fedeffect.exact.maths import Floats
+from fedeffect.study.codes import among
 from fedeffect.study.conditions import All, Condition, Mask, Not, Truth, conjuncts
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import Question
@@ -187,6 +188,8 @@ def _kinds_of_text(condition: Condition, tally: Tally) -> tuple[Labels, bool]:
     """
     tests = list(condition.tests())
     listed = {constant for test in tests for constant in test.constants if isinstance(constant, str)}
+    if {*among(listed, tuple(sorted(tally.levels)))} != listed:
+        raise ValueError("Whether '038.9' matches 38.9 depends on levels that the site has not named.")
     levels = sorted({*tally.levels, *listed})
     by_name = all(
         test.operator in ("=", "in", "blank") and listed.issuperset(test.constants) for test in tests

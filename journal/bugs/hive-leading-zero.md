@@ -1,0 +1,9 @@
+# The partition dx=041 became 41
+
+Found by a model tester of the connectors. Script: `hive_leading_zero`.
+
+- **How it showed.** `dx LIKE '41%'` took it in, which gave -0.054 on 40,025 rows for -0.1 on 19,864.
+- **Cause.** Arrow inferred the keys' types.
+- **Fix.** Keys are text, and are read as CSV cells are.
+- **Test.** `tests/site/tables/test_folders.py`
+- **Cost.** None.
