@@ -2,7 +2,8 @@
 
 Found by a model's reading of the project's own records. Script: `excel_ids`.
 
-- **How it showed.** 5,000 patients shared 21 values such as 1.23457E+12.
+- **How it showed.** 5,000 patients shared 21 values such as 1.23457E+12. The study was refused for too few patients,
+  and the identifier was not named.
 - **Cause.** Any text served as an identifier.
 - **Fix.** A table is refused if its identifier repeats, and over 10 rows hold a long number that lacks its last digits,
   as text or in a double.

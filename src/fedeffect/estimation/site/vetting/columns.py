@@ -21,7 +21,7 @@ from fedeffect.estimation.site.cohort.selection import numbers, truth
 from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.profile.describing import describe
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
-from fedeffect.estimation.site.vetting import deciding_blanks, lost_text, missing_codes
+from fedeffect.estimation.site.vetting import deciding_blanks, digit_dates, lost_text, missing_codes
 from fedeffect.estimation.site.vetting.unrecorded import is_unrecorded
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.computing import typed
@@ -69,6 +69,7 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
     for role, condition in conditions(question):
         _check_condition(question, role, condition, table, stop, limits)
     lost_text.check(question, table, limits)
+    digit_dates.check(question, sample, limits)
     deciding_blanks.check(question, table, limits)
     positive = {each.column for each in conventions if isinstance(each, Positive)}
     missing_codes.check(question, table, positive, limits)
