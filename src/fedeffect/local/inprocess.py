@@ -65,13 +65,13 @@ def run_study(
     tables = {site: table for site, table in tables.items() if question.includes(site)}
     unshared = Workspace(Path())
     standing = {site: standing_of(table, question, limits, unshared) for site, table in tables.items()}
-    step = first_step(question, RegisteredSites(standing))
+    sleeping = set(late)
+    step = first_step(question, RegisteredSites(standing).without_word_from(sleeping))
     non_contributors = {
         site: NonContributor(site=site, status="absent", reason="It did not answer.", rows=rows)
         for site, rows in (absent or {}).items()
         if question.includes(site)
     }
-    sleeping = set(late)
     with tempfile.TemporaryDirectory(prefix="fedeffect-") as folder:
         while True:
             sites = [

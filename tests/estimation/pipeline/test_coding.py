@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.estimation.messages.request import header_of
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, covers, entry, run, wards
 
@@ -373,4 +374,6 @@ def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():
     sites["site_1"]["payer"] = np.array([f"plan {payer}" for payer in sites["site_1"]["payer"]], object)
     assert not refused(run(sites, {"late": ["site_1"]}).estimate), "the standing encoding has its levels"
     assert not refused(run(sites, cohort="age > 68").estimate)
-    assert "'payer'" in refused(run(sites, {"late": ["site_1"]}, cohort="age > 68").estimate)["site_1"]
+    late = run(sites, {"late": ["site_1"]}, cohort="age > 68")
+    assert not refused(late.estimate)
+    assert {*sites["site_1"]["payer"]} <= {*header_of(late.request).encoding.columns[-1].levels}

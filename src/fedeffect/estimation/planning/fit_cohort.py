@@ -123,9 +123,14 @@ def _can_learn(mine: NuisancePlan, sizes: Mapping[str, int], theirs: NuisancePla
 
 
 def _is_alike(mine: Number | Category, theirs: Number | Category) -> bool:
+    """Whether the wider cohort's codes, which may be of an earlier extract, can express this one's values."""
+    if mine.blanks > theirs.blanks:
+        return False
+    if isinstance(mine, Category) and isinstance(theirs, Category):
+        return mine.other <= theirs.other and {*mine.levels} <= {*theirs.levels}
     if isinstance(mine, Number) and isinstance(theirs, Number):
         return bool(mine.typical and theirs.typical)
-    return type(mine) is type(theirs)
+    return False
 
 
 def _scored(step: Step, own: _Own) -> Step:

@@ -18,6 +18,7 @@ from fedeffect.estimation.planning import bridge_pooling
 from fedeffect.estimation.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.estimation.planning.cohort.consensus import AgreedColumns
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.estimation.planning.cohort.unheard import Unheard
 from fedeffect.estimation.planning.effect_basis import plan_basis
 from fedeffect.estimation.planning.nuisance import rounds
 from fedeffect.estimation.planning.nuisance.certainty import sure_models
@@ -25,20 +26,26 @@ from fedeffect.estimation.planning.nuisance.reversed_flags import opposed_sites
 from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
 from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message
-from fedeffect.study.model import Question, StudyError
+from fedeffect.study.model import Question
 
 
 class _Standing(msgspec.Struct, frozen=True):
-    """The first step's memo: what the standing profiles give. A coordinator may renew it before the next."""
+    """The first step's memo: what the standing profiles give. It is renewed once the round has closed."""
 
     conventions: tuple[Convention, ...]
     columns: AgreedColumns | None
+    unheard: tuple[Unheard, ...]
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
     """The Profile round. Raises StudyError if the sites' codings conflict."""
-    registered = (registered or RegisteredSites()).chosen_by(question)
-    standing = _Standing(agree_conventions(question, registered), registered.columns(question))
+    registered = registered or RegisteredSites()
+    chosen = registered.chosen_by(question)
+    conventions, columns = agree_conventions(question, chosen), chosen.columns(question)
+    silent = (site for name, site in chosen.sites.items() if name in registered.unheard)
+    standing = _Standing(
+        conventions, columns, tuple(Unheard.of(question, site, bool(columns)) for site in silent)
+    )
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
@@ -65,10 +72,9 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
     profiles = [read_profile(summaries[site]) for site in sorted(summaries)]
     sizes = {site: profile.rows for site, profile in zip(sorted(summaries), profiles, strict=True)}
-    if header.counts_only and not standing.columns:
-        raise StudyError("A site's table changed as the study began. Submit it again.")
-    columns = standing.columns or AgreedColumns.of_cohort(question, profiles)
-    encoding = columns.encoding(question, profiles)
+    unheard = [(site.rows, site.described) for site in standing.unheard]
+    columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
+    encoding = columns.encoding(question, profiles, any(site.may_lack_outcomes for site in standing.unheard))
     header = replace(
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )

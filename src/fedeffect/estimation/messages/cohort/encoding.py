@@ -21,6 +21,9 @@ LARGEST_OUTCOME = 1e18
 """An outcome beyond this is taken for a code for missing, as infinity is. No real measurement comes near
 it."""
 
+MOST_MERGED = 0.03
+"""The share of a site's patients whose common levels may go unnamed, and so share a code."""
+
 Codes = NDArray[np.int16]
 
 
@@ -32,13 +35,19 @@ class Typical(Struct, frozen=True):
     between: float = 0.0
 
     def in_other_units(self, centre: float, spread: float) -> bool:
-        """Whether a site's median and spread are further out than a different mix of patients can explain."""
+        """Whether a site's median and spread are further out than a different mix of patients can explain.
+
+        Other units multiply both alike, or move the median by very many spreads. A children's hospital's ages
+        do neither.
+        """
         smaller, larger = sorted((spread, self.spread))
         if smaller == 0 or centre == self.centre:
             return False
         distance = abs(centre - self.centre)
         apart = distance > max(4 * smaller, 6 * self.between, max(abs(centre), abs(self.centre)) / 3)
-        return larger > 12 * smaller or (apart and (larger > 1.5 * smaller or distance > 8 * smaller))
+        low, high = sorted((abs(centre) * self.spread, abs(self.centre) * spread))
+        is_multiple = larger > 1.5 * smaller and high < 1.7 * low
+        return larger > 12 * smaller or (apart and (is_multiple or distance > 8 * larger))
 
 
 class Number(Struct, frozen=True, tag=True):
@@ -74,7 +83,8 @@ class Number(Struct, frozen=True, tag=True):
 class Category(Struct, frozen=True, tag=True):
     """A categorical column's encoding: the named levels, then a code for all others, then one for a blank.
 
-    If the profiles showed no need for one of the last two, such a value takes the first level's code.
+    If the profiles showed no need for one of the last two, such a value takes the first level's code. A
+    site that has more than a few of them does not contribute.
     """
 
     name: str

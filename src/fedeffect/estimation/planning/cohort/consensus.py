@@ -20,12 +20,20 @@ from fedeffect.estimation.messages.cohort.description import (
     Description,
     Kind,
 )
-from fedeffect.estimation.messages.cohort.encoding import Category, Encoding, Number, Outcome, Typical
+from fedeffect.estimation.messages.cohort.encoding import (
+    MOST_MERGED,
+    Category,
+    Encoding,
+    Number,
+    Outcome,
+    Typical,
+)
 from fedeffect.estimation.messages.cohort.fillers import Recorded
 from fedeffect.estimation.messages.cohort.profile_summary import Profile
 from fedeffect.estimation.messages.gaps import Gap, gaps_to_measure
 from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
 from fedeffect.exact.maths import Floats, total
+from fedeffect.study.codes import as_number
 from fedeffect.study.model import Question
 
 _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
@@ -33,11 +41,13 @@ _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
 _MOST_UNCROWDED = 48
 """With more levels, shrinking their terms leaves confounding, so the models also get each level's rate of
 treatment. journal/coding.md has the remedy's trials, though not of this threshold."""
+_NAMES_MOST = 5000  # patients, from which a site can name nearly all of its levels
 _NEGLIGIBLE = 0.001
 """A share of unknown outcomes up to which they need no model."""
 _MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
 """The most skewed covariates that the models also see on their own scale, and the cohort's size from which
 none are. A second scale slows the search, and a large study can learn the shape without it."""
+_MOST_MIXED = 64  # sites whose quantiles are mixed, which bounds the time
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
 
@@ -51,13 +61,23 @@ class AgreedColumn:
     filled: list[float]
 
     @classmethod
-    def of(cls, name: str, sites: Sequence[Description], measured: bool = False) -> "AgreedColumn":
-        """`sites` has the largest first, which settles ties. A `measured` column is always a number."""
+    def of(
+        cls,
+        name: str,
+        sites: Sequence[Description],
+        measured: bool = False,
+        unheard: Sequence[Description] = (),
+    ) -> "AgreedColumn":
+        """`sites` has the largest first, which settles ties. A `measured` column is always a number.
+
+        The `unheard` are described by their whole tables, so they only add to what the column can express.
+        """
+        heard, sites = len(sites), [*sites, *unheard]
         # If a measurement varies at some sites, one with a single value has filled in its blanks.
         if any(site.width for site in sites):
             sites = [Description(Kind.BLANK, s.patients, s.patients) if s.is_constant else s for s in sites]
         column, filled = (
-            _column(name, sites, measured),
+            _column(name, sites, measured, heard),
             [1 - site.blanks / max(site.patients, 1) for site in sites],
         )
         if recorded := Recorded.among(name, sites):
@@ -91,24 +111,37 @@ class AgreedColumns(Struct, frozen=True):
         )
 
     @classmethod
-    def of_cohort(cls, question: Question, profiles: Sequence[Profile]) -> "AgreedColumns":
+    def of_cohort(
+        cls,
+        question: Question,
+        profiles: Sequence[Profile],
+        unheard: Sequence[tuple[int, Sequence[Description]]],
+    ) -> "AgreedColumns":
+        """`unheard` has the rows and the described columns of each site that sent no profile."""
         profiles = sorted(profiles, key=lambda profile: -profile.rows)
         agreed = [
-            AgreedColumn.of(name, [profile.covariates[index] for profile in profiles])
+            AgreedColumn.of(
+                name,
+                [profile.covariates[index] for profile in profiles],
+                unheard=[columns[index] for _, columns in unheard],
+            )
             for index, name in enumerate(question.described)
         ]
         if question.outcome_type == "continuous":
             agreed.append(
                 AgreedColumn.of(question.outcome, [profile.outcome for profile in profiles], measured=True)
             )
-        return cls.of(question, agreed, [profile.rows for profile in profiles])
+        return cls.of(
+            question, agreed, [*(profile.rows for profile in profiles), *(rows for rows, _ in unheard)]
+        )
 
-    def encoding(self, question: Question, profiles: Sequence[Profile]) -> Encoding:
+    def encoding(self, question: Question, profiles: Sequence[Profile], unknown: bool) -> Encoding:
+        """`unknown` says that outcomes may be missing at a site that sent no profile."""
         columns, proxies = (
             self.described[: len(question.covariates)],
             self.described[len(question.covariates) :],
         )
-        unknown = any(profile.unknown > _NEGLIGIBLE * profile.rows for profile in profiles)
+        unknown |= any(profile.unknown > _NEGLIGIBLE * profile.rows for profile in profiles)
         skewed = [
             at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
         ]
@@ -121,17 +154,21 @@ class AgreedColumns(Struct, frozen=True):
 def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
     """Whether a category has too many levels, or leaves too many of some site's patients unnamed.
 
-    The limit is tighter at the largest site, which can name levels that a small one cannot.
+    The limit is tighter at large sites, which can name levels that a small one cannot.
     """
     for place, site in enumerate(sites):
         unnamed = site.filled - sum(site.levels.get(level, 0) for level in column.levels)
-        most = max(0.2 * site.patients, 100) if place else max(0.03 * site.patients, 33)
-        if (site.kind == Kind.TEXT or len({*site.cuts}) > FEW_VALUES) and unnamed > most:
+        is_small = place and site.patients < _NAMES_MOST
+        most = max(0.2 * site.patients, 100) if is_small else max(MOST_MERGED * site.patients / 2, 33)
+        if site.kind == Kind.TEXT and unnamed > most:
+            return True
+        if len({*site.cuts} - {*map(as_number, column.levels)}) > 1:
             return True
     return len(column.levels) > _MOST_UNCROWDED
 
 
-def _column(name: str, sites: Sequence[Description], measured: bool) -> Number | Category:
+def _column(name: str, sites: Sequence[Description], measured: bool, heard: int) -> Number | Category:
+    """The first `heard` sites have described the cohort itself."""
     votes = Counter(site.kind for site in sites)
     blanks = any(site.blanks for site in sites)
     worded = any(site.kind == Kind.TEXT and site.levels for site in sites) and not votes[Kind.NUMBER]
@@ -139,20 +176,22 @@ def _column(name: str, sites: Sequence[Description], measured: bool) -> Number |
     padded = any(level.isdigit() and level[0] == "0" != level for site in sites for level in site.levels)
     outvoted = votes[Kind.TEXT] and votes[Kind.TEXT] >= votes[Kind.FLAG] + votes[Kind.NUMBER]
     if (worded or padded or outvoted) and not measured:
-        return _text(name, [site for site in sites if site.levels], blanks)
+        return _text(name, [site for site in sites[:heard] if site.levels], sites[heard:], blanks)
     if votes[Kind.FLAG] > votes[Kind.NUMBER] and not measured:
         return Category(name, ("0", "1"), bool(votes[Kind.NUMBER] or votes[Kind.TEXT]), blanks, expected=2)
-    return _number(name, sites, blanks)
+    return _number(name, sites[:heard], blanks)
 
 
-def _text(name: str, sites: Sequence[Description], blanks: bool) -> Category:
+def _text(name: str, sites: Sequence[Description], unheard: Sequence[Description], blanks: bool) -> Category:
     """Levels that several sites use come first, so one site's private codes cannot crowd them out."""
     users = Counter(level for site in sites for level in site.levels)
     patients = sum((Counter(site.levels) for site in sites), Counter[str]())
     levels = sorted(users, key=lambda level: (users[level] < 2, -patients[level], level))[:MOST_LEVELS]
     shared = sum(users[level] >= 2 for level in levels)
     complete = len(sites) >= 3 and len(users) <= MOST_LEVELS
-    return Category(name, tuple(levels), True, blanks, expected=shared if complete else 0)
+    others = sum((Counter(site.levels) for site in unheard), Counter[str]())
+    levels += sorted(others.keys() - {*levels}, key=lambda level: (-others[level], level))
+    return Category(name, tuple(levels[:MOST_LEVELS]), True, blanks, expected=shared if complete else 0)
 
 
 def _number(name: str, sites: Sequence[Description], blanks: bool) -> Number:
@@ -161,7 +200,10 @@ def _number(name: str, sites: Sequence[Description], blanks: bool) -> Number:
     if not sites:
         return Number(name, (0.0, 1.0), (0.0, CODE_UNIT), 0.0, 1.0, (0.0, 1.0), True, False, None)
     typical = typical_of(sites)
-    sites = [site for site in sites if not typical.in_other_units(site.centre, site.spread)][:64] or sites[:1]
+    sites = [site for site in sites if not typical.in_other_units(site.centre, site.spread)] or sites[:1]
+    # The largest stand for the rest, but the codes must reach the sites at either end too.
+    ends = (end(sites, key=lambda site: site.centre) for end in (min, max))
+    sites = [*sites[:_MOST_MIXED], *(site for site in ends if site not in sites[:_MOST_MIXED])]
     quantiles = _mixture(sites)
     mean, deviation = _mean_and_deviation(quantiles)
     scale = max(deviation, typical.spread) or max(abs(mean), 1.0)

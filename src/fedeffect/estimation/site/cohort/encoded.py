@@ -22,7 +22,7 @@ from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.proximal.measures import Measures
 from fedeffect.estimation.messages.request import Header
 from fedeffect.estimation.site import blocks
-from fedeffect.estimation.site.cohort import level_rates, spill
+from fedeffect.estimation.site.cohort import level_rates, spill, unforeseen
 from fedeffect.estimation.site.cohort.chunks import Chunks, Piece
 from fedeffect.estimation.site.cohort.codes import CovariateCodes, stretches_held
 from fedeffect.estimation.site.cohort.encoder import Encoder
@@ -134,7 +134,7 @@ class EncodedCohort:
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
         self.fence, self._scaling = note.encoder.fence, encoding.outcome
-        self.is_rescaled = bool(note.encoder.moves)
+        self.is_rescaled = bool(note.encoder.own)
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
         """Names all that the site has changed in the network's encoding."""
         self.models = problem(question, encoding).models
@@ -270,6 +270,7 @@ def encoded_cohort(
     if not path.exists():
         members = CohortMembership(question, table)
         (census := members.census()).check(limits)
+        unforeseen.check_outcomes(question, encoding, census, limits)
         sample = PatientSample.of(question, table, CHECKED_PATIENTS)
         fence = cohort_fence(question, sample, limits, workspace)
         encoder = Encoder.of(question, encoding, sample, fence, vetted, limits, workspace)

@@ -5,17 +5,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, lowered, slack
-from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number, Typical
+from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
+from fedeffect.estimation.messages.nuisance.problem import BLANK
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.site.cohort import unforeseen
 from fedeffect.estimation.site.cohort.level_rates import LevelRates
+from fedeffect.estimation.site.cohort.rescaling import rescaled
 from fedeffect.estimation.site.cohort.top_coding import Fence
-from fedeffect.estimation.site.profile.sample import PATIENTS, PatientSample, in_order, rough_spread
+from fedeffect.estimation.site.profile.sample import PATIENTS, PatientSample
 from fedeffect.estimation.site.vetting import numerals
 from fedeffect.estimation.site.vetting.leaks import Leaks
-from fedeffect.estimation.site.vetting.missing_codes import codes_among
-from fedeffect.estimation.site.vetting.unrecorded import has_pile_of_zeros
 from fedeffect.estimation.site.workspace import Workspace
-from fedeffect.exact.maths import Floats
 from fedeffect.study.model import Question
 from fedeffect.study.roles import reads
 from fedeffect.study.table import Kind, Labels, Values, is_blank
@@ -23,9 +23,7 @@ from fedeffect.study.table import Kind, Labels, Values, is_blank
 FEW = 1e-9
 """The share filled that is reported where a column has values in the table, but too few in the cohort."""
 
-# Both shares are judgements, between missing a miscoding and flagging a sound site.
-_ODD_SHARE = 0.05  # of patients, who may have levels that the network does not expect
-_MOST_MERGED = 0.2  # of patients, whose distinct levels may be merged for want of a name
+_ODD_SHARE = 0.05  # of patients, who may have levels that the network does not expect; a judgement
 _NUMBERS_ELSEWHERE = (
     "numbers at other sites. Recode it here; or if they are codes, list it under `text` there"
 )
@@ -46,12 +44,12 @@ class Vetted:
 class Encoder:
     """The network's encoding, with the adjustments that this site's columns need.
 
-    A column in other units would land on a few end codes, and so could not be adjusted for. It is moved onto
-    the network's scale by its own median and spread instead, and the site is flagged.
+    A number in other units, or far beyond the others' range, would land on a few codes and so could not be
+    adjusted for. It takes a scale of the site's own instead, and the site is flagged.
     """
 
     encoding: Encoding
-    moves: dict[int, tuple[float, float]]  # column to (gain, shift). A gain of NaN blanks it
+    own: dict[int, Number | None]  # the numbers that are on another scale here. None blanks one
     odd: tuple[int, ...]  # columns coded unlike the network's
     fence: Fence  # of a continuous outcome
     filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
@@ -69,7 +67,8 @@ class Encoder:
         limits: Limits,
         workspace: Workspace,
     ) -> "Encoder":
-        moves, odd, filled, leaks = {}, set(), {}, Leaks(question, sample, limits)
+        own: dict[int, Number | None] = {}
+        odd, filled, leaks = set(), {}, Leaks(question, sample, limits)
         study = counted_by(question), question.derived or {}
         for index, column in enumerate(encoding.described):
             values, kind = sample.read(column.name), sample.table.kinds[column.name]
@@ -77,14 +76,11 @@ class Encoder:
             if _is_filler(column, values, limits, about) and _is_filler(
                 column, sample.table.read(column.name, 0, PATIENTS), limits, [about, "table"]
             ):
-                values, kind, moves[index] = np.full(len(values), np.nan), "blank", (np.nan, 0.0)
+                values, kind, own[index] = np.full(len(values), np.nan), "blank", None
             filled[column.name] = _filled(values, kind, limits, about)
             leaks.check(column.name, values)
             strange = column.name in vetted.miscoded
             if isinstance(column, Category):
-                is_flag = "1" in column.levels and sample.table.flag(column.name, 0, 0) is not None
-                if index not in encoding.crowded and not is_flag:
-                    _check_named(column, values, limits, about)
                 # Its own levels adjust a site as well as the network's would, but mean nothing to others.
                 strange |= column.name in question.modifiers and _has_odd_levels(
                     column, values, limits, about
@@ -92,11 +88,11 @@ class Encoder:
             elif isinstance(values, Labels):
                 others = _NUMBERS_ELSEWHERE if column.typical else _UNSEEN
                 raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
-            elif (column.continuous or not column.typical) and (
-                move := _rescaling(column.typical, values, limits)
-            ):
-                moves[index] = move
+            elif found := rescaled(column, values, sample.table, limits, about):
+                own[index] = found
                 strange |= column.typical is not None
+            if index not in encoding.crowded:
+                unforeseen.check_values(column, values, limits, about)
             if isinstance(column, Number) and isinstance(values, np.ndarray) and kind == "number":
                 numerals.check(column.name, values, sample, slack(limits, "numerals", about))
             odd |= {index} if strange else set()
@@ -107,23 +103,21 @@ class Encoder:
         crowded = (encoding.columns[index].name for index in encoding.crowded)
         rates = tuple(LevelRates.of(name, question, sample.table, limits, workspace) for name in crowded)
         return cls(
-            encoding, moves, tuple(sorted(odd)), fence, filled, vetted.miscoded | vetted.unrecorded, rates
+            encoding, own, tuple(sorted(odd)), fence, filled, vetted.miscoded | vetted.unrecorded, rates
         )
 
     @property
     def adjustments(self) -> tuple[object, ...]:
         """All that the rows' codes and outcomes depend on, beside the network's encoding."""
-        return self.moves, self.fence, self.rates
+        return self.own, self.fence, self.rates
 
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]
         if isinstance(column, Category):
             return column.encode(values)
         assert isinstance(column, Number) and not isinstance(values, Labels)
-        if index in self.moves:
-            gain, shift = self.moves[index]
-            values = values * gain + shift
-        return column.encode(values)
+        own = self.own.get(index, column)
+        return own.encode(values) if own else np.full(len(values), BLANK, np.int16)
 
 
 def _is_filler(column: Number | Category, values: Values, limits: Limits, about: object) -> bool:
@@ -145,42 +139,6 @@ def _filled(values: Values, kind: Kind, limits: Limits, about: object) -> float:
     if not is_enough(patients, limits, "filled", about):
         return FEW * (kind != "blank")
     return max(lowered(patients, len(values), limits, "share filled", about), limits.min_cell) / len(values)
-
-
-def _check_named(column: Category, values: Values, limits: Limits, about: object) -> None:
-    """Refuses a column with many patients in levels that the encoding does not name, which share a code."""
-    unnamed = values[column.positions(values) == len(column.levels)]
-    counts = np.unique(unnamed.codes if isinstance(unnamed, Labels) else unnamed, return_counts=True)[1]
-    merged, most = int(counts.sum() - counts.max(initial=0)), max(_MOST_MERGED * len(values), 100)
-    if is_enough(merged, limits, "unnamed", about, least=most):
-        raise NotEstimable(
-            f"The covariate {column.name!r} cannot be adjusted for here: the sites that shaped the study "
-            "have other values in it. Recode it in the site's mapping, or submit the study again."
-        )
-
-
-def _rescaling(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
-    """The gain and shift that put a column on the network's scale, or None if it needs none.
-
-    Codes for unknown, such as 999 or a pile of zeros, are left out, or they would pass for a wider scale.
-    """
-    if not _rescaling_of_all(typical, values, limits):
-        return None
-    codes = [*codes_among(values), *[0.0] * has_pile_of_zeros(values)]
-    return _rescaling_of_all(typical, values[~np.isin(values, codes)], limits)
-
-
-def _rescaling_of_all(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
-    ordered = in_order(values)
-    if len(ordered) < 2 * limits.min_cell:
-        return None
-    centre, spread = float(ordered[len(ordered) // 2]), rough_spread(ordered)
-    if typical is None:
-        return 1 / (spread or 1.0), -centre / (spread or 1.0)
-    if not typical.in_other_units(centre, spread):
-        return None
-    gain = typical.spread / spread
-    return gain, typical.centre - centre * gain
 
 
 def _has_odd_levels(column: Category, values: Values, limits: Limits, about: object) -> bool:
