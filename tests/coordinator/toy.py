@@ -154,12 +154,14 @@ class ToySite(Caller):
     def __init__(self, world, name, rows, took_s=0.1, refusal=None):
         super().__init__(world, name)
         self.rows, self.took_s, self.refusal, self.holds = rows, took_s, refusal, False
-        self.protocol = api.PROTOCOL
+        self.protocol, self.date = api.PROTOCOL, "2031-01-01"
         self.tasks, self.answered, self._computing, self._loops = (), [], None, []
         self._stirred, self._answered_at, self._computed_s = asyncio.Event(), {}, 0.0
 
     async def register(self):
-        registration = api.Registration(rows=self.rows, most_rows=self.rows, columns=COLUMNS)
+        registration = api.Registration(
+            rows=self.rows, most_rows=self.rows, columns=COLUMNS, table=str(self.rows), extract_date=self.date
+        )
         await self.call(lambda c: c.sites.register(self.name, registration))
 
     def start(self):
@@ -172,7 +174,10 @@ class ToySite(Caller):
 
     async def send(self, task, content, pin="pin"):
         key, seconds = key_of(task), coarse_s(self._computed_s)
-        return await self.call(lambda c: c.sites.summarise(self.name, key, chunks(content), pin, seconds))
+        extract = api.Extract(table=str(self.rows), date=self.date)
+        return await self.call(
+            lambda c: c.sites.summarise(self.name, key, chunks(content), pin, seconds, extract)
+        )
 
     async def work(self, poll=None):
         poll = replace(poll or api.Poll(), protocol=self.protocol)

@@ -73,6 +73,7 @@ class Script:
     finished: set = field(default_factory=set)
     calls: list = field(default_factory=list)
     registered: bool = False
+    entry: api.Entry = field(default_factory=api.Entry)
     forgetful: bool = False
     """Answers are accepted and then lost, as when a coordinator dies before its round closes."""
     refuses_summaries: bool = False
@@ -151,7 +152,7 @@ class Script:
                 await asyncio.sleep(0.02)
         finished = tuple(self.finished.intersection(poll.pinned))
         tasks = tuple(self.tasks)
-        told = {"registered": self.registered, "protocol": self.protocol}
+        told = {"registered": self.registered, "protocol": self.protocol, "entry": self.entry}
         return _reply(api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told))
 
     async def _register(self, _):

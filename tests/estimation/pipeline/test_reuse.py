@@ -8,6 +8,7 @@ from msgspec import structs
 
 from fedeffect.estimation.disclosure.protect import protect
 from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import header_of
 from fedeffect.estimation.planning.fit_cohort import first_step, next_step
 from fedeffect.estimation.site import answers, blocks
 from fedeffect.estimation.site.memo import Memo
@@ -16,6 +17,7 @@ from fedeffect.estimation.site.score import kept_predictions, row_pass, sampled_
 from fedeffect.estimation.site.table import cache
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline import wards
 from tests.site.harness import patients, question
 
 
@@ -71,3 +73,17 @@ def test_other_studies_share_no_predictions_and_only_the_latest_are_kept(tmp_pat
         request = score_request(question(**changes), table, tmp_path / "planning")
         assert answer(request, table, workspace) == answer(request, table, Workspace(tmp_path / "afresh"))
     assert len(list(workspace.table_cache.glob("predictions-*"))) == 2
+
+
+def test_variants_that_share_a_wider_cohorts_models_give_the_same_bytes_in_either_order(tmp_path):
+    """The last site has a payer of its own, which flags it only where the payer is a modifier."""
+    sites = wards.wards(3000, 3000, 3000, 3000)
+    sites["site_3"]["payer"][::4] = "d"
+    variant = {"cohort": "age >= 45", "fit_cohort": ""}
+    requests = [wards.run(sites, modifiers=modifiers, **variant).request for modifiers in ([], ["payer"])]
+    assert all(header_of(request).fit_encoding for request in requests)
+    table = MemoryTable.of(sites["site_3"])
+    afresh = [answer(request, table, Workspace(tmp_path / "afresh")) for request in requests]
+    for order in (1, -1):
+        workspace = Workspace(tmp_path / f"study{order}", table_cache=tmp_path / f"common{order}")
+        assert [answer(request, table, workspace) for request in requests[::order]] == afresh[::order]

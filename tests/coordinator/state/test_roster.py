@@ -1,0 +1,44 @@
+"""The bound on a silent site's cohort holds even where the site codes its columns otherwise."""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.roster import Roster
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.profile.tallying import standing_profile
+from fedeffect.estimation.site.workspace import Workspace
+from tests.estimation.pipeline.wards import study, tables, wards
+
+FAULTS = {
+    "none": ("lab < 135", "lab", lambda lab: lab),
+    "units": ("lab < 135", "lab", lambda lab: lab * 18),
+    "words": ("payer = 'b'", "payer", lambda payer: np.array([f"plan {each}" for each in payer], object)),
+    "left join": ("diabetes = 0", "diabetes", lambda flag: np.where(flag, 1, np.nan)),
+}
+
+
+def roster_of(sites):
+    roster = Roster()
+    for site, table in tables(sites).items():
+        profile = standing_profile(table, table.kinds, Limits(), Workspace(Path()))
+        raw = {name: msgspec.Raw(msgspec.json.encode(each)) for name, each in profile.items()}
+        rows = table.rows - table.rows % 11
+        member = records.SiteMembership(rows=rows, extract_date=None, columns=msgspec.Raw(b"[]"), profile=raw)
+        roster.apply(roster.next_key(site), records.encode(member))
+    return roster
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_bound_rests_only_on_columns_that_are_coded_as_the_others_are(fault):
+    (cohort, column, recode), sites = FAULTS[fault], wards(3000, 3000, 3000, 3000)
+    own = sites["site_3"]
+    truth = {"lab": own["lab"] < 135, "payer": own["payer"] == "b", "diabetes": own["diabetes"] == 0}[column]
+    own[column] = recode(own[column])
+    roster, question = roster_of(sites), study(cohort=cohort).question()
+    bound = roster.bounded(question, ["site_3"], roster.participants(question))["site_3"]
+    assert truth.sum() <= bound.rows <= (600 if fault == "none" else 3010)
+    assert bound.table_rows >= 3000
