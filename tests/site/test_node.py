@@ -261,9 +261,9 @@ async def test_a_withdrawn_site_is_silent_and_keeps_no_rows_until_it_rejoins(sit
     site.start()
     await site.script.ask("s", PROFILE)
     await asyncio.to_thread(operator.withdraw, site.home.path)
-    await until(lambda: site.script.sent("withdraw"))
+    assert site.script.sent("withdraw") and not list(site.home.data.glob("*/*"))
     site.script.post("t", PROFILE)
-    await until(lambda: not [*site.home.snapshots_folder.iterdir(), *site.home.work_folder.iterdir()])
+    await asyncio.sleep(1)
     assert [call.route for call in site.script.calls if call.route != "ping"][-1] == "withdraw"
     operator.rejoin(site.home.path)
     assert (await site.script.answer("t")).route == "summary"

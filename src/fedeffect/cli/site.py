@@ -84,10 +84,15 @@ def held(home: Path, as_json: bool) -> None:
     if as_json:
         return options.print_json(studies)
     for study in studies:
-        asked = {key: value for key, value in msgspec.to_builtins(study.question).items() if value}
+        plain = msgspec.to_builtins(study.question)
+        asked = {key: value for key, value in plain.items() if value not in (None, (), {})}
+        if not study.question.seed:
+            del asked["seed"]
         for section in asked.keys() & {"follow_up", "proxies"}:
             asked[section] = {key: value for key, value in asked[section].items() if value is not None}
         heading = f"{study.study}  {study.title}  (from {study.analyst}, held since {study.since})"
+        if study.question.fit_cohort == "":
+            heading += "\nIts models are fitted on every row of the table."
         if study.over_budget:
             heading += "\nWith this analyst's other recent studies, it could single out a patient."
         show(text(heading, "bold"), tomli_w.dumps(asked))
@@ -118,8 +123,15 @@ def reject(study: str, home: Path) -> None:
 @options.node_home
 def withdraw(home: Path) -> None:
     """Stop answering at once, and leave the network. What was already released stays released."""
-    operator.withdraw(home)
-    note("This site has withdrawn. `fedeffect site rejoin` undoes that.")
+    try:
+        is_told = operator.withdraw(home)
+    except operator.NodeSilent as error:
+        raise Failure(error, FAILED) from error
+    note(
+        "This site has withdrawn, and its copies of the table are gone. `fedeffect site rejoin` undoes that."
+    )
+    if not is_told:
+        note("The network has NOT been told. Leave the node running until it is, or run this command again.")
 
 
 @site.command()

@@ -1,7 +1,6 @@
 """Tells a hospital what is wrong with its table and policy before it joins. Nothing here leaves the site."""
 
 import re
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
@@ -15,6 +14,7 @@ from numpy.typing import NDArray
 from fedeffect.estimation.site.cohort.selection import first_rows
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.policy import Policy, PolicyError
+from fedeffect.site.copies import check_folder
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.workspaces import threads
@@ -43,9 +43,8 @@ def check_table(path: Path) -> list[Finding]:
     home = SiteHome(path)
     try:
         source, policy = home.source(), home.policy()
-        home.data.mkdir(mode=0o700, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix="check-", dir=home.data) as scratch:
-            table = Snapshots(Path(scratch), source, threads(policy.resources)).current()
+        with check_folder(home) as scratch:
+            table = Snapshots(scratch, source, threads(policy.resources)).current()
             return [*(Finding("note", None, note) for note in table.notes), *findings(table, policy)]
     except TableError as error:
         return [Finding("error", None, error.in_full)]

@@ -31,8 +31,9 @@ _ADDED = """
 CREATE TABLE IF NOT EXISTS caught_up (one INTEGER PRIMARY KEY, study TEXT, log_bytes INTEGER, log_line TEXT);
 CREATE TABLE IF NOT EXISTS spending (
     key TEXT PRIMARY KEY, analyst TEXT NOT NULL, at REAL NOT NULL, question TEXT NOT NULL,
-    spent REAL NOT NULL)"""
-"""Tables that a file made by release 0.1.0 or 0.2.0 lacks. Such a file has others, which nothing reads."""
+    spent REAL NOT NULL);
+CREATE TABLE IF NOT EXISTS over_budget (study TEXT, question TEXT, PRIMARY KEY (study, question))"""
+"""Tables that a file made by an earlier release may lack. Such a file has others, which nothing reads."""
 
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 

@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -68,8 +69,23 @@ class SiteHome(Home):
     def work_folder(self) -> Path:
         return self.data / "work"
 
-    def make_folders(self) -> None:
+    @property
+    def copies_gone_file(self) -> Path:
+        """This and `network_told_file` are how a running node answers `site withdraw`."""
+        return self.record_folder / "withdrawal-copies-gone"
+
+    @property
+    def network_told_file(self) -> Path:
+        return self.record_folder / "withdrawal-network-told"
+
+    def make_data_folder(self) -> None:
+        """One that was there first is closed to other accounts too, if it is this account's."""
         self.data.mkdir(mode=0o700, exist_ok=True)
+        with suppress(PermissionError):
+            self.data.chmod(0o700)
+
+    def make_folders(self) -> None:
+        self.make_data_folder()
         if not self.record_folder.exists():
             self.record_folder.mkdir(mode=0o700, exist_ok=True)
             sync_path(self.path)
@@ -94,6 +110,8 @@ class SiteHome(Home):
         write_policy(self.policy_file, policy)
 
     def withdraw(self) -> None:
+        for answer in (self.copies_gone_file, self.network_told_file):
+            answer.unlink(missing_ok=True)
         write_file(self.withdrawn_file, b"This site has withdrawn. `fedeffect site rejoin` undoes that.\n")
 
     def rejoin(self) -> None:

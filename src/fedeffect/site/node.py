@@ -4,6 +4,7 @@ The times here are judgements, which trade noticing a change soon against idle w
 """
 
 import asyncio
+import os
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -18,13 +19,14 @@ from msgspec.structs import replace
 from fedeffect.checked import Damaged
 from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.logs import log_as_json
-from fedeffect.site.access.policy import Policy
+from fedeffect.site.access.policy import Policy, PolicyError
+from fedeffect.site.copies import drop_copies, sweep_checks
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.release.catch_up import LogCatchUp
 from fedeffect.site.release.gate import Envelope, Gate, Withdrawal
-from fedeffect.site.release.link import Link, open_gate
+from fedeffect.site.release.link import Link, Recalled, open_gate
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.responder import Responder
 from fedeffect.site.tasks.scheduler import Scheduler
@@ -37,6 +39,7 @@ from fedeffect.wire.endpoint import Rejected
 TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
+PAUSE_WHEN_RECALLED_S = 0.1
 WITHDRAW_EVERY_S = 5.0
 """A site that has withdrawn says so again, since a network that is restored from a backup may not know."""
 BREAK_S = 20.0
@@ -45,6 +48,7 @@ AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded
 
 
 def serve(path: Path) -> None:
+    os.umask(0o077)
     home = SiteHome(path)
     log_as_json("site", home.credential().identity.name, "info")
     memory.keep_between_blocks()
@@ -61,6 +65,8 @@ def _run_node(home: SiteHome, events: Events) -> None:
         try:
             with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
                 uvloop.run(SiteNode(home, gate, database, events).run_until_signalled())
+                if home.withdrawn_file.exists():
+                    drop_copies(home)
             break
         except* DatabaseDamaged:
             events.log("damaged", file=str(home.database_file))
@@ -75,7 +81,7 @@ class SiteNode:
         self._home, self._gate, self._events = home, gate, events
         self._responder, self._scheduler = Responder(home, site, database, events), Scheduler()
         self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
-        self._link = Link(site, self._dialler, events)
+        self._link = Link(home, gate, self._dialler, events)
         self._worker = Worker(
             home,
             gate,
@@ -92,7 +98,7 @@ class SiteNode:
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
         self._entry, self._strange_entries, self._withdraw_at = api.Entry(), set[str](), 0.0
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
-        self._is_behind = asyncio.Event()
+        self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
         self._disk_full_poll: Envelope | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
@@ -101,6 +107,8 @@ class SiteNode:
     def _first_offer(self) -> api.Registration | None:
         """The first registration. A bad table stops a new site; one that has run waits for a
         missing table."""
+        if self._home.withdrawn_file.exists():
+            return None
         try:
             return self._responder.registration(self._home.policy())
         except PASSING_FAULTS as error:
@@ -137,6 +145,8 @@ class SiteNode:
                 if trouble:
                     self._events.log("recovered", doing=doing)
                 trouble = self._troubles[doing] = None
+            except Recalled:
+                await asyncio.sleep(PAUSE_WHEN_RECALLED_S)
             except TROUBLE as error:
                 if trouble is not type(error):
                     self._events.log("trouble", doing=doing, cause=cause(error))
@@ -166,7 +176,12 @@ class SiteNode:
         rejoin = self._home.last_rejoin()
         if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
             return
-        registered: api.Registered = await self._tell(offer[0])
+        try:
+            if self._home.policy() != offer[1]:  # the offer is made afresh at the next tidying
+                return
+            registered: api.Registered = await self._tell(offer[0])
+        except (PolicyError, Recalled):
+            return
         if registered.withdrawn:
             if rejoin == self._home.last_rejoin():
                 self._home.withdraw()
@@ -182,7 +197,7 @@ class SiteNode:
     async def _declare(self) -> None:
         """Registers a table that has changed, since a study is planned from the standing profiles."""
         if self._responder.table_is_new:
-            self._offer = await self._worker.call(lambda: self._responder.registration(self._policy))
+            await self._worker.call(self._make_offer)
         await self._register()
 
     def _next_poll(self) -> api.Poll:
@@ -201,6 +216,9 @@ class SiteNode:
 
     async def _account(self) -> None:
         await self._is_behind.wait()
+        if self._home.withdrawn_file.exists():
+            self._is_behind.clear()
+            return
         if missing := await self._catch_up.run(self._tell):
             self._events.log("record_lost", recovered=missing)
         self._is_behind.clear()
@@ -254,8 +272,12 @@ class SiteNode:
         self._scheduler.update((), time.monotonic())
         self._finished.update(self._open_studies)
         self._open_studies.clear()
-        if self._told != Withdrawal() or time.monotonic() >= self._withdraw_at:
+        self._offer, told = None, self._home.network_told_file
+        if not self._home.copies_gone_file.exists():
+            self._must_tidy.set()
+        if self._told != Withdrawal() or time.monotonic() >= self._withdraw_at or not told.exists():
             await self._tell(Withdrawal())
+            told.touch()
             self._withdraw_at = time.monotonic() + WITHDRAW_EVERY_S
         if self._told != Withdrawal():
             self._told, self._cursor = Withdrawal(), ""
@@ -270,7 +292,9 @@ class SiteNode:
         return await self._link.send(last[1])
 
     async def _tidy(self) -> None:
-        await asyncio.sleep(TIDY_EVERY_S)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._must_tidy.wait(), TIDY_EVERY_S)
+        self._must_tidy.clear()
         finished = set(self._finished)
         await self._worker.call(lambda: self._refresh(finished))
         self._finished -= finished
@@ -284,8 +308,16 @@ class SiteNode:
                 memory.give_back()
             self._catch_up.note_progress()
             if self._home.withdrawn_file.exists():
+                if self._worker.in_hand:  # they stop at their next block, and may write until then
+                    return
                 self._responder.drop_all_tables()
+                self._home.copies_gone_file.touch()
                 return
+            sweep_checks(self._home)
+            self._make_offer()
+            self._responder.drop_old_tables()
+
+    def _make_offer(self) -> None:
+        if not self._home.withdrawn_file.exists():
             policy = self._home.policy()
             self._policy, self._offer = policy, self._responder.registration(policy)
-            self._responder.drop_old_tables()

@@ -1,16 +1,16 @@
 """What a hospital's operator can do to its site, whether or not the node is running."""
 
 import asyncio
-import shutil
+import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
+from fedeffect.site.access.policy import Policy
 from fedeffect.site.check import Finding, check_table
+from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
@@ -25,6 +25,7 @@ __all__ = [
     "HeldStudy",
     "LogBroken",
     "LogEntry",
+    "NodeSilent",
     "NotFound",
     "approve",
     "check_table",
@@ -35,6 +36,14 @@ __all__ = [
     "released_bytes",
     "withdraw",
 ]
+
+
+_TELLING_S, _DELETING_S, _LOOK_S = 4.0, 60.0, 0.1
+"""How long `withdraw` waits for a running node to do each, and how often it looks; all judgements."""
+
+
+class NodeSilent(Exception):
+    """A node is running, but did not act on a withdrawal."""
 
 
 class NotFound(ValueError):
@@ -57,8 +66,7 @@ def released_bytes(home: Path, sha256: str) -> bytes:
 
 def held_studies(home: Path) -> list[HeldStudy]:
     with _database(home) as database:
-        studies, approval = Approvals(database).held(), _site(home).policy().approval
-    return [replace(study, over_budget=not approval.holds(study.analyst)) for study in studies]
+        return Approvals(database).held()
 
 
 def approve(home: Path, study: str) -> None:
@@ -69,26 +77,36 @@ def reject(home: Path, study: str) -> None:
     _decide(home, study, "rejected")
 
 
-def withdraw(home: Path) -> None:
-    """Stop answering at once, and tell the network. What was already released stays where it is.
+def withdraw(home: Path) -> bool:
+    """Stop answering, delete the copies of the table, and tell the network. What was released stays released.
 
-    Raises `Unreachable` if no node is running and no coordinator answers; the site is withdrawn all the same.
+    Returns False if the network has not been told yet, and a running node goes on trying. Raises
+    `Unreachable` if no node is running and no coordinator answers; the site is withdrawn all the same.
     """
     site = _site(home)
     site.withdraw()
 
-    async def tell_network() -> None:
+    async def without_a_node() -> None:
         with open_gate(site) as (gate, _):
-            for folder in filter(Path.is_dir, site.data.iterdir()):  # the copies of the table
-                shutil.rmtree(folder)
+            drop_copies(site)
             async with Dialler(site) as dialler:
-                name = site.credential().identity.name
-                await Link(name, dialler, Events()).send(gate.release(Withdrawal(), site.policy()))
+                await Link(site, gate, dialler, Events()).send(gate.release(Withdrawal(), Policy()))
 
-    try:
-        asyncio.run(tell_network())
-    except AlreadyRunning:
-        return  # the node sees the file, and tells the network itself
+    began = time.monotonic()
+    while True:
+        with suppress(AlreadyRunning):
+            asyncio.run(without_a_node())
+            return True
+        waited_s, is_told = time.monotonic() - began, site.network_told_file.exists()
+        if site.copies_gone_file.exists() and (is_told or waited_s > _TELLING_S):
+            return is_told
+        if waited_s > _DELETING_S:
+            drop_copies(site)
+            raise NodeSilent(
+                "The site is withdrawn, but its node does not respond, and may be copying the table. Stop "
+                "it, and run this command again."
+            )
+        time.sleep(_LOOK_S)
 
 
 def rejoin(home: Path) -> None:

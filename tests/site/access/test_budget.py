@@ -23,7 +23,7 @@ from fedeffect.site.access import budget
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import columns_read
-from fedeffect.site.access.policy import Policy
+from fedeffect.site.access.policy import Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
@@ -309,3 +309,44 @@ async def test_a_running_site_holds_a_campaign_until_the_hospital_decides(tmp_pa
         site.home.database_file.unlink()
         site.start()
         assert (await site.script.run("ledger lost", aimed[1]))[-1][1].body == answer.body
+
+
+def real_campaign(tmp_path, rows, policy, **changes):
+    """How many real answers a site gives before it holds one, of ten at most."""
+    columns = wards.ward(rows, 0) | {"n": np.arange(rows), "patient_id": np.arange(rows)}
+    table, ledger, limits = (
+        MemoryTable.of(columns),
+        Budget(Database(":memory:")),
+        Limits(mu=policy.release.mu),
+    )
+    for seed in range(10):
+        asked = wards.BINARY | {key: make(seed) for key, make in changes.items()}
+        request = wards.run({"site": columns}, **asked, seed=seed).request
+        study = ScoreRequest.read(request).question
+        if ledger.would_overspend(str(seed), "ann", study, table, policy, lambda: None):
+            return seed
+        exact = answers.answer(request, "site", table, limits, Workspace(tmp_path)).summary
+        ledger.charge(str(seed), "ann", study, protect(request, "site", exact, limits), policy)
+    return 10
+
+
+def spellings(text, count, seed):
+    return [f"{text} AND n > -{1 + k + seed * count})" for k in range(count)]
+
+
+def test_many_controls_for_one_patient_are_each_charged(tmp_path):
+    controls = lambda seed: spellings("(n = 17 AND diabetes", 24, seed)  # noqa: E731
+    assert real_campaign(tmp_path, 20_000, Policy(), negative_controls=controls) <= 3
+
+
+def test_subgroups_at_the_edge_of_release_are_each_charged(tmp_path):
+    def subgroups(seed):
+        return {f"g{k}": text for k, text in enumerate(spellings("n < 30 OR (n = 99 AND diabetes", 16, seed))}
+
+    assert real_campaign(tmp_path, 20_000, Policy(), subgroups=subgroups) <= 3
+
+
+def test_a_stricter_mu_does_not_turn_the_budget_off():
+    policy, database = Policy(release=Release(mu=0.3)), Database(":memory:")
+    Budget(database).charge("key", "ann", question(), Protected(Message(), 0.09, 0.06), policy)
+    assert database.value("SELECT spent FROM spending") == 0.06

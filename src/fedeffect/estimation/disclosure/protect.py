@@ -1,17 +1,19 @@
 """The one function between a site's exact sums and the summary that leaves it."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from fedeffect.estimation.disclosure.effects import free_subgroups
+from fedeffect.estimation.disclosure.decisions import counted_by
+from fedeffect.estimation.disclosure.effects import CONTROLS, free_subgroups
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.estimation.disclosure.score import noisy_summary
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest, essence, header_of
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, canonical_json, sha256
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,10 @@ class Protected:
     is_dry_run: bool = False
     free_subgroups: frozenset[str] = frozenset()
     """Those on which nothing was spent, so that each of the others has more spent on it."""
+    spent_on_a_control: float = 0.0
+    """Each negative control costs this, beside all the others."""
+    close_subgroups: Mapping[str, str] = field(default_factory=dict)
+    """Those whose release one patient might have decided, each with a name for that decision's noise."""
 
 
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
@@ -42,6 +48,12 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
         return Protected(exact)
     noise = Noise(limits, site.encode(), request.encode(), exact.encode())
     summary = noisy_summary(noise, asked := ScoreRequest.read(request), exact, limits)
-    return Protected(
-        summary, noise.spent, noise.spent_on_outcome, free_subgroups=free_subgroups(asked, exact)
-    )
+    question, free = asked.question, free_subgroups(asked, exact)
+    control = noise.allowed(CONTROLS) if question.negative_controls and not noise.is_off else 0.0
+    about = limits.secret, counted_by(question), question.derived or {}
+    close = {
+        name: sha256(canonical_json([about, question.subgroups[name]]))
+        for name, is_close in zip(sorted(question.subgroups), exact.arrays["close"], strict=True)
+        if is_close
+    }
+    return Protected(summary, noise.spent, noise.spent_on_outcome, False, free, control, close)

@@ -12,6 +12,8 @@ from fedeffect.wire.api import Task
 
 Decision = Literal["approved", "rejected"]
 
+_ONE = "WHERE study = ? AND question = ?"
+
 
 class HeldStudy(msgspec.Struct, frozen=True):
     study: str
@@ -29,7 +31,8 @@ class Approvals:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    def ask(self, task: Task, question: Question) -> Decision | None:
+    def ask(self, task: Task, question: Question, *, over_budget: bool = False) -> Decision | None:
+        """An approval covers passing the budget only if the hospital was shown that."""
         names = (task.study, canonical_json(question).decode())
         since = datetime.now(UTC).isoformat(timespec="seconds")
         self._database.change(
@@ -39,16 +42,32 @@ class Approvals:
             task.title,
             since,
         )
-        return self._database.value("SELECT decision FROM approvals WHERE study = ? AND question = ?", *names)
+        if over_budget:
+            with self._database.transaction() as database:
+                if database.execute("INSERT OR IGNORE INTO over_budget VALUES (?, ?)", names).rowcount:
+                    database.execute(
+                        f"UPDATE approvals SET decision = NULL {_ONE} AND decision = 'approved'", names
+                    )
+        return self._database.value(f"SELECT decision FROM approvals {_ONE}", *names)
+
+    def is_approved(self, study: str, question: Question) -> bool:
+        names = study, canonical_json(question).decode()
+        return bool(self._database.value(f"SELECT decision = 'approved' FROM approvals {_ONE}", *names))
+
+    def is_rejected(self, study: str) -> bool:
+        """A rejection holds for the whole study, whatever the policy has become."""
+        return bool(
+            self._database.value("SELECT 1 FROM approvals WHERE study = ? AND decision = 'rejected'", study)
+        )
 
     def held(self) -> list[HeldStudy]:
         rows = self._database.rows(
-            "SELECT study, analyst, title, since, question FROM approvals "
+            "SELECT study, analyst, title, since, question, (study, question) IN over_budget FROM approvals "
             "WHERE decision IS NULL ORDER BY rowid"
         )
         return [
-            HeldStudy(study, analyst, title, since, msgspec.json.decode(question, type=Question))
-            for study, analyst, title, since, question in rows
+            HeldStudy(study, analyst, title, since, msgspec.json.decode(question, type=Question), bool(over))
+            for study, analyst, title, since, question, over in rows
         ]
 
     def waiting(self) -> set[str]:

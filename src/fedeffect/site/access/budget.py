@@ -6,18 +6,19 @@ site that has lost it carries on, and each analyst gets one more budget.
 """
 
 import time
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import lru_cache
 
 import msgspec
 from msgspec.structs import replace
 
+from fedeffect.estimation.disclosure.decisions import DECISION_COST
 from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
 from fedeffect.estimation.disclosure.protect import Protected
 from fedeffect.exact.message import canonical_json
 from fedeffect.site.access.exposure import exposure
-from fedeffect.site.access.groups import columns_read
+from fedeffect.site.access.groups import Asked, Counts, columns_read
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question
@@ -54,14 +55,33 @@ class Budget:
 
     def charge(self, key: str, analyst: str, question: Question, sent: Protected, policy: Policy) -> None:
         """Records an answer's cost, once for each `key`. Dry runs are quick to repeat, so all of
-        them count."""
-        cost = sent.spent if sent.is_dry_run else sent.spent_on_outcome
-        if sent.is_dry_run or cost * question.noise_factor > _NEGLIGIBLE * policy.approval.budget:
+        them count. So do negative controls and close decisions, whose noise is the same at any size."""
+        cost, squared = sent.spent if sent.is_dry_run else sent.spent_on_outcome, policy.release.mu**2
+        entries: dict[str, tuple[Asked, float]] = {}
+        negligible = _NEGLIGIBLE * policy.approval.budget * min(squared, 1.0)
+        if sent.is_dry_run or cost * question.noise_factor > negligible:
             kept = {
                 name: text for name, text in question.subgroups.items() if name not in sent.free_subgroups
             }
-            row = key, analyst, time.time(), canonical_json(replace(question, subgroups=kept)).decode(), cost
-            self._database.change("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", *row)
+            entries[key] = replace(question, subgroups=kept), cost
+        if sent.spent_on_a_control:
+            entries[f"{key} controls"] = Counts(question, question.negative_controls), sent.spent_on_a_control
+        for name, decision in sent.close_subgroups.items():
+            texts = question.subgroups[name], question.treatment, *filter(None, [question.cohort])
+            entries[decision] = Counts(question, texts), DECISION_COST * squared
+        self._enter(analyst, entries)
+
+    def charge_refusal(self, key: str, analyst: str, question: Question, policy: Policy) -> None:
+        self._enter(analyst, {key: _of_a_refusal(question, policy)})
+
+    def _enter(self, analyst: str, entries: Mapping[str, tuple[Asked, float]]) -> None:
+        rows = [
+            (key, analyst, time.time(), canonical_json(asked).decode(), cost)
+            for key, (asked, cost) in entries.items()
+        ]
+        if rows:
+            with self._database.transaction() as database:
+                database.executemany("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", rows)
 
     def would_overspend(
         self,
@@ -75,7 +95,32 @@ class Budget:
     ) -> bool:
         """Whether this answer could take the analyst past the budget. Its cost is not yet known, so it counts
         at the most that the policy allows."""
-        budget, cost = policy.approval.budget, _most(question, policy, dry_run)
+        return self._would_pass(
+            key, analyst, question, _most(question, policy, dry_run), table, policy, checkpoint
+        )
+
+    def refusal_would_overspend(
+        self,
+        key: str,
+        analyst: str,
+        question: Question,
+        table: Table,
+        policy: Policy,
+        checkpoint: Callable[[], None],
+    ) -> bool:
+        return self._would_pass(key, analyst, *_of_a_refusal(question, policy), table, policy, checkpoint)
+
+    def _would_pass(
+        self,
+        key: str,
+        analyst: str,
+        question: Asked,
+        cost: float,
+        table: Table,
+        policy: Policy,
+        checkpoint: Callable[[], None],
+    ) -> bool:
+        budget = policy.approval.budget
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
         if is_repeat or analyst in policy.approval.trusted:
             return False
@@ -108,7 +153,13 @@ def _most(question: Question, policy: Policy, dry_run: bool) -> float:
     return policy.release.mu**2 * (DRY_RUN_COST if dry_run else 1) / question.noise_factor
 
 
+def _of_a_refusal(question: Question, policy: Policy) -> tuple[Counts, float]:
+    """It costs two decisions, since an answer in its place tells as much, and is not charged for that."""
+    return Counts.behind_a_refusal(question), 2 * DECISION_COST * policy.release.mu**2
+
+
 @lru_cache(maxsize=4096)
-def _read(text: str) -> tuple[Question, dict[str, float]]:
-    question = msgspec.json.decode(text, type=Question)
-    return question, columns_read(question)
+def _read(text: str) -> tuple[Asked, dict[str, float]]:
+    plain = msgspec.json.decode(text)
+    asked: Asked = msgspec.convert(plain, Counts) if "question" in plain else msgspec.convert(plain, Question)
+    return asked, columns_read(asked)

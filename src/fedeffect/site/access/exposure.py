@@ -21,11 +21,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.site.cohort.selection import first_rows
-from fedeffect.site.access.groups import Group, groups
+from fedeffect.site.access.groups import Asked, Group, groups
 from fedeffect.site.access.influence import Influence, trial_tables
 from fedeffect.study.conditions import Mask
 from fedeffect.study.formulas import Formula
-from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
 _OTHERS_VARIANCE = 0.16
@@ -44,7 +43,7 @@ only one change, how far they might, as (group, patient)."""
 
 def exposure(
     column: str,
-    studies: Sequence[tuple[Question, float]],
+    studies: Sequence[tuple[Asked, float]],
     table: Table,
     min_cell: int,
     checkpoint: Callable[[], None],
@@ -77,7 +76,7 @@ def exposure(
     return max(known[key], look(_spent(column, studies, by_value=True), _Block.by_value))
 
 
-def _spent(column: str, studies: Iterable[tuple[Question, float]], *, by_value: bool) -> dict[Group, float]:
+def _spent(column: str, studies: Iterable[tuple[Asked, float]], *, by_value: bool) -> dict[Group, float]:
     spent: dict[Group, float] = defaultdict(float)
     for question, cost in studies:
         for group, share in groups(question, by_value).get(column, {}).items():

@@ -1,5 +1,6 @@
 """The sums that a study gives of each column: over whom, and with what share of the study's cost."""
 
+import math
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -7,7 +8,7 @@ from functools import partial
 from typing import NamedTuple
 
 from cachetools import LRUCache, cached
-from msgspec import UNSET
+from msgspec import UNSET, Struct
 
 from fedeffect.estimation.disclosure.counts import CRITERIA, SUBGROUP_EVENTS
 from fedeffect.estimation.disclosure.effects import OTHER_SQUARES, SUBGROUPS
@@ -36,6 +37,25 @@ further. It is the most that a reader was measured to get; see journal/privacy-b
 Reader = Condition | ColumnReference
 
 
+class Counts(Struct, frozen=True):
+    """Counts of a study's patients that each cost the same, such as those behind its decisions."""
+
+    question: Question
+    conditions: tuple[str, ...]
+    columns: tuple[str, ...] = ()
+
+    @classmethod
+    def behind_a_refusal(cls, question: Question) -> "Counts":
+        competing = question.follow_up.competing if question.follow_up else None
+        event = question.outcome if question.outcome_type != "continuous" else None
+        texts = [question.cohort, question.treatment, event, competing, *question.negative_controls]
+        columns = (*question.described, *(name for _, name in measures(question)))
+        return cls(question, (*filter(None, texts), *question.subgroups.values()), columns)
+
+
+Asked = Question | Counts
+
+
 class Group(NamedTuple):
     """The patients whose value in some column can move one sum."""
 
@@ -62,19 +82,21 @@ def _places(operands: list[Condition], column: str, is_summed: bool = False) -> 
     return alone + sum(_places(each, column) for each in inside)
 
 
-def columns_read(question: Question) -> dict[str, float]:
+def columns_read(asked: Asked) -> dict[str, float]:
     """The columns that a study reads, each with the largest share of its cost that can expose a patient."""
-    return {column: min(sum(shares.values()), 1.0) for column, shares in groups(question, False).items()}
+    most = math.inf if isinstance(asked, Counts) else 1.0
+    return {column: min(sum(shares.values()), most) for column, shares in groups(asked, False).items()}
 
 
 @cached(LRUCache(256), key=lambda *arguments: repr(arguments), lock=threading.Lock())
-def groups(question: Question, by_value: bool) -> dict[str, dict[Group, float]]:
+def groups(asked: Asked, by_value: bool) -> dict[str, dict[Group, float]]:
     """For each column, the groups that sum it, each with its share of the study's cost.
 
     Unless `by_value`, a reader of a single column counts as that column itself.
     """
+    question = asked.question if isinstance(asked, Counts) else asked
     derived, found = formulas(question), defaultdict[str, dict[Group, float]](dict)
-    for part in _parts(question):
+    for part in [_counted(asked)] if isinstance(asked, Counts) else _parts(question):
         added: dict[tuple[str, Group], float] = defaultdict(float)
         for (reader, within, subgroup, _), share in part.items():
             assert reader is not None
@@ -89,6 +111,20 @@ def groups(question: Question, by_value: bool) -> dict[str, dict[Group, float]]:
                 added[column, group] += share * (_SUBTRACTED_SHARE if is_blurred else 1.0)
         for (column, group), share in added.items():
             found[column][group] = max(found[column].get(group, 0.0), share)
+    return found
+
+
+def _counted(counts: Counts) -> dict[Group, float]:
+    """A reader of one column can single out a patient only through the cohort, and any other by itself."""
+    question, found = counts.question, defaultdict[Group, float](float)
+    cohort, derived = (
+        (condition_of(question, question.cohort),) if question.cohort else (),
+        formulas(question),
+    )
+    readers: list[Reader] = [condition_of(question, text) for text in counts.conditions]
+    for reader in (*readers, *map(ColumnReference, counts.columns)):
+        is_plain = len({*names(reader)}) == 1 and derived.keys().isdisjoint(names(reader))
+        found[Group(reader, cohort if is_plain and reader not in cohort else ())] += 1
     return found
 
 

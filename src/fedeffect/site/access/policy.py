@@ -66,7 +66,7 @@ class ColumnRules(_Section, frozen=True):
     def roles(self, column: str) -> tuple[Role, ...]:
         """The roles in which a study may use this column. The identifier has none, whatever is listed."""
         column = fold(column)
-        if column == IDENTIFIER or column in self.never:
+        if column == IDENTIFIER or not {column, EVERY_COLUMN}.isdisjoint(self.never):
             return ()
         listed = {column, EVERY_COLUMN}
         if not listed.isdisjoint(self.any):

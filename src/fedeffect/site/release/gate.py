@@ -16,12 +16,14 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from fedeffect.estimation.disclosure.decisions import raised
 from fedeffect.estimation.disclosure.draft import Draft
 from fedeffect.estimation.disclosure.protect import protect
 from fedeffect.estimation.messages.protocol import BadSummary, Limits
 from fedeffect.estimation.messages.request import question_of
 from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
 from fedeffect.exact.message import Message, canonical_json
+from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import ROLES, Policy, Release
 from fedeffect.site.database import Database
@@ -29,8 +31,10 @@ from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import Kind, ReleaseLog
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import selection_of, uses
 from fedeffect.wire import api
+
+REJECTED = "The hospital reviewed this study and declined it."
 
 # The lengths here are judgements, within what the API and the ledger allow.
 REASON_LENGTH = 600
@@ -68,6 +72,8 @@ class ProposedRefusal:
     question: Question | None = None
     cohort_rows: int | None = None
     extract: api.Extract | None = None
+    decided: tuple[str, Limits] | None = None
+    """If the patients decided it: a name for the question on this table, and the limits that applied."""
 
 
 @dataclass(frozen=True)
@@ -86,6 +92,8 @@ class Envelope:
     task: api.Task | None = None
     query: Mapping[str, str | None] = field(default_factory=dict)
     computed_s: float | None = None
+    policy: Policy | None = None
+    """The policy that allowed it, unless it tells nothing of the table."""
 
 
 Outgoing = ProposedSummary | ProposedRefusal | api.Registration | api.Poll | api.Enquiry | Withdrawal
@@ -95,17 +103,27 @@ class Gate:
     def __init__(self, site: str, log: ReleaseLog, database: Database) -> None:
         self._site, self.log = site, log
         self._outbox, self._budget = Outbox(database), Budget(database)
-        self._writing = threading.Lock()
+        self._approvals, self._writing = Approvals(database), threading.Lock()
 
     def release(self, outgoing: Outgoing, policy: Policy) -> Envelope:
         """If this raises, as on a full disk, there is nothing to send."""
         if isinstance(outgoing, ProposedSummary):
             outgoing = dataclasses.replace(self._protected(outgoing, policy), extract=outgoing.extract)
+        if isinstance(outgoing, ProposedRefusal) and outgoing.decided and outgoing.question:
+            self._budget.charge_refusal(outgoing.decided[0], outgoing.task.owner, outgoing.question, policy)
         envelope = self._pack(outgoing, policy)
+        if envelope.kind in ("summary", "refusal", "registration"):
+            envelope = dataclasses.replace(envelope, policy=policy)
         self._outbox.keep(envelope.body, outgoing.key if isinstance(outgoing, ProposedSummary) else None)
         with self._writing:
             self.log.append(envelope.kind, envelope.body, envelope.note, envelope.task, envelope.computed_s)
         return envelope
+
+    def still_allows(self, envelope: Envelope, policy: Policy) -> bool:
+        """Whether the hospital's present word is the one under which this was packed."""
+        if envelope.kind == "summary" and envelope.task and self._approvals.is_rejected(envelope.task.study):
+            return False
+        return envelope.policy in (None, policy)
 
     def account_for(self, received: Iterable[api.ReceivedAnswer]) -> int:
         """Log those of the site's earlier answers that the log has lost, and count them."""
@@ -130,7 +148,7 @@ class Gate:
 
     def _objection(self, answer: ProposedSummary, policy: Policy) -> ProposedRefusal | None:
         question = question_of(answer.request)
-        reason = denied_use(question, policy)
+        reason = REJECTED if self._approvals.is_rejected(answer.task.study) else denied_use(question, policy)
         if answer.draft and not reason:
             reason = broken_limit(answer.draft, policy.release) or self._wrong_shape(answer, answer.draft)
         return ProposedRefusal(answer.task, answer.pin, "declined", reason, question) if reason else None
@@ -155,7 +173,10 @@ class Gate:
                 return Envelope("summary", api.SUMMARY, body, task.step, task, query, computed_s)
             case ProposedRefusal(task=task, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
-                # These rows count against the share of patients covered, so they are rounded up.
+                # These rows count against the share of patients covered, so noise and rounding only add.
+                if rows and outgoing.decided and outgoing.question:
+                    about = "refusal", selection_of(outgoing.question)
+                    (rows,) = raised(np.array([rows]), outgoing.decided[1], *about).tolist()
                 rows = None if rows is None else -_coarse(-rows, policy.release)
                 refusal = api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
                 body = _padded(refusal, replace(refusal, cohort_rows=_LONGEST_COUNT))

@@ -19,6 +19,9 @@ from fedeffect.wire.dial import Dialler, Unreachable
 ANSWERS_AT_ONCE = 2
 """Uploads in flight. Each needs a connection, so with more, a slow coordinator is sent thousands of extra
 handshakes (journal/own-slowness.md)."""
+_LOOK_S = 0.04, 0.25
+"""How often a call that is under way is checked again: one that tells of the table, sooner than it can be
+tried again, and any other."""
 
 
 class AlreadyRunning(HomeError):
@@ -42,18 +45,42 @@ def open_gate(home: SiteHome) -> Iterator[tuple[Gate, Database]]:
         yield Gate(identity.name, log, database), database
 
 
+class Recalled(Exception):
+    """Since a message was packed, the hospital has withdrawn, rejected its study or changed its policy."""
+
+
 class Link:
-    def __init__(self, site: str, dialler: Dialler, events: Events) -> None:
-        self._site, self._dialler, self._events = site, dialler, events
+    def __init__(self, home: SiteHome, gate: Gate, dialler: Dialler, events: Events) -> None:
+        self._home, self._gate, self._dialler, self._events = home, gate, dialler, events
+        self._site = home.credential().identity.name
         self._uploads = asyncio.Semaphore(ANSWERS_AT_ONCE)
 
     async def send(self, envelope: Envelope) -> Any:
+        """Raises `Recalled`, and stops trying, as soon as the hospital would no longer allow this."""
         task = envelope.task
         parts: dict[str, Any] = _round(task) if task else {"site": self._site}
         async with self._uploads if task else nullcontext():
-            reply = await self._dialler.call(envelope.route, envelope.body, envelope.query, **parts)
+            await self._check(envelope)
+            call = asyncio.create_task(
+                self._dialler.call(envelope.route, envelope.body, envelope.query, **parts)
+            )
+            try:
+                while not (await asyncio.wait([call], timeout=_LOOK_S[envelope.policy is None]))[0]:
+                    await self._check(envelope)
+            finally:
+                call.cancel()
+                await asyncio.gather(call, return_exceptions=True)
+        reply = call.result()
         self._events.sent_bytes.labels(envelope.kind).inc(len(envelope.body))
         return reply
+
+    async def _check(self, envelope: Envelope) -> None:
+        if envelope.policy and not await asyncio.to_thread(
+            lambda: self._gate.still_allows(envelope, self._home.policy())
+        ):
+            raise Recalled("recalled: the policy changed, or the study was rejected")
+        if self._home.withdrawn_file.exists() != (envelope.kind == "withdrawal"):
+            raise Recalled("recalled: the site withdrew or rejoined")
 
     async def request(self, task: api.Task, carried: bytes | None) -> bytes:
         """The task's request, checked against its hash. `carried` is the copy that a poll brought, if any."""

@@ -5,7 +5,6 @@ Only the thread that holds the turn, which is the lock in `threads`, may call it
 
 import dataclasses
 import json
-import shutil
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
@@ -26,10 +25,11 @@ from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
+from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.home import RecordLost, SiteHome
-from fedeffect.site.release.gate import ProposedRefusal, ProposedSummary, denied_use
+from fedeffect.site.release.gate import REJECTED, ProposedRefusal, ProposedSummary, denied_use
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.child_process import Offloader
@@ -163,8 +163,12 @@ class Responder:
             question = _study_of(request)
             if reason := denied_use(question, policy):
                 return ProposedRefusal(task, pin, "declined", reason, question)
-            if policy.approval.holds(task.owner):
-                self._await_approval(task, question)
+            if self.approvals.is_rejected(task.study):
+                raise _Rejected
+            if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
+                asked = "", task.owner, question, self._snapshots.recent(), policy, lambda: None
+                over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run)
+                self._await_approval(task, question, over_budget=over_budget)
             snapshot = self._pins.snapshot(task)
             pin = token(task.study, snapshot.version)
             extract = extract_of(snapshot, self._home.pin_secret())
@@ -177,7 +181,7 @@ class Responder:
         except StudyError as error:
             return ProposedRefusal(task, pin, "not_estimable", str(error), question, extract=extract)
         except _Rejected:
-            reason = "The hospital reviewed this study and declined it."
+            reason = REJECTED
         except PinLost:
             reason = (
                 "The site no longer has the version of its table that this study began on, or another copy "
@@ -236,11 +240,12 @@ class Responder:
 
     def drop_all_tables(self) -> None:
         self._workspaces.keep_versions(())
-        for path in self._home.snapshots_folder.glob("*"):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        self._offers, self._kept_versions, self._studied = {}, set(), None
+        self.cores.rest(0)
+        drop_copies(self._home)
 
-    def _await_approval(self, task: api.Task, question: Question) -> None:
-        if (decision := self.approvals.ask(task, question)) != "approved":
+    def _await_approval(self, task: api.Task, question: Question, *, over_budget: bool = True) -> None:
+        if (decision := self.approvals.ask(task, question, over_budget=over_budget)) != "approved":
             raise _Rejected if decision else Held
 
     def _answer_or_refusal(
@@ -258,13 +263,18 @@ class Responder:
             return self._answer(task, pin, request, snapshot, policy, workspace, aside)
         except (NotEstimable, StudyError) as error:
             reason, rows = str(error), error.cohort_rows if isinstance(error, NotEstimable) else None
-        header = header_of(request)
+        header, study = header_of(request), _study_of(request)
+        limits = policy.release.limits(snapshot.version, self._home.pin_secret())
+        key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), limits]))
+        if self._budget.refusal_would_overspend(
+            key, task.owner, study, snapshot, policy, workspace.checkpoint
+        ):
+            self._await_approval(task, study)
         if rows is None and task.step in ("profile", "score"):
-            limits = policy.release.limits(snapshot.version, self._home.pin_secret())
             with suppress(NotEstimable, StudyError), aside():
                 table = Permitted(snapshot, selection_of(header.question))
                 rows = most_cohort_rows(header, table, limits, workspace)
-        return ProposedRefusal(task, pin, "not_estimable", reason, _study_of(request), rows)
+        return ProposedRefusal(task, pin, "not_estimable", reason, study, rows, decided=(key, limits))
 
     def _answer(
         self,
@@ -284,13 +294,14 @@ class Responder:
             return ProposedSummary(task, pin, request, limits, key, None)
         header = header_of(request)
         with ExitStack() as stack:
+            asked = key, task.owner, (study := _study_of(request))
             if header.step == "score" or header.dry_run:
-                asked = key, task.owner, question
                 stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
-                if self._budget.would_overspend(
-                    *asked, snapshot, policy, workspace.checkpoint, header.dry_run
-                ):
-                    self._await_approval(task, question)
+            # Profile's counts are not charged, so a study that would be held later is held before them.
+            if header.step in ("profile", "score") and self._budget.would_overspend(
+                *asked, snapshot, policy, workspace.checkpoint, header.dry_run
+            ):
+                self._await_approval(task, study)
             stack.enter_context(aside())
             draft = self.cores.answer(
                 request,

@@ -18,10 +18,10 @@ from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate, ProposedRefusal, ProposedSummary
-from fedeffect.site.release.link import Link
+from fedeffect.site.release.link import Link, Recalled
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.responder import Held, Responder
-from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, TASK_THREADS, Job, Scheduler, by_precedence
+from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, TASK_THREADS, Job, Scheduler, State, by_precedence
 from fedeffect.site.tasks.stopwatch import TICK_S
 from fedeffect.site.tasks.threads import TaskThreads
 from fedeffect.site.tasks.workspaces import Abandoned, memory_share, threads
@@ -144,6 +144,8 @@ class Worker:
             job.stopwatch.tick(time.monotonic(), counts=False)
 
     def _compute(self, job: Job, request: bytes, watch: "_Watch") -> Envelope:
+        if self.home.withdrawn_file.exists():  # or the table would be copied again
+            raise Abandoned
         policy = self.home.policy()
         watch.resources = resources = policy.resources
         if job.alone or (len(self.in_hand) == 1 and memory_share(resources) > ROOM_FOR_TWO):
@@ -187,13 +189,17 @@ class Worker:
 
     async def _deliver(self, job: Job, envelope: Envelope) -> None:
         """Sends the answer. Whatever the outcome, it is sent again only if its task is still listed later."""
+        state: State = "answered"
         try:
             if job.task.pin is None:
                 await self.declare()
             outcome = await self._send(job, envelope)
+        except Recalled as recall:
+            state, outcome = "queued", str(recall)
         except TROUBLE as error:
             outcome = cause(error)
-        self.scheduler.put_back(job, "answered", time.monotonic())
+        self.scheduler.put_back(job, state, time.monotonic())
+        self.stirred.set()
         self.events.log(
             envelope.kind,
             study=job.task.study,

@@ -1,0 +1,48 @@
+"""The copies of patients' rows in a site's `data` folder, and their removal."""
+
+import fcntl
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from fedeffect.site.home import SiteHome
+
+_CHECK = "check-"
+
+
+@contextmanager
+def check_folder(home: SiteHome) -> Iterator[Path]:
+    """A scratch folder for `site check`. If that is killed, the lock goes, and the folder can be swept."""
+    home.make_data_folder()
+    sweep_checks(home)
+    with _locked(home, fcntl.LOCK_SH), tempfile.TemporaryDirectory(prefix=_CHECK, dir=home.data) as scratch:
+        yield Path(scratch)
+
+
+def sweep_checks(home: SiteHome) -> None:
+    """Removes what checks have left behind, unless one is running."""
+    if folders := list(home.data.glob(f"{_CHECK}*")):
+        with suppress(BlockingIOError, FileNotFoundError), _locked(home, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            for folder in folders:
+                shutil.rmtree(folder)
+
+
+def drop_copies(home: SiteHome) -> None:
+    """Removes every copy, but that of a check which is still running."""
+    sweep_checks(home)
+    for path in home.data.glob("*"):
+        if path.name != "lost+found" and not path.name.startswith(_CHECK):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+@contextmanager
+def _locked(home: SiteHome, how: int) -> Iterator[None]:
+    folder = os.open(home.data, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, how)
+        yield
+    finally:
+        os.close(folder)

@@ -1,0 +1,145 @@
+"""What the hospital has last said holds at the moment of sending, and a withdrawal leaves nothing behind."""
+
+import asyncio
+import os
+import stat
+
+import pytest
+from click.testing import CliRunner
+
+from fedeffect.cli.site import held
+from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.site import operator
+from fedeffect.site.access.policy import ColumnRules
+from tests.site.harness import Hospital, question, until
+
+ALLOW_ALL = '[columns]\nany = ["*"]\n'
+HOLD = ALLOW_ALL + "[approval]\nhold = true\n"
+PROFILE = first_step(question())
+FAILS_UNTIL_GO = """
+import asyncio, os
+from fedeffect.wire.endpoint import Endpoint, Failed
+request = Endpoint.request
+async def blocked(self, method, path, *more, **options):
+    if "summary" in path and not os.path.exists(sys.argv[1] + "/go"):
+        open(sys.argv[1] + "/tried", "w").close()
+        raise Failed("the link is down")
+    return await request(self, method, path, *more, **options)
+Endpoint.request = blocked
+"""
+
+
+@pytest.fixture
+async def site(tmp_path):
+    async with Hospital(tmp_path) as hospital:
+        yield hospital
+
+
+def test_a_star_under_never_denies_every_column():
+    assert ColumnRules(any=("*",), outcome=("died",), never=("*",)).roles("died") == ()
+
+
+@pytest.mark.parametrize("later", [ALLOW_ALL, HOLD + 'trusted = ["ann"]'])
+async def test_a_rejection_outlasts_the_hold(site, later):
+    site.home.policy_file.write_text(HOLD)
+    site.start()
+    site.script.post("s", PROFILE)
+    await until(lambda: operator.held_studies(site.home.path))
+    site.kill()
+    operator.reject(site.home.path, "s")
+    site.home.policy_file.write_text(later)
+    site.start()
+    assert "declined it" in (await site.script.answer("s")).refusal.reason
+
+
+@pytest.mark.parametrize("word", ["withdraws", "denies the outcome"])
+async def test_a_summary_that_is_still_being_tried_is_recalled(site, word):
+    site.start(FAILS_UNTIL_GO)
+    site.script.post("s", PROFILE)
+    await until((site.home.path / "tried").exists)
+    if word == "withdraws":
+        assert await asyncio.to_thread(operator.withdraw, site.home.path)
+    else:
+        site.home.policy_file.write_text(ALLOW_ALL + 'never = ["died"]')
+        await asyncio.sleep(1)
+    (site.home.path / "go").touch()
+    await until(lambda: '"event": "summary"' in site.events.replace('":"', '": "'))
+    assert not site.script.sent("summary")
+
+
+async def test_once_withdraw_returns_the_node_may_be_killed(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    (left := site.home.data / "check-killed").mkdir()
+    (left / "rows").write_text("a patient")
+    assert await asyncio.to_thread(operator.withdraw, site.home.path)
+    site.kill()
+    assert site.script.sent("withdraw")
+    assert not [path for path in site.home.data.rglob("*") if path.is_file()]
+
+
+async def test_withdraw_says_when_the_network_has_not_been_told(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    site.script.silent |= {0, 1}
+    assert not await asyncio.to_thread(operator.withdraw, site.home.path)
+    assert not [path for path in site.home.data.rglob("*") if path.is_file()]
+    site.script.silent.clear()
+
+
+async def test_a_mistake_in_the_policy_does_not_stop_a_withdrawal(site):
+    site.home.policy_file.write_text("[colums]")
+    assert await asyncio.to_thread(operator.withdraw, site.home.path)
+
+
+async def test_a_site_rejoins_under_its_present_policy(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    await asyncio.to_thread(operator.withdraw, site.home.path)
+    site.home.policy_file.write_text(ALLOW_ALL + 'never = ["ward"]')
+    operator.rejoin(site.home.path)
+    (again, *_) = await until(lambda: site.script.sent("register")[1:])
+    assert b"ward" not in again.body
+
+
+async def test_a_killed_check_is_swept_and_a_data_folder_that_was_there_is_closed(site):
+    (left := site.home.data / "check-killed").mkdir(parents=True)
+    os.chmod(site.home.data, 0o755)
+    site.start()
+    await site.script.ask("s", PROFILE)
+    assert stat.S_IMODE(site.home.data.stat().st_mode) == 0o700
+    await until(lambda: not left.exists())
+
+
+async def test_a_held_study_shows_its_fit_cohort_and_whether_it_is_over_budget(site):
+    site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 0.5")
+    site.start()
+    await site.script.run("first", question(outcome="died AND n = 17"))
+    site.home.policy_file.write_text(HOLD + "budget = 0.5")
+    site.script.post("aimed", first_step(question(outcome="died AND n = 17", seed=1)))
+    site.script.post("wide", first_step(question(cohort="age > 50", fit_cohort="")), owner="bob")
+    await until(lambda: len(operator.held_studies(site.home.path)) == 2)
+    flags = {each.study: each.over_budget for each in operator.held_studies(site.home.path)}
+    assert flags == {"aimed": True, "wide": False}
+    assert 'fit_cohort = ""' in CliRunner().invoke(held, ["--home", str(site.home.path)]).output
+
+
+async def test_a_refusals_count_has_noise_that_only_adds_and_refusals_are_charged(site):
+    site.start()
+    one_arm = [first_step(question(treatment="n < 0", cohort=f"n < 330 + 0 * {k}")) for k in range(12)]
+    counts = [
+        (await site.script.ask(f"s{k}", step, owner=f"a{k}")).refusal.cohort_rows
+        for k, step in enumerate(one_arm)
+    ]
+    assert min(counts) >= 330 and len(set(counts)) > 1
+    for k in range(30):
+        aimed = question(treatment="n < 0", cohort=f"n < 330 OR (n = 400 AND died AND n > -{k})")
+        site.script.post(study := f"aimed{k}", first_step(aimed))
+        await until(
+            lambda study=study: (
+                operator.held_studies(site.home.path) or study not in [t.study for t in site.script.tasks]
+            )
+        )
+        if operator.held_studies(site.home.path):
+            break
+    assert 5 < k < 20
