@@ -1,7 +1,6 @@
 """What the hospital has last said holds at the moment of sending, and a withdrawal leaves nothing behind."""
 
 import asyncio
-import os
 import stat
 
 import pytest
@@ -104,7 +103,7 @@ async def test_a_site_rejoins_under_its_present_policy(site):
 
 async def test_a_killed_check_is_swept_and_a_data_folder_that_was_there_is_closed(site):
     (left := site.home.data / "check-killed").mkdir(parents=True)
-    os.chmod(site.home.data, 0o755)
+    site.home.data.chmod(0o755)
     site.start()
     await site.script.ask("s", PROFILE)
     assert stat.S_IMODE(site.home.data.stat().st_mode) == 0o700

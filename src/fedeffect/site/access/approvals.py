@@ -35,19 +35,16 @@ class Approvals:
         """An approval covers passing the budget only if the hospital was shown that."""
         names = (task.study, canonical_json(question).decode())
         since = datetime.now(UTC).isoformat(timespec="seconds")
-        self._database.change(
-            "INSERT OR IGNORE INTO approvals VALUES (?, ?, ?, ?, ?, NULL)",
-            *names,
-            task.owner,
-            task.title,
-            since,
-        )
-        if over_budget:
-            with self._database.transaction() as database:
-                if database.execute("INSERT OR IGNORE INTO over_budget VALUES (?, ?)", names).rowcount:
-                    database.execute(
-                        f"UPDATE approvals SET decision = NULL {_ONE} AND decision = 'approved'", names
-                    )
+        with self._database.transaction() as database:
+            row = *names, task.owner, task.title, since
+            database.execute("INSERT OR IGNORE INTO approvals VALUES (?, ?, ?, ?, ?, NULL)", row)
+            if (
+                over_budget
+                and database.execute("INSERT OR IGNORE INTO over_budget VALUES (?, ?)", names).rowcount
+            ):
+                database.execute(
+                    f"UPDATE approvals SET decision = NULL {_ONE} AND decision = 'approved'", names
+                )
         return self._database.value(f"SELECT decision FROM approvals {_ONE}", *names)
 
     def is_approved(self, study: str, question: Question) -> bool:
