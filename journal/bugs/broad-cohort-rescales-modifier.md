@@ -9,7 +9,8 @@ curve ran to values that nobody in the cohort had.
 difference for other units.
 
 **Fix.** A site rescales only if its whole table looks to be in other units too. That leaves the curve's range, which is the
-encoding's. So with a measurement among its modifiers, a cohort is broad only if it surely holds 95% of the rows.
+encoding's. So with a number among its modifiers, no cohort is broad. I first allowed one that holds 95% of the rows, but
+[children who are a small share](predict-for-excluded-children.md) still got a prediction.
 
 **Test.** `test_ranges.py::test_a_cohort_that_leaves_out_a_columns_tail_rescales_no_site`. In the script, `predict` is now within 1.3
 standard errors, and the curve ends at 46 ng/L.

@@ -47,7 +47,7 @@ class ToyCompute:
 
     async def next(self, round, summaries):
         read = await self._read(summaries)
-        step = STEPS[round.number]
+        step = STEPS[STEPS.index(round.step) + 1]
         asked = tuple(sorted(read, key=lambda site: -read[site]["rows"])[:1]) if step == "map" else None
         return EncodedStep(step, canonical_json([round.request, summaries]), b"memo", asked, step == "score")
 

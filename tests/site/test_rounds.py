@@ -74,3 +74,18 @@ async def test_a_site_that_has_withdrawn_keeps_saying_so(site):
     await asyncio.sleep(1)
     told = len(site.script.sent("withdraw"))
     await until(lambda: len(site.script.sent("withdraw")) > told)
+
+
+async def test_a_site_that_loses_its_database_keeps_the_table_of_an_open_study(site):
+    first = await site.script.ask("s", profile())
+    site.replace_table(patients(2010, seed=1))
+    await until(lambda: len(registrations(site)) > 1)
+    site.kill()
+    for file in site.home.database_file.parent.glob(f"{site.home.database_file.name}*"):
+        file.unlink()
+    site.start()
+    site.replace_table(patients(2500, seed=2))
+    await until(lambda: registrations(site)[-1].rows > 2400)
+    site.replace_table(patients(2700, seed=3))
+    await until(lambda: registrations(site)[-1].rows > 2600)  # so it has tidied up since it started
+    assert (await site.script.ask("s", profile(seed=1), 1, pin=first.parts["pin"])).route == "summary"

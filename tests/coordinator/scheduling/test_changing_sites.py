@@ -44,13 +44,7 @@ def planned_from(monkeypatch):
         seen.append({name: site.rows for name, site in registered.sites.items()})
         return type(step)(step.step, canonical_json([question, max(seen[-1].values())]), b"memo", None, False)
 
-    async def following(self, round, summaries, plan=ToyCompute.next):
-        return await plan(
-            self, replace(round, number=1 + ["profile", "map", "fit"].index(round.step)), summaries
-        )
-
     monkeypatch.setattr(ToyCompute, "first", noting)
-    monkeypatch.setattr(ToyCompute, "next", following)
     return seen
 
 
@@ -220,3 +214,45 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
         lax = api.Submission(key="lax", study=STUDY | {"coverage": {"min_patient_share": 0.1, "wait_s": 0}})
         variant = await net.analyst.call(lambda c: c.studies.submit("ann", lax, "series", main))
         assert (await net.analyst.until(variant.id, within_s=20)).state == "published"
+
+
+@pytest.mark.parametrize(
+    "sites",
+    [FIVE | {"s3": {"rows": 3000}}, {"s1": {"rows": 5000}, "s2": {"rows": 5000}, "s3": {"rows": 900}}],
+)
+def test_a_study_is_planned_again_for_a_site_that_matters_and_is_back_in_time(simulated, sites):
+    @simulated
+    async def _(net):
+        await net.start(sites)
+        await net.analyst.until(calm := await net.analyst.submit("calm"))
+        net.sites["s3"].stop()
+        study = await net.analyst.submit("k")
+        await waiting_in_score(net, study, "s3")
+        net.sites["s3"].start()
+        status = await net.analyst.until(study)
+        assert (status.versions, status.missed_planning) == (1, ())
+        assert await net.analyst.result(study) == await net.analyst.result(calm)
+
+
+def test_nobody_waits_for_a_site_that_has_said_that_it_cannot_contribute(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE | {"s5": {"rows": 100, "refusal": ONE_ARM}, "s1": {"rows": 1000, "took_s": 1}})
+        study = await net.analyst.submit("k")
+        await net.analyst.until(study, lambda status: status.waiting_for == ("s1",))
+        net.sites["s5"].stop()
+        assert (await net.analyst.until(study, within_s=20)).closed
+        assert statuses(await net.analyst.result(study)) == {"s5": "not_estimable"}
+
+
+def test_late_sites_that_return_a_moment_apart_share_a_version(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        net.sites["s3"].stop()
+        net.sites["s4"].stop()
+        await net.analyst.until(study := await net.analyst.submit("k", coverage=LENIENT))
+        net.sites["s3"].start()
+        await asyncio.sleep(3)
+        net.sites["s4"].start()
+        assert (await net.analyst.until(study, lambda status: status.closed)).versions == 2

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_late_sites import EFFECT, errors
 from tests.estimation.pipeline.wards import check, entry, run
 
@@ -28,6 +29,10 @@ def count(mean):
 
 def adults(random, rows):
     return np.rint(random.normal(65, 12, rows))
+
+
+def lab(random, rows):
+    return random.lognormal(0, 0.35, rows)
 
 
 def children(random, rows):
@@ -63,3 +68,27 @@ def test_a_cohort_that_leaves_out_a_columns_tail_rescales_no_site(modifiers):
     found = run(sites, covariates=["age", "x"], cohort="infarct = 0", modifiers=modifiers).estimate
     assert check(found, "coding").verdict == "pass"
     assert all(point.value < 200 for curve in found.modifiers.values() for point in curve)
+
+
+def test_late_sites_outvote_one_in_other_units():
+    sites = {f"site_{at}": site(3000, at, lab) for at in range(3)} | {"odd": site(12_000, 9, lab, 88.4)}
+    late = {"late": [name for name in sites if name != "odd"]}
+    found = run(sites, late, covariates=["age", "x"], cohort="age > 68").estimate
+    assert [name for name in sites if check(entry(found, name), "coding").verdict == "fail"] == ["odd"]
+
+
+def test_late_sites_with_a_count_are_not_refused_because_it_was_a_flag_at_the_first():
+    sites = {"first": site(9000, 0, lambda random, rows: random.random(rows) < 0.4)}
+    late = {f"site_{at}": site(4000, at, count(3)) for at in (1, 2)}
+    found = run(sites | late, {"late": [*late]}, covariates=["age", "x"], cohort="age > 68").estimate
+    assert all(errors(entry(found, name).own) < 3 for name in late)
+    assert check(found, "coding").verdict == "pass"
+
+
+def test_a_curve_keeps_to_the_cohorts_range_however_few_are_left_out():
+    sites = {f"site_{at}": site(5000, at, adults) for at in range(3)}
+    for columns in sites.values():
+        columns["child"] = (np.arange(5000) < 100) * 1.0
+        columns["x"][:100] = np.arange(100) % 10
+    found = run(sites, covariates=["age", "x"], cohort="child = 0", modifiers=["x"])
+    assert found.predict(MemoryTable.of({"x": np.array([2.0])})) == [None]

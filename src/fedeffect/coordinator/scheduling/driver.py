@@ -35,7 +35,9 @@ TURN_S = 1.0
 OVERDUE_S = 30.0
 """After this long, the next in order does the work too, in case the first is stuck on a slow disk."""
 LATE_GATHER_S = 5.0
-"""A late answer waits this long for others that are on their way, so that they share one version."""
+"""A late answer waits this long for any others, so that they share one version."""
+SIGHTING_S = 2.0
+"""A returning site's answer may reach this coordinator so long before word that it is online."""
 CLOCK_DOUBT_S = 3600.0
 """A study is watched for this long before the calendar may close it, in case the calendar is wrong."""
 BACKLOG = 3
@@ -174,11 +176,24 @@ class Driver:
     def _at_end_of_round(self, active: ActiveStudy, time: float) -> Action | None:
         basis = active.basis(self._components.ledger_cache.roster)
         verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(basis, time)
-        return None if verdict.action == "wait" else self._advance(active, verdict.reason)
+        if verdict.action == "wait":
+            return None
+        stage, answers, presence = active.stage, active.answers_on(basis), self._components.presence
+        may_replan = stage.round is not None and stage.round.final and not stage.replanned
+        if may_replan and rounds.is_worth_replanning(active.participants, answers, stage.missed_planning):
+            # Each site must answer again, so one that has gone would hold up a study that can publish.
+            unseen = [
+                s for s, answer in answers.items() if answer.summary and not presence.is_online(s, time)
+            ]
+            if not unseen:
+                return partial(self._components.stages.replan, active, answers)
+            if all(time - presence.last_moved(site) < SIGHTING_S for site in unseen):
+                return None
+        return self._advance(active, verdict.reason)
 
     def _after_publishing(self, active: ActiveStudy, time: float) -> Action | None:
         # Timing its late work keeps a slow site known as slow, so no round waits behind it.
-        expects_more = self._expects_more(active, time)
+        self._expects_more(active, time)
         roster = self._components.ledger_cache.roster
         if active.has_news and not active.bound_unknown(roster):
             return None
@@ -188,7 +203,7 @@ class Driver:
             len(active.participants), active.stage.version
         ):
             return None
-        if time - active.first_late_answer < LATE_GATHER_S and expects_more:
+        if time - active.first_late_answer < LATE_GATHER_S and active.silent - self._withdrawn(active):
             return None
         return self._advance(active)
 

@@ -25,6 +25,10 @@ PLANNING_SHARE = 0.5
 """Only Score needs everyone. An earlier round can close once it has heard from this share of patients. It is
 a judgement; journal/stragglers.md has the reason for a floor."""
 
+REPLANNING_SHARE, LEAST_TO_OUTVOTE = 0.25, 3
+"""A study is planned again for sites that come back in time for its first version with over this share of
+its patients, which is a judgement. It is also if only with them can a miscoded site be outvoted."""
+
 ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
 WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
@@ -115,6 +119,32 @@ def close(participants: Participants, answers: Mapping[str, Answer]) -> Particip
             )
         closed[site] = replace(participant, answer=answer)
     return closed
+
+
+def with_unfit(participants: Participants) -> Participants:
+    """Notes the refusals of a closed Profile round that rest on a site's rows, and so hold for good."""
+    return {
+        site: replace(each, unfit=refusal)
+        if each.pin and each.answer and (refusal := each.answer.refusal) and refusal.status == "not_estimable"
+        else each
+        for site, each in participants.items()
+    }
+
+
+def is_worth_replanning(
+    participants: Participants, answers: Mapping[str, Answer], missed: Collection[str]
+) -> bool:
+    """Whether much of what Score has heard is from sites that the models and the checks knew nothing of."""
+    willing = (site for site, a in answers.items() if not a.refusal or a.refusal.status != "declined")
+    rows = {
+        site: _cohort_rows(participants[site], answers[site])
+        for site in willing
+        if not participants[site].unfit
+    }
+    returned = [size for site, size in rows.items() if site in missed and size]
+    return sum(returned) > REPLANNING_SHARE * sum(rows.values()) or (
+        len(rows) - len(returned) < LEAST_TO_OUTVOTE <= len(rows)
+    )
 
 
 def missed(round: Round, participants: Participants) -> set[str]:

@@ -66,6 +66,13 @@ class Stages:
             plan = await self._first(active, msgspec.json.decode(listed, type=ParticipantList).participants)
             await self._open(active, active.submitted.participant_list, plan)
 
+    async def replan(self, active: ActiveStudy, answers: Mapping[str, Answer]) -> None:
+        """Go back from Score to Profile, for sites that missed the planning. Each keeps its table."""
+        participants = rounds.close(active.participants, answers)
+        async with self._failing(active):
+            plan = await self._first(active, participants)
+            await self._open(active, await self._put_uncounted(participants), plan, replanned=True)
+
     async def advance(self, active: ActiveStudy, closing: Closing) -> None:
         """Close the open round with exactly these answers."""
         participants = rounds.close(closing.participants, closing.answers)
@@ -88,7 +95,10 @@ class Stages:
                     rounds.summaries(participants),
                     {*active.stage.missed_planning, *rounds.missed(round, participants)},
                 )
-                wider = await wider_stage(self._ledger, active) if round.step == "profile" else None
+                wider = None
+                if round.step == "profile":
+                    participants = rounds.with_unfit(participants)
+                    wider = None if active.stage.replanned else await wider_stage(self._ledger, active)
                 if wider and wider.round:
                     files[WIDER_SCORE] = wider.round.request
                     missed.update(wider.missed_planning)
@@ -124,8 +134,7 @@ class Stages:
             active, participants, [s for s, each in participants.items() if not each.answer]
         )
         if not round.request.startswith(sha256(plan.request)):
-            uncounted = {site: self._roster.uncounted(site, each) for site, each in participants.items()}
-            await self._open(active, await self._put_participant_list(uncounted), plan)
+            await self._open(active, await self._put_uncounted(participants), plan)
             return None
         if round.memo.startswith(sha256(plan.memo)):
             return round
@@ -189,7 +198,13 @@ class Stages:
         return won
 
     async def _open(
-        self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
+        self,
+        active: ActiveStudy,
+        participant_list: str,
+        plan: EncodedStep,
+        missed: Collection[str] = (),
+        *,
+        replanned: bool = False,
     ) -> None:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
         round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final)
@@ -200,6 +215,7 @@ class Stages:
             age_s=_age_s(active),
             round=round,
             missed_planning=tuple(sorted(missed)),
+            replanned=replanned or active.stage.replanned,
         )
         await self.write(active.id, active.number, stage)
 
@@ -266,6 +282,15 @@ class Stages:
             age_s=_age_s(active),
             result=result,
             closed=closed,
+        )
+
+    async def _put_uncounted(self, participants: Participants) -> str:
+        """The list for another Profile round, in which what the sites have told of their cohorts is void."""
+        return await self._put_participant_list(
+            {
+                site: replace(self._roster.uncounted(site, each), unfit=None)
+                for site, each in participants.items()
+            }
         )
 
     async def _put_participant_list(self, participants: Participants) -> str:

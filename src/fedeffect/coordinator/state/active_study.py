@@ -53,6 +53,10 @@ class ActiveStudy:
                 for site, participant in participants.items()
                 if participant.answer is not None
             }
+        elif stage.round and stage.round.final:
+            self.answers = {
+                site: Answer(refusal=each.unfit) for site, each in participants.items() if each.unfit
+            }
         asked = (
             {site: participants[site].rows for site in rounds.asked(stage.round, participants)}
             if stage.round

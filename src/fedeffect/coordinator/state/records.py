@@ -101,6 +101,8 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The most rows in its whole table, for as long as `rows` is only a bound."""
     table: str | None = None
     """Names the registration of the table that its pin stands for."""
+    unfit: Refusal | None = None
+    """Why that table cannot contribute, if Profile found so. Score then asks the site nothing."""
 
 
 Participants = dict[str, Participant]
@@ -146,6 +148,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     reason: str | None = None
     missed_planning: tuple[str, ...] = ()
     """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
+    replanned: bool = False
+    """It has gone back from Score to Profile, which a study does once at most."""
 
     def ended(self, state: State, reason: str | None = None) -> "Stage":
         return msgspec.structs.replace(self, state=state, reason=reason, closed=True)

@@ -18,7 +18,7 @@ from fedeffect.estimation.planning import bridge_pooling
 from fedeffect.estimation.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.estimation.planning.cohort.consensus import AgreedColumns
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
-from fedeffect.estimation.planning.cohort.unheard import Unheard
+from fedeffect.estimation.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.estimation.planning.effect_basis import plan_basis
 from fedeffect.estimation.planning.nuisance import rounds
 from fedeffect.estimation.planning.nuisance.certainty import sure_models
@@ -35,6 +35,7 @@ class _Standing(msgspec.Struct, frozen=True):
     conventions: tuple[Convention, ...]
     columns: AgreedColumns | None
     unheard: tuple[Unheard, ...]
+    conversions: tuple[Conversion, ...]
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -43,9 +44,9 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     chosen = registered.chosen_by(question)
     conventions, columns = agree_conventions(question, chosen), chosen.columns(question)
     silent = (site for name, site in chosen.sites.items() if name in registered.unheard)
-    standing = _Standing(
-        conventions, columns, tuple(Unheard.of(question, site, bool(columns)) for site in silent)
-    )
+    unheard = tuple(Unheard.of(question, site, bool(columns)) for site in silent)
+    converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
+    standing = _Standing(conventions, columns, unheard, converted)
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
@@ -70,8 +71,11 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     """The header once the Profile round has closed, and the cohort's size at each site that answered."""
     header = header_of(step.request)
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
-    profiles = [read_profile(summaries[site]) for site in sorted(summaries)]
-    sizes = {site: profile.rows for site, profile in zip(sorted(summaries), profiles, strict=True)}
+    read = {site: read_profile(summaries[site]) for site in sorted(summaries)}
+    for conversion in standing.conversions:
+        if conversion.site in read:
+            read[conversion.site] = conversion.of_profile(read[conversion.site])
+    profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
     unheard = [(site.rows, site.described) for site in standing.unheard]
     columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
     encoding = columns.encoding(question, profiles, any(site.may_lack_outcomes for site in standing.unheard))

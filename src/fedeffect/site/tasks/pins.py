@@ -1,12 +1,18 @@
 """Ties each study to one version of the site's table, from its first answer to its last.
 
-The tie is stored twice. The site's database remembers the version. The coordinators remember a token, and
+The site's database remembers the version, and so does a file beside the snapshots, in case the database is
+lost and the snapshot is not. The coordinators remember a token, and
 echo it with each later task. The token needs nothing but the rows, so any machine that has the same table
 can carry on with the study, and one that has another table can tell.
 """
 
 import hmac
+from contextlib import suppress
+from pathlib import Path
 
+import msgspec
+
+from fedeffect.exact.message import sha256
 from fedeffect.site.database import Database
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.versions import LAYOUT
@@ -29,14 +35,22 @@ def extract_of(snapshot: Snapshot, site_secret: bytes) -> Extract:
 
 
 class Pins:
-    def __init__(self, database: Database, snapshots: Snapshots) -> None:
-        self._database, self._snapshots = database, snapshots
+    def __init__(self, database: Database, snapshots: Snapshots, folder: Path) -> None:
+        self._database, self._snapshots, self._folder = database, snapshots, folder
+        known = set(self.studies())
+        for file in folder.glob("*"):
+            with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+                study, version = msgspec.json.decode(file.read_bytes(), type=tuple[str, str])
+                if study not in known:
+                    database.change("INSERT INTO pins VALUES (?, ?)", study, version)
 
     def snapshot(self, task: Task) -> Snapshot:
         stored = self._database.value("SELECT version FROM pins WHERE study = ?", task.study)
         found = self._echoed(task) if task.pin else self._begun(stored)
         if found.version != stored:
             self._database.change("INSERT OR REPLACE INTO pins VALUES (?, ?)", task.study, found.version)
+            self._folder.mkdir(exist_ok=True)
+            self._file(task.study).write_bytes(msgspec.json.encode([task.study, found.version]))
         return found
 
     def studies(self) -> list[str]:
@@ -47,6 +61,11 @@ class Pins:
 
     def drop(self, study: str) -> None:
         self._database.change("DELETE FROM pins WHERE study = ?", study, durable=False)
+        self._file(study).unlink(missing_ok=True)
+
+    def _file(self, study: str) -> Path:
+        """A study's id comes from outside the hospital, so it is never used as a path."""
+        return self._folder / sha256(study.encode())[:24]
 
     def _echoed(self, task: Task) -> Snapshot:
         for version in self._snapshots.versions():

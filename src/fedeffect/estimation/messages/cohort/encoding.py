@@ -49,6 +49,11 @@ class Typical(Struct, frozen=True):
         is_multiple = larger > 1.5 * smaller and high < 1.7 * low
         return larger > 12 * smaller or (apart and (is_multiple or distance > 8 * larger))
 
+    def conversion(self, centre: float, spread: float) -> tuple[float, float]:
+        """The gain and shift that take a site's median and spread to these."""
+        gain = self.spread / spread
+        return gain, self.centre - centre * gain
+
 
 class Number(Struct, frozen=True, tag=True):
     """A numeric column's encoding: an increasing piecewise linear map, which takes `knots` to `codes`.

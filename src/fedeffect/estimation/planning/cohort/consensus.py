@@ -179,7 +179,8 @@ def _column(name: str, sites: Sequence[Description], measured: bool, heard: int)
         return _text(name, [site for site in sites[:heard] if site.levels], sites[heard:], blanks)
     if votes[Kind.FLAG] > votes[Kind.NUMBER] and not measured:
         return Category(name, ("0", "1"), bool(votes[Kind.NUMBER] or votes[Kind.TEXT]), blanks, expected=2)
-    return _number(name, sites[:heard], blanks)
+    is_described = any(site.kind == Kind.NUMBER for site in sites[:heard])
+    return _number(name, sites[:heard] if is_described else sites, blanks)
 
 
 def _text(name: str, sites: Sequence[Description], unheard: Sequence[Description], blanks: bool) -> Category:

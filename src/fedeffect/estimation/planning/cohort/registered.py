@@ -24,9 +24,6 @@ LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
 """The share of all rows that a cohort must hold to use the standing encoding, and the share that its
 thresholds on covariates must keep, since those leave it only some of the codes. Measured in
 journal/standing-encoding.md."""
-LEAST_SHARE_FOR_CURVES = 0.95
-"""The same, for a study with a measurement among its modifiers. Its curve runs to the 5% tails of the
-encoding, which a cohort that leaves out more might not reach."""
 
 _MOST_BOUNDED = 16  # the shares are judged at the largest sites only, by judgement, to bound the time
 _CHOICES_KEPT = 8
@@ -105,6 +102,7 @@ class RegisteredSites:
         """Whether the cohort is enough like the whole tables to use their encoding.
 
         One that is chosen by the outcome never is, since it may leave out the very values that set its scale.
+        Nor is one with a number among its modifiers, whose curve must keep to the cohort's own range.
         """
         if not question.cohort or not self.sites:
             return bool(self.sites)
@@ -115,10 +113,10 @@ class RegisteredSites:
             if any(test.column in question.described and test.operator[0] in "<>" for test in part.tests())
         ]
         modifiers = (found.column for name in question.modifiers if (found := self.agreed(name)))
-        has_curves = any(isinstance(column, Number) and column.continuous for column in modifiers)
         return (
             question.outcome not in cohort.columns()
-            and self._least_share(cohort) >= (LEAST_SHARE_FOR_CURVES if has_curves else LEAST_SHARE)
+            and not any(isinstance(column, Number) for column in modifiers)
+            and self._least_share(cohort) >= LEAST_SHARE
             and (not ranges or self._least_share(All(tuple(ranges))) >= LEAST_SHARE_OF_A_RANGE)
         )
 

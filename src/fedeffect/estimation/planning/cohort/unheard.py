@@ -1,13 +1,19 @@
 """What a plan must allow for at a site that missed the Profile round, since it may still be scored.
 
 Its registration describes its whole table and not the cohort. So it adds blanks, levels and missing outcomes
-to the encoding, but has no say in a number's scale.
+to the encoding, and votes on a number's units, but has no say in its range.
 """
 
+import dataclasses
+from collections.abc import Iterator
+
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fedeffect.estimation.messages.cohort.description import Description, Kind
-from fedeffect.estimation.planning.cohort.registered import RegisteredSite
+from fedeffect.estimation.messages.cohort.profile_summary import Profile
+from fedeffect.estimation.planning.cohort.consensus import typical_of
+from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.study.derived import sources
 from fedeffect.study.model import Question
 from fedeffect.study.roles import formulas, uses
@@ -27,6 +33,34 @@ class Unheard(Struct, frozen=True):
             any(_described(question, site, column).blanks for column in outcomes),
             () if is_encoded else tuple(_described(question, site, name) for name in question.described),
         )
+
+
+class Conversion(Struct, frozen=True):
+    """Takes one site's values of a described column to the units of most sites, heard or not."""
+
+    site: str
+    column: int
+    gain: float
+    shift: float
+
+    def of_profile(self, profile: Profile) -> Profile:
+        columns = [*profile.covariates]
+        own = columns[self.column]
+        cuts = tuple(cut * self.gain + self.shift for cut in own.cuts)
+        columns[self.column] = replace(own, cuts=cuts, width=own.width * self.gain)
+        return dataclasses.replace(profile, covariates=tuple(columns))
+
+
+def conversions(question: Question, registered: RegisteredSites) -> Iterator[Conversion]:
+    """Without these, a site in other units would set the network's if few others had answered."""
+    for index, column in enumerate(question.described):
+        tables = {
+            site: own for site, own in registered.descriptions(column).items() if own.kind == Kind.NUMBER
+        }
+        typical = typical_of([*tables.values()]) if tables else None
+        for site, own in tables.items():
+            if typical and typical.in_other_units(own.centre, own.spread):
+                yield Conversion(site, index, *typical.conversion(own.centre, own.spread))
 
 
 def _described(question: Question, site: RegisteredSite, column: str) -> Description:

@@ -72,7 +72,4 @@ def _move_of_all(typical: Typical | None, values: Floats, limits: Limits) -> tup
     centre, spread = float(ordered[len(ordered) // 2]), rough_spread(ordered)
     if typical is None:
         return 1 / (spread or 1.0), -centre / (spread or 1.0)
-    if not typical.in_other_units(centre, spread):
-        return None
-    gain = typical.spread / spread
-    return gain, typical.centre - centre * gain
+    return typical.conversion(centre, spread) if typical.in_other_units(centre, spread) else None
