@@ -8,6 +8,7 @@ import sys
 from contextlib import closing
 from functools import reduce
 from operator import xor
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -15,9 +16,12 @@ import pytest
 from fedeffect import ledger
 from fedeffect.coordinator.cluster import home_record
 from fedeffect.coordinator.cluster.home_record import ledger_folder, network_name
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
+from tests.ledger.cluster import eventually
 
 
 def network(folder, size=1):
@@ -134,3 +138,37 @@ async def test_a_store_of_format_1_opens(authority, backup, tmp_path, way):
         shutil.copytree(backup, ledger_folder(home))
     async with opened(home) as store:
         assert (await store.get("key"), store.status().network) == (b"value", network_name(home))
+
+
+async def test_a_backup_that_names_no_network_is_told_by_its_studies(authority, tmp_path):
+    async def nameless_backup(home, name):
+        home_record.found(home)
+        async with opened(home) as store:
+            submitted = records.Submitted(
+                owner="ann",
+                title=name,
+                study=msgspec.Raw(b"{}"),
+                dry_run=False,
+                participant_list=await store.put_file(
+                    records.encode(records.ParticipantList(participants={}))
+                ),
+                place=0,
+                time=0.0,
+            )
+            await store.create(records.STUDIES + "first", records.encode(submitted))
+            cache = LedgerCache(store, lambda *_: None)
+            record = home_record.HomeRecord(home, SimpleNamespace(ledger=store, ledger_cache=cache))
+            tasks = [asyncio.create_task(work) for work in (cache.follow(), record.run())]
+            await eventually(lambda: asyncio.sleep(0, any(home.path.glob("record/firsts/[!.]*"))))
+            assert all(task.cancel() for task in tasks)
+        ledger.back_up(ledger_folder(home), tmp_path / name, lambda *_: ledger.Origin())
+        shutil.rmtree(home.data)
+        return tmp_path / name
+
+    ours = await nameless_backup(home := machine(authority, tmp_path / "home"), "ours")
+    theirs = await nameless_backup(machine(network(tmp_path / "other"), tmp_path / "staging"), "theirs")
+    with pytest.raises(ledger.LedgerError, match="another network"):
+        home_record.restore(theirs, home, adopt=False)
+    for backup, adopt in [(ours, False), (theirs, True)]:
+        home_record.restore(backup, home, adopt=adopt)
+        shutil.rmtree(home.data)

@@ -1,21 +1,25 @@
 """Coordinators whose whole homes are outdated, as real processes."""
 
+import http.client
 import json
 import shutil
 import signal
 import ssl
 import urllib.error
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
+from msgspec import to_builtins
+from msgspec.structs import replace
 
 from fedeffect.client import Client
 from fedeffect.identity.home import Home
-from fedeffect.ledger import find_etcd
+from fedeffect.ledger import LedgerConfig, find_etcd
+from fedeffect.ledger.network import _prefix
 from tests.end_to_end.network import PATIENCE_S, eventually
-from tests.end_to_end.test_deploying import enrol
+from tests.end_to_end.test_deploying import enrol, step
 from tests.end_to_end.test_resizing import Machines
 
 pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
@@ -101,6 +105,77 @@ def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
     ]
     (aside,) = Path("c1/data/ledger").glob("set-aside-*")
     assert forked["study"].encode() in (aside / "records.db").read_bytes()
+
+
+def test_a_network_that_has_gone_back_stops_until_it_is_restored(stack, study):
+    machines, names = Machines(stack, ["c1", "c2", "c3"]), ("c1", "c2", "c3")
+    for name in names:
+        machines.await_coordinators(*names)
+        copy_home(machines, name)
+    path = publish(study)
+    mark = Path("ada/mark").read_text()
+    for false in (mark[::-1], mark[:-8], "x", "é"):
+        assert ask(machines, "c1", path, headers={"Fedeffect-Mark": false})[0] == 200
+
+    for name in names:
+        machines.kill(name)
+    for name in names:
+        put_back(machines, name)
+    for name in names:  # the site, which ran throughout, is the only one to carry a mark here
+        eventually(lambda name=name: "has lost records" in str(ask(machines, name, "/v1/health")))
+    assert ask(machines, "c2", path)[0] == 503
+
+    machines.follow("fedeffect coordinator backup --home c1 --out backup")
+    for name in names:
+        machines.kill(name)
+        shutil.rmtree(f"{name}/data")
+        machines.follow(f"fedeffect coordinator restore backup --home {name}")
+    for name in names:
+        machines.start(name)
+    publish(study)
+
+
+def test_a_lone_coordinator_learns_from_an_analysts_home_that_it_has_gone_back(stack, study):
+    machines = Machines(stack, ["c1"])
+    copy_home(machines, "c1")
+    path = publish(study)
+    machines.kill("county")
+    put_back(machines, "c1")
+    eventually(lambda: ask(machines, "c1", "/v1/ping")[0] == 200)
+    assert "has lost records" in step("show", path.rpartition("/")[2], "--home", "ada", expect=3)
+
+
+def test_a_removed_coordinators_key_opens_nothing(stack):
+    machines = Machines(stack, ["c1", "c2", "c3"])
+    machines.await_coordinators("c1", "c2", "c3")
+    listed = Home(Path("c1")).network()
+    c1, forged = listed.coordinator("c1"), replace(listed, revision=9)
+
+    def opened_by(holder):
+        """Which of c1's three ports answer."""
+
+        def status(port, path):
+            with suppress(OSError, http.client.HTTPException):
+                context = Home(Path(holder)).client_context()
+                with closing(http.client.HTTPSConnection(c1.host, port, timeout=5, context=context)) as link:
+                    link.request("GET", path)
+                    return link.getresponse().status
+
+        prefix = _prefix(LedgerConfig(folder=Path()), "c1")
+        paths = {c1.port: "/v1/network", c1.peer_port: f"{prefix}/small-files/0", c1.arbiter_port: "/version"}
+        return [status(port, path) == 200 for port, path in paths.items()]
+
+    eventually(lambda: all(opened_by("c3")))
+    machines.follow("fedeffect network shrink c3 --authority authority --home operator")
+    machines.kill("c3")
+    for _ in range(2):
+        machines.await_coordinators("c1", "c2")
+        eventually(lambda: all(opened_by("c2")))
+        assert not any(opened_by("c3"))
+        tidings = {"network": to_builtins(forged), "veterans": []}
+        assert ask(machines, "c1", "/v1/network", tidings, member="c3")[0] == 403
+        machines.kill("c1")
+        machines.start("c1")
 
 
 def test_a_coordinator_that_was_away_while_the_others_changed_returns(stack):

@@ -36,7 +36,7 @@ async def test_small_files_travel_together_and_only_sound_ones_arrive(tmp_path, 
         batches, read_small = [], theirs.read_small
         monkeypatch.setattr(theirs, "read_small", lambda *given: batches.append(given) or read_small(*given))
         async with (
-            network.listen(holder, holder.peers[0], Mesh(holder.name, [], None, Random(0)), theirs),
+            network.listen(holder, holder.peers[0], Mesh(holder.name, [asker.name], None, Random(0)), theirs),
             network.dial(asker, ours) as transport,
         ):
             asked = [damaged, "0" * 64, *sound]

@@ -1,6 +1,12 @@
 """The scenarios, and the share of the schedules that each gets."""
 
-from tests.simulation import ledger_scenarios, resize_scenario, restore_scenario, study_scenario
+from tests.simulation import (
+    growth_scenario,
+    ledger_scenarios,
+    resize_scenario,
+    restore_scenario,
+    study_scenario,
+)
 from tests.simulation.world import simulate
 
 SCENARIOS = {
@@ -10,6 +16,7 @@ SCENARIOS = {
     "sick": (ledger_scenarios.sick, (3, 3, 5)),
     "restores": (restore_scenario.restores, (3, 3, 5)),
     "resize": (resize_scenario.resize, (5,)),
+    "grown": (growth_scenario.grown, (3, 3, 5)),
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
 }
 MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick", "resize"]

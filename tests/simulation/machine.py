@@ -62,6 +62,9 @@ class Machine:
         record = Queries(self.db).record(key)
         return record and record.value
 
+    def timeline(self):
+        return Store(self.db, self.db, "").origin.timeline
+
     @property
     def damaged(self):
         self.rotted = {digest for digest in self.rotted if not self.has_file(digest)}
@@ -145,8 +148,12 @@ class Run:
             return result
 
     async def call(self, peer, request):
-        kind = type(request).__name__
-        return await self.world.network.call(self, peer, lambda run: run.mesh.answer(request), kind)
+        async def answer(run):
+            if self.name not in run.mesh.known:
+                raise Unavailable(f"{peer} does not count this among the coordinators")
+            return await run.mesh.answer(request)
+
+        return await self.world.network.call(self, peer, answer, type(request).__name__)
 
     async def copy_files(self, peer, digests):
         async def read(run):

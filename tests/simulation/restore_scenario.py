@@ -10,11 +10,11 @@ from fedeffect.ledger.store import Store
 from tests.simulation.ledger_scenarios import Clients, eventually
 
 
-def relabelled(image, **origin):
+def relabelled(image, change=lambda _: {}, **origin):
     with closing(sqlite3.connect(":memory:")) as db:
         db.deserialize(image[0])
         store = Store(db, db, "")
-        store.describe(replace(store.origin, **origin))
+        store.describe(replace(store.origin, **origin, **change(store)))
         return db.serialize(), image[1]
 
 

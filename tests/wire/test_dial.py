@@ -81,6 +81,20 @@ async def test_a_call_fails_over_and_the_next_call_goes_straight_there(dial, fir
     assert [path.name for path in tmp_path.glob("*out*")] == ["out"]
 
 
+async def test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call(dial):
+    calls = []
+
+    async def impostor(request):
+        calls.append(request.path)
+        return web.Response(body=b"forged")
+
+    dialler = await dial(impostor, patience_s=0.3)
+    dialler._network = Network("test", (Replica("its successor", "127.0.0.1"),))
+    with pytest.raises(Unreachable, match="c0 is not one of the coordinators"):
+        await dialler.fetch(api.BUNDLE, study="s")
+    assert not calls
+
+
 async def test_a_slow_call_is_not_given_up_while_its_coordinator_answers_pings(dial):
     dialler = await dial(slow, patience_s=2.5)
     assert await dialler.fetch(api.BUNDLE, study="s") == b"slow"

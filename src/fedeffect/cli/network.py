@@ -187,7 +187,9 @@ def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
         while True:
             health: api.Health = client.call(api.COORDINATORS)
             if not health.leaving and health.coordinator in after.by_name:
-                return note(f"Stop {', '.join(names)}, and destroy the keys: they cannot be revoked.")
+                return note(
+                    f"Stop {', '.join(names)}, and destroy the keys. Give any replacement a new name."
+                )
             if time.monotonic() > give_up:
                 first = f"Start {', '.join(health.joining)} first. " if health.joining else ""
                 raise Failure(

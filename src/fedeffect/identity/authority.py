@@ -84,8 +84,8 @@ class Authority:
         """The message that revokes every certificate issued to a member so far."""
         if identity.role == "coordinator":
             raise pki.CertificateError(
-                "a coordinator cannot be revoked, since members and etcd trust its root and consult no list; "
-                "create a new authority and enrol everybody again (docs/operating.md), which keeps all data"
+                "a coordinator cannot be revoked while it votes; use `fedeffect network shrink`, "
+                "after which its keys open nothing, and give its replacement another name"
             )
         serials = tuple(c.serial for c in self.issued() if c.identity == identity)
         if not serials:

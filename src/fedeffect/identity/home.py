@@ -1,4 +1,4 @@
-"""A member's folder. Every role has the same layout, and a node writes only the first and the last two.
+"""A member's folder. Every role has the same layout, and a node writes only the first and the last three.
 
 network.toml             the network's name and its coordinators' addresses
 keys/key.pem             the private key, made here and never sent
@@ -8,6 +8,7 @@ keys/members.pem         the root that signs everybody else
 coordinator.toml         a coordinator's optional settings
 site.toml, policy.toml   a site's table, and what it may release
 data/                    mutable state; losing it loses no key and no setting
+mark                     how far the ledger had got when this member last called
 record/                  what must outlast `data`: a site's releases, a coordinator's revocations
 """
 

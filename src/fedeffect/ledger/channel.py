@@ -14,6 +14,7 @@ import aiohttp
 from aiohttp import web
 from msgspec import DecodeError, Raw, msgpack
 
+from fedeffect.identity.holders import name_of
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.seams import Request
@@ -94,6 +95,8 @@ class Channel:
                 socket = await self._session.ws_connect(self._url, max_msg_size=MAX_MESSAGE_BYTES)
         except aiohttp.WSServerHandshakeError as error:
             cause = f"{self._peer} has another name, arbiter or version"
+            if error.status == web.HTTPForbidden.status_code:
+                cause = f"{self._peer} does not count this among the coordinators"
             raise Unavailable(cause) from error
         except (aiohttp.ClientError, OSError) as error:
             self._refusal = str(error) or f"{self._peer} did not answer"
@@ -121,7 +124,8 @@ class Channel:
 
 
 async def answer_calls(mesh: Mesh, request: web.Request) -> web.StreamResponse:
-    """The answering end. A caller that has vanished is found out by TCP's keep-alive."""
+    """The answering end. It hangs up on a removed caller, and TCP's keep-alive finds one that vanishes."""
+    caller = name_of(request.get_extra_info("ssl_object"))
     socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_MESSAGE_BYTES, timeout=0.1)
     try:
         await socket.prepare(request)
@@ -137,7 +141,7 @@ async def answer_calls(mesh: Mesh, request: web.Request) -> web.StreamResponse:
         with suppress(OSError, RuntimeError):
             await socket.send_bytes(msgpack.encode((number, *reply)))
 
-    while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY:
+    while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY and caller in mesh.known:
         number, name, body = _decode_call(message.data)
         if mesh.is_instant(name):
             await answer(number, name, body)

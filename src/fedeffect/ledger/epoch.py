@@ -26,6 +26,8 @@ class Epoch(Struct, frozen=True):
     voters: tuple[str, ...] = ()
     """The replicas that vote, whether or not they are members. A proposal leaves it empty unless it changes
     them."""
+    certificates: dict[str, bytes] = {}
+    """Each member's. An arbiter that has a port of its own admits only the voters'."""
 
     @property
     def majority(self) -> int:
@@ -71,6 +73,7 @@ class Heartbeat(Struct, frozen=True):
     position: int
     wanted: tuple[str, ...]
     """The replicas that it has been told should vote."""
+    certificate: bytes = b""
 
     def caught_up_in(self, epoch: Epoch) -> bool:
         return self.able and self.epoch == epoch and self.standing.installed == epoch.number
@@ -93,7 +96,7 @@ def sources(
     earlier records.
 
     A store of few voters can vouch for itself, however old or foreign it is. So no replica that is `heard`
-    may be its rival, and with no trusted majority every voter and all the `veterans` must witness.
+    may be its rival, and with no trusted majority all the `needed` and the `veterans` must witness.
     """
     latest = {
         voters: _verdict(voters, witnesses)
@@ -106,10 +109,19 @@ def sources(
             continue
         theirs, trusted = witnesses[own[0]], _is_vouched_for(names[0], witnesses)
         is_ahead = store.installed > theirs.installed and leads_to(theirs.timeline, store.timeline)
-        is_witnessed = trusted or witnesses.keys() >= {*veterans, *store.voters}
+        is_witnessed = trusted or witnesses.keys() >= {*veterans, *needed(store, wanted)}
         if (names == own or is_ahead) and is_witnessed and not rivals(store, known, wanted):
             found.append((trusted, len({*store.voters} & {*veterans}), store.installed, names))
     return max(found)[-1] if found else ()
+
+
+def needed(store: Standing, wanted: Collection[str]) -> set[str]:
+    """Those who must witness for a store that has no trusted majority.
+
+    With one voter more than an even number, one old disk more is tolerated. That voter may have its vote by
+    now, in an epoch that only it and the old disks installed.
+    """
+    return {*store.voters, *(() if len(store.voters) % 2 else wanted)}
 
 
 def _verdict(voters: Collection[str], standings: Mapping[str, Standing]) -> tuple[str, ...]:

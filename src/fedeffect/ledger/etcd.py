@@ -48,6 +48,7 @@ class EtcdArbiter:
     def __init__(self, config: Callable[[], LedgerConfig], mesh: Mesh) -> None:
         """`config` gives the latest addresses."""
         self._config, self._mesh, self._launcher = config, mesh, Launcher(config())
+        mesh.certificate = self._launcher.certificate
         self._member: EtcdMember | None = None
         self._term: Term | None = None
         mesh.serve(Decide, self._transact)
@@ -64,7 +65,8 @@ class EtcdArbiter:
         await self._await_turn(term)
         round_trip_s = max((self._mesh.round_trip_s[name] for name in self._prompt_others(term)), default=0)
         urls = self._peer_urls(term.members)
-        async with self._launcher.started(term.nonce, urls, round_trip_s) as member:
+        admitted = [term.epoch.certificates[name] for name in term.members]
+        async with self._launcher.started(term.nonce, urls, round_trip_s, admitted) as member:
             self._member = member
             try:
                 await self._await_decision(member, PROBES_TO_START, term)

@@ -10,8 +10,8 @@ import socket
 import ssl
 import subprocess
 from base64 import b64decode, b64encode
-from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
 
 import aiohttp
@@ -68,6 +68,21 @@ def _timing(round_trip_s: float) -> list[str]:
     return [f"--election-timeout={election_ms}", f"--heartbeat-interval={election_ms // BEATS_AN_ELECTION}"]
 
 
+@contextmanager
+def _in_memory(*contents: bytes) -> Iterator[list[int]]:
+    """Files that a child process can read, and that no disk holds."""
+    with ExitStack() as stack:
+        try:
+            files = [
+                stack.enter_context(os.fdopen(os.memfd_create("pem"), "wb", buffering=0)) for _ in contents
+            ]
+            for file, content in zip(files, contents, strict=True):
+                file.write(content)
+        except OSError as error:
+            raise Unavailable(f"its etcd cannot start: {error}") from error
+        yield [file.fileno() for file in files]
+
+
 @dataclass(frozen=True)
 class EtcdMember:
     cluster: str
@@ -115,7 +130,12 @@ class Launcher:
 
     def __init__(self, config: LedgerConfig) -> None:
         assert config.credentials is not None
-        self._config, self._credentials = config, config.credentials
+        self._config = config
+        self.certificate, self._key = (
+            config.credentials.certificate.read_bytes(),
+            config.credentials.key.read_bytes(),
+        )
+        """etcd would read the files at each handshake, and a renewal changes them before the restart."""
         needed = len(config.peers) > 1
         self._skip_address_check = flag_to_skip_address_check(checked_etcd()) if needed else ""
         self._folder = config.folder.absolute() / "arbiter"
@@ -135,8 +155,13 @@ class Launcher:
 
     @asynccontextmanager
     async def started(
-        self, cluster: str, peer_urls: Mapping[str, str], round_trip_s: float = 0
+        self,
+        cluster: str,
+        peer_urls: Mapping[str, str],
+        round_trip_s: float = 0,
+        admitted: Sequence[bytes] = (),
     ) -> AsyncIterator[EtcdMember]:
+        """It trusts its own and the `admitted` certificates, and not their root: removed keys have that."""
         async with self._turn:
             if not self._skip_address_check:
                 await self.check_program()
@@ -144,9 +169,9 @@ class Launcher:
             with socket.create_server(("127.0.0.1", 0)) as probe:
                 url = address(*probe.getsockname())
             async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
-                process = self._spawn(
-                    self._arguments(cluster, peer_urls, listen_url, url) + _timing(round_trip_s)
-                )
+                with _in_memory(self.certificate, self._key, b"".join([self.certificate, *admitted])) as pems:
+                    arguments = self._arguments(cluster, peer_urls, listen_url, url, pems)
+                    process = self._spawn(arguments + _timing(round_trip_s), pems)
                 try:
                     yield EtcdMember(cluster, process, url, peer_urls[self._config.name], session)
                 finally:
@@ -164,7 +189,7 @@ class Launcher:
             raise Unavailable(f"{own.host} does not resolve: {error}") from error
         return address(str(min(found)[4][0]), own.arbiter_port)
 
-    def _spawn(self, arguments: list[str]) -> subprocess.Popen[bytes]:
+    def _spawn(self, arguments: list[str], descriptors: Sequence[int]) -> subprocess.Popen[bytes]:
         prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 
         def die_with_parent() -> None:
@@ -180,20 +205,27 @@ class Launcher:
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
+                    pass_fds=descriptors,
                     preexec_fn=die_with_parent,
                 )
         except OSError as error:
             raise Unavailable(f"its etcd cannot start: {error}") from error
 
     def _arguments(
-        self, cluster: str, peer_urls: Mapping[str, str], listen_url: str, client_url: str
+        self,
+        cluster: str,
+        peer_urls: Mapping[str, str],
+        listen_url: str,
+        client_url: str,
+        pems: Sequence[int],
     ) -> list[str]:
         urls = {f"member{i}": url for i, url in enumerate(peer_urls.values())}
         index = list(peer_urls).index(self._config.name)
+        certificate, key, trusted = (f"/proc/self/fd/{descriptor}" for descriptor in pems)
         files = {
-            "cert-file": self._credentials.certificate,
-            "key-file": self._credentials.key,
-            "trusted-ca-file": self._credentials.authority,
+            "cert-file": certificate,
+            "key-file": key,
+            "trusted-ca-file": trusted,
             "client-cert-auth": "true",
         }
         flags = {

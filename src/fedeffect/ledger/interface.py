@@ -77,6 +77,9 @@ class View(Protocol):
 
     def count(self, prefix: str) -> int: ...
 
+    def last_key(self) -> str | None:
+        """The key that was added last."""
+
     def lacks(self, key: str) -> NoReturn:
         """Reports that a record which an earlier view held has gone. The replica stops, as damaged."""
 
@@ -90,6 +93,10 @@ class Ledger(Protocol):
     @property
     def mesh(self) -> "Mesh":
         """The calls between replicas, which carry a coordinator's own requests too."""
+
+    @property
+    def era(self) -> str:
+        """Names the last restore on the way to its history."""
 
     @property
     def has_retracted(self) -> bool:

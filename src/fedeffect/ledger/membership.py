@@ -27,8 +27,8 @@ READMIT_S = 3.0
 STEP_S = 2.0
 """Each change of voters holds up writes for a moment, so an epoch lasts this long before the next."""
 NEWCOMERS_S = 30.0
-"""A restarted replica with fewer than three voters waits this long for those that are wanted too. They may
-have got their votes since its disk was copied."""
+"""Without a trusted majority, a replica that has just started waits this long for all who are wanted. They
+may have got their votes since its disk was copied."""
 
 Chooser = Callable[[dict[str, Standing]], tuple[str, ...]]
 """Gives the sources among some witnesses, or none if they are not enough."""
@@ -99,7 +99,15 @@ class Membership:
         standing, position = self._store.standing(), self._store.rows.position()
         busy, wanted = self._busy > 0, self._mesh.wanted
         return Heartbeat(
-            standing, self.epoch, self.able, self.alive(), busy, (*self.heard,), position, wanted
+            standing,
+            self.epoch,
+            self.able,
+            self.alive(),
+            busy,
+            (*self.heard,),
+            position,
+            wanted,
+            self._mesh.certificate,
         )
 
     def standings(self) -> dict[str, Standing]:
@@ -108,7 +116,8 @@ class Membership:
     def awaited(self) -> list[str]:
         """Those who must witness an epoch that has no trusted majority, whatever the stores say."""
         is_early = self._clock() < self._started_at + NEWCOMERS_S
-        return [*self._mesh.wanted] if is_early and len(self._mesh.voters) < 3 else self._mesh.veterans
+        is_a_restore = self._store.origin.restored and len(self._mesh.voters) > 1
+        return [*self._mesh.wanted] if is_early and not is_a_restore else self._mesh.veterans
 
     async def _greet(self, _: Greet) -> Heartbeat:
         self._store.check_sound()
@@ -192,7 +201,10 @@ class Membership:
         sealed = max(heartbeat.standing.sealed for heartbeat in heartbeats.values())
         number = rules.next_number(sealed, mesh.known.index(mesh.name), len(mesh.known))
         members = {name: heartbeats[name].standing.ticket for name in sorted(heartbeats)}
-        epoch = Epoch(number, mesh.token(), members, voters=self._next_voters(heartbeats))
+        certificates = {name: heartbeats[name].certificate for name in members}
+        epoch = Epoch(
+            number, mesh.token(), members, voters=self._next_voters(heartbeats), certificates=certificates
+        )
         seal = Seal(epoch, self.epoch.nonce if self.epoch and epoch.voters else None)
         self._busy += 1
         try:

@@ -31,6 +31,8 @@ class Mesh:
         self.wanted = self.voters = tuple(sorted(wanted))
         """The replicas that should vote, and those that do in the installed epoch."""
         self._veterans, self._changed = {*veterans}, asyncio.Event()
+        self.certificate = b""
+        """The one that this replica's arbiter shows to the others'."""
         self.tasks = Tasks()
         self._handlers: dict[str, tuple[type[Request[Any]], Callable[[Any], Awaitable[Any]]]] = {}
         self.round_trip_s = defaultdict[str, float](float)

@@ -14,8 +14,10 @@ from typing import TypeVar
 
 import aiohttp
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from msgspec import DecodeError, msgpack
 
+from fedeffect.identity.holders import name_of, trust_only
 from fedeffect.ledger.channel import Channel, answer_calls
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
 from fedeffect.ledger.files import FileFolder
@@ -27,7 +29,7 @@ from fedeffect.ledger.tasks import Tasks, for_each, pages
 
 T = TypeVar("T")
 
-PROTOCOL = 3
+PROTOCOL = 4
 STREAM_BYTES = 4 << 20
 """A larger file is sent from the disk as a stream, and a smaller one from memory."""
 CONNECTIONS, STREAMS = 64, 16
@@ -155,6 +157,7 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
 
     async with pool(CONNECTIONS) as session, pool(PAGES_AT_ONCE) as bulk:
         transport = HttpTransport(config, files, session, bulk)
+        trust_only(context, lambda: [peer.name for peer in transport.config.peers])
         try:
             yield transport
         finally:
@@ -180,7 +183,15 @@ async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: FileFolder)
         with _refusing():
             return web.Response(body=msgpack.encode(await files.read_small(digests)))
 
-    app = web.Application()
+    @web.middleware
+    async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if (session := request.get_extra_info("ssl_object")) is None:
+            raise web.HTTPServiceUnavailable
+        if (caller := name_of(session)) not in mesh.known:
+            raise web.HTTPForbidden(text=f"it does not count {caller} among the coordinators")
+        return await handler(request)
+
+    app = web.Application(middlewares=[admit])
     app.router.add_get(_prefix(config, own.name) + "/calls", partial(answer_calls, mesh))
     app.router.add_get(_prefix(config, own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
     app.router.add_get(_prefix(config, own.name) + "/small-files/{digests}", send_small)

@@ -23,6 +23,7 @@ from fedeffect.ledger.seams import Disk, Files
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.tasks import log
 from fedeffect.ledger.term import Fetch, Put, Tail, Term
+from fedeffect.ledger.timeline import era_of
 
 T = TypeVar("T")
 
@@ -211,6 +212,10 @@ class Replica:
         allies = self._allies(epoch)
         return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= epoch.majority else ()
 
+    @property
+    def era(self) -> str:
+        return era_of(self.store.origin.timeline)
+
     def status(self) -> ReplicaStatus:
         serving = self._serving()
         write_s = min(self._term.writes_s) if self._term else 0.0
@@ -223,7 +228,10 @@ class Replica:
 
     def _trouble(self) -> str:
         mesh, standings, awaited = self.mesh, self.membership.standings(), self.membership.awaited()
-        own, silent = standings[mesh.name], ", ".join(sorted({*mesh.voters, *awaited} - standings.keys()))
+        own = standings[mesh.name]
+        silent = ", ".join(
+            sorted({*mesh.voters, *awaited, *rules.needed(own, mesh.wanted)} - standings.keys())
+        )
         try:
             self.store.check_sound()
         except Unavailable as error:

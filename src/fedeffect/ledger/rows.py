@@ -172,6 +172,10 @@ class StoreView:
     def count(self, prefix: str) -> int:
         return self.rows.select(f"select count(*) {_IN_RANGE}", *self._range(prefix))[0][0]
 
+    def last_key(self) -> str | None:
+        clause = "from record where position <= ? and +key >= ? order by position desc limit 1"
+        return next((record.key for record in self.rows.records(clause, self.position, _FIRST_KEY)), None)
+
     def lacks(self, key: str) -> NoReturn:
         log.error("the records are damaged: %s has gone", key)
         self.rows.fail()

@@ -33,6 +33,12 @@ def name_of(nonce: str) -> str:
     return nonce[:12]
 
 
+def era_of(timeline: Timeline) -> str:
+    """The name of the last fork that began from a backup."""
+    restores = [fork.name for fork in map(Fork.parse, timeline[1:]) if fork.restored]
+    return restores[-1] if restores else "first"
+
+
 def leads_to(earlier: Timeline, later: Timeline) -> bool:
     return later[: len(earlier)] == earlier
 

@@ -50,6 +50,8 @@ SLOW_HEADER = "Fedeffect-Slow"
 """Present if this coordinator is much slower than another. A caller should try the next one first."""
 REVISION_HEADER = "Fedeffect-Revision"
 """Present once the coordinators have changed. A caller that is behind should ask for the network."""
+MARK_HEADER = "Fedeffect-Mark"
+"""How far the ledger had got. A caller sends the last one back, and a network that has lost it stops."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Sentence = Annotated[str, Meta(max_length=1000)]

@@ -19,10 +19,12 @@ import aiohttp
 import msgspec
 
 from fedeffect.identity.addresses import HomeError, Network
+from fedeffect.identity.holders import trust_only
 from fedeffect.identity.home import Home
-from fedeffect.wire.api import BEAT_S, NETWORK, PING, Route
+from fedeffect.wire.api import BEAT_S, MARK_HEADER, NETWORK, PING, Route
 from fedeffect.wire.dropped import overlook_dropped_connections
 from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected
+from fedeffect.wire.mark import SAVE_EVERY_S, KeptMark
 
 __all__ = ["Body", "Dialler", "Query", "Rejected", "Unreachable"]
 
@@ -64,7 +66,9 @@ class Dialler:
     def __init__(self, home: Home, patience_s: float = 10.0) -> None:
         self._home, self._is_learning = home, False
         self._dial(home.network())
-        self._context = home.client_context()
+        self._context = trust_only(home.client_context(), lambda: self._network.by_name)
+        self._mark, self._marked_at = KeptMark(home), -math.inf
+        self._marking: asyncio.Task[None] | None = None
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, -math.inf
         self._usual_s = SECOND_OPINION_S[1]
@@ -76,6 +80,8 @@ class Dialler:
         overlook_dropped_connections()
         connector = aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=IDLE_S)
         self._session = aiohttp.ClientSession(connector=connector)
+        if self._mark.text:
+            self._session.headers[MARK_HEADER] = self._mark.text
         self._opened: dict[str, Endpoint] = {}
         self._open_endpoints(self._first_beat_s)
         return self
@@ -112,6 +118,19 @@ class Dialler:
         for endpoint in self._opened.values():
             await endpoint.close()
         await self._session.close()
+        if self._marking is not None:
+            await self._marking
+        self._mark.save(self._session.headers.get(MARK_HEADER, ""))
+
+    def _keep_mark(self) -> None:
+        """No call waits for the disk."""
+        time, text = asyncio.get_running_loop().time(), self._session.headers.get(MARK_HEADER, "")
+        is_idle = self._marking is None or self._marking.done()
+        if is_idle and text != self._mark.text and time > self._marked_at + SAVE_EVERY_S:
+            self._marking, self._marked_at = (
+                asyncio.create_task(asyncio.to_thread(self._mark.save, text)),
+                time,
+            )
 
     async def call(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> Any:
         """Make a call, and decode its answer as `route.reply`. `parts` fill in the route's path."""
@@ -189,6 +208,7 @@ class Dialler:
             self._prefer(endpoints.index(winner), first)
         for endpoint in self._endpoints:
             endpoint.beat_s = winner.beat_s
+        self._keep_mark()
         if winner.revision > self._network.revision and not (self._is_learning or answer.exception()):
             await self._learn_addresses(winner)
         return answer.result()

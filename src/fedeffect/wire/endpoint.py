@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import BEAT_HEADER, PING, REVISION_HEADER, SLOW_HEADER, Problem
+from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, PING, REVISION_HEADER, SLOW_HEADER, Problem
 
 T = TypeVar("T")
 Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
@@ -79,6 +79,8 @@ class Endpoint:
                 self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
                 self.is_slow = SLOW_HEADER in response.headers
                 self.revision = int(response.headers.get(REVISION_HEADER, 0))
+                if mark := response.headers.get(MARK_HEADER):
+                    self._session.headers[MARK_HEADER] = mark
                 await _raise_for_status(response)
                 self.answered_at = self._clock()
                 return await read(response)

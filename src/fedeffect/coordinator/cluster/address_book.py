@@ -42,6 +42,10 @@ def _voters(home: Home) -> Path:
     return home.path / "record" / "voters"
 
 
+def _names(network: Network) -> set[str]:
+    return {replica.name for replica in (*network.coordinators, *network.leaving)}
+
+
 def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
     network = home.network()
     peers = (*network.coordinators, *network.leaving)
@@ -67,6 +71,9 @@ class AddressBook:
         self._noted = {*ledger_config(home, settings).veterans}
         self._turn = asyncio.Lock()
         self.network = home.network()
+        self._named = {*self._noted, *_names(self.network)}
+        self._recalled = 0
+        """The revision up to which every list's names are in `_named`."""
 
     async def run(self) -> None:
         def tidings() -> api.Tidings:
@@ -89,6 +96,10 @@ class AddressBook:
         except _LOCAL_FAULTS as error:
             raise ledger.Unavailable(f"it cannot keep the list of coordinators: {error}") from error
 
+    def has_removed(self, name: str) -> bool:
+        """Whether it was once a coordinator, as far as this home or its records can tell, and is not now."""
+        return name in self._named and name not in self.network.by_name
+
     async def _follow(self) -> None:
         while True:
             try:
@@ -106,11 +117,15 @@ class AddressBook:
             await self.latest()
 
     async def latest(self) -> Network:
-        stored = stored_list(self._prefix, await self._ledger.view_of(self._prefix))
+        stored = stored_list(self._prefix, view := await self._ledger.view_of(self._prefix))
         if stored and stored.revision > self.network.revision:
             await self._adopt(stored)
         elif (stored.revision if stored else 0) < self.network.revision:  # a restored ledger has lost it
             await self._store(self.network)
+        if self._recalled != self.network.revision:
+            for _, value in view.scan(self._prefix):
+                self._named |= _names(msgspec.json.decode(value, type=Network))
+            self._recalled = self.network.revision
         return stored if stored and stored.revision == self.network.revision else self.network
 
     async def change(self, change: api.Change) -> Network:
@@ -159,6 +174,7 @@ class AddressBook:
             network = await asyncio.to_thread(self._home.learn, later)
             await self._ledger.redirect(ledger_config(self._home, self._settings))
             self.network = network
+            self._named |= _names(network)
 
     async def _note_voters(self, voters: Collection[str]) -> None:
         def write(names: set[str]) -> None:
@@ -170,3 +186,4 @@ class AddressBook:
         if new := {*voters} - self._noted:
             await asyncio.to_thread(write, new)
             self._noted |= new
+            self._named |= new

@@ -11,6 +11,7 @@ from contextlib import suppress
 import aiohttp
 import msgspec
 
+from fedeffect.identity.holders import trust_only
 from fedeffect.identity.home import Home
 from fedeffect.ledger import ReplicaStatus
 from fedeffect.wire import api
@@ -26,7 +27,7 @@ async def tell_the_absent(
     """Until cancelled."""
     calls: dict[str, asyncio.Task[None]] = {}
     timeout = aiohttp.ClientTimeout(total=CALL_S, sock_connect=CONNECT_S)
-    connector = aiohttp.TCPConnector(ssl=home.client_context())
+    connector = aiohttp.TCPConnector(ssl=trust_only(home.client_context(), lambda: news().network.by_name))
 
     async def tell(url: str, tidings: api.Tidings) -> None:
         with suppress(aiohttp.ClientError, OSError):

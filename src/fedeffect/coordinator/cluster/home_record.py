@@ -1,6 +1,7 @@
 """What a coordinator keeps beside its data folder, so that no restore undoes it.
 
 record/networks/NAME   each ledger that this home has served
+record/firsts/HASH     the first study of each, which tells its backups from before ledgers had names
 record/revoked/        every revocation that it has seen
 """
 
@@ -62,6 +63,11 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
 
     def accept(origin: ledger.Origin, view: ledger.View) -> ledger.Origin:
         name = origin.timeline[0] if origin.timeline else own
+        if not (origin.timeline or adopt or _may_be_ours(home, view)):
+            raise ledger.LedgerError(
+                f"{backup} lacks this network's first study, so it is a backup of another network. "
+                "To put it in this one's place, add --adopt"
+            )
         if name != own and (adopt or not (served / name).exists()):
             if not adopt and (served.exists() or origin.replicas == replicas):
                 raise ledger.LedgerError(
@@ -74,6 +80,16 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
         return origin
 
     return ledger.restore(backup, ledger_folder(home), accept)
+
+
+def _may_be_ours(home: Home, view: ledger.View) -> bool:
+    """A study's record holds the moment of its submission, so no two networks share one."""
+    firsts, studies = {path.name for path in _firsts(home).glob("*")}, view.keys(records.STUDIES)
+    return not (firsts and studies) or any(sha256(view.get(key) or b"") in firsts for key in studies)
+
+
+def _firsts(home: Home) -> Path:
+    return home.path / "record" / "firsts"
 
 
 def _networks(home: Home) -> Path:
@@ -93,10 +109,12 @@ class HomeRecord:
         while True:
             try:
                 await self._revoke_again()
+                view, order = await self._ledger_cache.sync(), self._ledger_cache.order
+                first = view.get(records.STUDIES + order[0].id) if order else None
                 break
             except ledger.Unavailable:
                 await asyncio.sleep(SAVE_EVERY_S)
-        await self._note_network()
+        await self._note_network(first)
         while True:
             await asyncio.sleep(SAVE_EVERY_S if await self._save() else RETRY_S)
 
@@ -113,7 +131,7 @@ class HomeRecord:
             await self._ledger.create(records.REVOKED + sha256(value), value)
             log.warning("revoked again", extra={"serials": serials})
 
-    async def _note_network(self) -> None:
+    async def _note_network(self, first: bytes | None) -> None:
         def write(path: Path) -> None:
             if not path.exists():
                 path.parent.mkdir(parents=True, exist_ok=True)
@@ -121,6 +139,8 @@ class HomeRecord:
 
         try:
             await asyncio.to_thread(write, _networks(self._home) / self._ledger.status().network)
+            if first is not None:
+                await asyncio.to_thread(write, _firsts(self._home) / sha256(first))
         except OSError as error:
             log.error("cannot note the network in the home", extra={"cause": str(error)})
 

@@ -172,7 +172,7 @@ class StudyService:
         line = self._ledger_cache.lines.get(study)
         found = self._latest.get(study) if version is None else None
         if found is None or line is None or found.number != line.number:
-            if line is not None and view.position >= self._ledger_cache.position:
+            if line is not None and view.position >= self._ledger_cache.view.position:
                 _check_held(view, line)
             found = _find(view, study, version)
             if version is None:

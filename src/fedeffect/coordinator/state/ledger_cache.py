@@ -62,8 +62,10 @@ class LedgerCache:
         return self._view is not None
 
     @property
-    def position(self) -> int:
-        return self._view.position if self._view else 0
+    def view(self) -> View:
+        """The view that it is at, once it has loaded."""
+        assert self._view is not None
+        return self._view
 
     async def follow(self) -> None:
         """Raises `HistoryChanged` once the ledger has taken back something that this holds."""

@@ -9,6 +9,7 @@ from typing import Any
 from aiohttp import web
 
 from fedeffect.coordinator.cluster.address_book import AddressBook
+from fedeffect.coordinator.cluster.marks import Marks
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.waiting import now
@@ -21,11 +22,13 @@ from fedeffect.wire import api
 log = logging.getLogger(__name__)
 
 _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
+_UNMARKED = api.PING, api.TELL, api.METRICS
+"""These calls must not wait for the ledger."""
 
 
 class Authoriser:
     def __init__(self, components: Components, book: AddressBook, metrics: Metrics) -> None:
-        self._book = book
+        self._book, self._marks = book, Marks(components.ledger, components.ledger_cache)
         self._ledger_cache, self._presence, self._metrics = (
             components.ledger_cache,
             components.presence,
@@ -92,9 +95,13 @@ class Authoriser:
                 # It sat here while this coordinator was paused, and may have been overtaken since.
                 raise ConnectionError("the caller has gone")
         self._require_standing(held)
+        if route not in _UNMARKED:
+            await self._marks.check(request.headers.get(api.MARK_HEADER))
         reply = await handler(Call(request, held.identity, held.serial))
         self._require_standing(held)
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
+        if route not in _UNMARKED and (mark := self._marks.latest()):
+            response.headers[api.MARK_HEADER] = mark
         if held.identity.role == "site":
             response.headers[api.BEAT_HEADER] = f"{self._presence.beat_s:.2f}"
         if self._gossip.name in self._gossip.lagging():
@@ -115,6 +122,8 @@ class Authoriser:
     def _require_standing(self, held: pki.Credential) -> None:
         if self._is_revoked(held):
             raise Denied(403, f"The certificate of {held.identity.name} has been revoked.")
+        if held.identity.role == "coordinator" and self._book.has_removed(held.identity.name):
+            raise Denied(403, f"{held.identity.name} is no longer one of the coordinators.")
         if held.expires < time.time() and held.expires < self._gossip.health_monitor.calendar():
             raise Denied(403, f"The certificate of {held.identity.name} has expired. Renew it.")
 
