@@ -15,7 +15,7 @@ from typing import Any
 import click
 
 from benchmarks.fleet import Fleet
-from benchmarks.promises import cold, faults, nemesis, nodes, outages, resizing, run, verdict
+from benchmarks.promises import cold, faults, nemesis, nodes, outages, resizing, run, verdict, wrong_disks
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record, read_lines
 
@@ -68,7 +68,7 @@ def check(fleet: Path, folder: Path) -> None:
 @click.option(
     "--only",
     multiple=True,
-    type=click.Choice([*faults.ON_HOSTS, *resizing.KINDS]),
+    type=click.Choice([*faults.ON_HOSTS, *resizing.KINDS, *wrong_disks.KINDS]),
     help="A kind of fault to use.",
 )
 @click.option("--too-much", is_flag=True, help="End by rolling every disk back. The check must fail.")
@@ -96,7 +96,14 @@ def local(
             os.execvpe("unshare", [*nodes.PRIVATE, *reaper, *sys.orig_argv], os.environ | {INSIDE: "1"})
         nodes.make_hub()
     kinds = nemesis.schedule(
-        only or [*(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK), *resizing.KINDS], count, seed
+        only
+        or [
+            *(faults.ON_HOSTS if trial["hosts"] else faults.ON_LOOPBACK),
+            *resizing.KINDS,
+            *wrong_disks.KINDS,
+        ],
+        count,
+        seed,
     )
     trial["encore"] = [] if too_much else kinds[: 1 + count // 4]
     kinds += ["kill-all", "pause", faults.TOO_MUCH] if too_much else []

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from benchmarks import fleet as fleets
 from benchmarks.fleet import Fleet
-from benchmarks.promises import faults, nodes, resizing, run
+from benchmarks.promises import faults, nodes, resizing, run, wrong_disks
 from benchmarks.promises.faults import Strike
 from benchmarks.promises.nodes import Host, Node
 from benchmarks.promises.record import EPISODES, LOGS, Episode
@@ -152,6 +152,8 @@ class Nemesis:
         self._founders = self._operator.network().coordinators
         resizer = resizing.Resizer(fleet, guests, spare_port, self._until_served_by)
         self._faults = faults.FAULTS | {kind: getattr(resizer, kind) for kind in resizing.KINDS}
+        wrong = wrong_disks.WrongDisks(resizer, lambda: self._until_served_by(self._founders))
+        self._faults |= {kind: getattr(wrong, kind.replace("-", "_")) for kind in wrong_disks.KINDS}
         self._coordinators, self._sites = members[: trial.coordinators], members[trial.coordinators :]
         self._trial, self._settings, self._out = trial, settings, out
         self._healed, self._calm = asyncio.Event(), asyncio.Event()

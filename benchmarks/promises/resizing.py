@@ -61,7 +61,15 @@ class Resizer:
         for node in strike.victims:
             node.signal(signal.SIGKILL)
             await asyncio.to_thread(node.kill)
-        await self._join({node: self._founders[node.name] for node in strike.victims})
+        await self.rejoin(strike.victims)
+
+    async def remove(self, founders: Sequence[Node]) -> None:
+        await self._change("shrink", *(node.name for node in founders))
+        for node in founders:
+            await asyncio.to_thread(node.kill)
+
+    async def rejoin(self, founders: Sequence[Node]) -> None:
+        await self._join({node: self._founders[node.name] for node in founders})
 
     async def move(self, strike: Strike[Node]) -> None:
         """To another port with its data, and back without."""
@@ -72,7 +80,7 @@ class Resizer:
             node.signal(signal.SIGKILL)
             await asyncio.to_thread(node.kill)
             await self._change("move", _address(replica), "--out", str(grant))
-            await _fedeffect("enrol", "accept", str(grant), "--home", str(node.home))
+            await fedeffect("enrol", "accept", str(grant), "--home", str(node.home))
             if replica is usual:
                 await asyncio.to_thread(node.swap_disk, None)
             await asyncio.to_thread(node.sync)
@@ -97,14 +105,14 @@ class Resizer:
 
     async def _change(self, *words: str) -> None:
         authority, operator = self._fleet.path / "authority", self._fleet.home("operator").path
-        await _fedeffect("network", *words, "--authority", str(authority), "--home", str(operator))
+        await fedeffect("network", *words, "--authority", str(authority), "--home", str(operator))
 
 
 def _address(replica: Replica) -> str:
     return f"{replica.name}={replica.host}:{replica.port}"
 
 
-async def _fedeffect(*words: str) -> None:
+async def fedeffect(*words: str) -> None:
     for _ in range(TRIES):
         process = await asyncio.create_subprocess_exec(sys.executable, "-m", "fedeffect", *words)
         if await process.wait() == 0:

@@ -76,3 +76,27 @@ def test_a_site_shows_as_revoked_until_it_registers_with_another_certificate(sim
         assert await states() == ["revoked", "online"]
         await net.analyst.call(lambda c: c.network.note_certificate("s1", "b2"))
         assert await states() == ["online", "online"]
+
+
+def test_a_coordinator_whose_disk_hangs_sends_its_callers_on_unless_all_are_as_slow(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        victim, other, third = net.world.machines.values()
+        victim.hung = True
+        await asyncio.sleep(6)
+        for call in (victim.run.coordinator.network.health, victim.run.coordinator.network.sites):
+            with pytest.raises(Unavailable, match="disk does not answer"):
+                await call()
+        with pytest.raises(Unavailable, match="disk does not answer"):
+            victim.run.coordinator.network.ping()
+        assert (
+            "disk does not answer" in (await other.run.coordinator.network.coordinators()).sick[victim.name]
+        )
+        await net.analyst.until(await net.analyst.submit("meanwhile"), within_s=15)
+        other.hung = third.hung = True
+        await asyncio.sleep(5)
+        assert all(machine.run.ledger.status().serving for machine in (victim, other, third))
+        victim.hung = other.hung = third.hung = False
+        await asyncio.sleep(2)
+        assert victim.run.ledger.status().fault is None

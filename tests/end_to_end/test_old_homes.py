@@ -107,6 +107,21 @@ def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
     assert forked["study"].encode() in (aside / "records.db").read_bytes()
 
 
+def test_an_old_home_hears_coordinators_that_it_had_removed_and_that_have_enrolled_again(stack):
+    machines = Machines(stack, ["c1", "c2", "c3"])
+    machines.await_coordinators("c1", "c2", "c3")
+    machines.follow("fedeffect network shrink c2 c3 --authority authority --home operator")
+    for name in ("c2", "c3"):
+        machines.kill(name)
+        shutil.rmtree(name)
+    copy_home(machines, "c1")
+    grow(machines, "c2", "c3")
+    machines.await_coordinators("c1", "c2", "c3")
+    put_back(machines, "c1")
+    machines.await_coordinators("c1", "c2", "c3")
+    eventually(lambda: (ask(machines, "c1", "/v1/health")[1] or {}).get("replicas") == 3)
+
+
 def test_a_network_that_has_gone_back_stops_until_it_is_restored(stack, study):
     machines, names = Machines(stack, ["c1", "c2", "c3"]), ("c1", "c2", "c3")
     for name in names:

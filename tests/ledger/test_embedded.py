@@ -216,6 +216,13 @@ async def test_a_backup_of_a_running_ledger_restores_and_a_damaged_one_is_refuse
     assert not any((tmp_path / "newer").iterdir())
 
 
+async def test_a_backup_waits_for_a_file_that_its_replica_is_still_fetching(ledger, config, tmp_path):
+    await ledger.create("key", b"", [digest := await ledger.put_file(b"summary")])
+    path = await ledger.file_path(digest)
+    asyncio.get_running_loop().call_later(1, path.rename(tmp_path / "on its way").rename, path)
+    assert await asyncio.to_thread(back_up, config.folder, tmp_path / "backup") == 1
+
+
 async def test_replicas_never_fall_back_when_etcd_is_missing(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path))
     with Ports() as ports:

@@ -1,4 +1,4 @@
-"""Checks the model of the epoch protocol with spin. docs/replication.md has the larger runs."""
+"""Checks the models of the epoch protocol. docs/replication.md has the larger runs."""
 
 import shutil
 import subprocess
@@ -6,7 +6,10 @@ from pathlib import Path
 
 import pytest
 
-pytestmark = pytest.mark.skipif(
+from fedeffect.ledger import epoch
+from tests.ledger import voters_model
+
+needs_spin = pytest.mark.skipif(
     not (shutil.which("spin") and shutil.which("gcc")), reason="needs spin and gcc"
 )
 
@@ -18,6 +21,7 @@ def check(folder, *flags):
     return subprocess.run(["./pan", "-n", "-w22"], cwd=folder, capture_output=True, text=True).stdout
 
 
+@needs_spin
 def test_no_interleaving_loses_an_acknowledged_value(tmp_path):
     report = check(tmp_path, "EPOCHS=2", "CRASHES=3", "RESTORES")
     assert "errors: 0" in report
@@ -25,11 +29,26 @@ def test_no_interleaving_loses_an_acknowledged_value(tmp_path):
     assert "too small" not in report
 
 
+@needs_spin
 @pytest.mark.parametrize("flag", ["NO_TRUST", "NO_FENCE", "NO_LATEST", "NO_LIMIT", "NO_TICKET"])
 def test_each_protection_is_needed(tmp_path, flag):
     assert "assertion violated" in check(tmp_path, "EPOCHS=3", "CRASHES=2", flag)
 
 
+@needs_spin
 @pytest.mark.parametrize("flag", ["NO_TIMELINE", "NO_MARK"])
 def test_each_protection_against_a_wrong_restore_is_needed(tmp_path, flag):
     assert "assertion violated" in check(tmp_path, "EPOCHS=2", "CRASHES=2", "RESTORES", flag)
+
+
+def test_no_way_of_growing_loses_an_acknowledged_value_to_one_old_disk():
+    assert voters_model.search(4) > 100_000
+
+
+@pytest.mark.parametrize(
+    ("rule", "without"), [("rivals", lambda *_: []), ("needed", lambda store, _: {*store.voters})]
+)
+def test_each_protection_of_a_grown_network_is_needed(monkeypatch, rule, without):
+    monkeypatch.setattr(epoch, rule, without)
+    with pytest.raises(AssertionError, match="the record"):
+        voters_model.search(4)

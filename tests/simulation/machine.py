@@ -34,7 +34,7 @@ class Machine:
         self.images, self.set_aside = [self.image()], []
         self.rolled_back, self.rotted = False, set()
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
-        self.arbiter_broken = False
+        self.arbiter_broken = self.hung = False
         self.wanted, self.veterans = (), ()
 
     def image(self):
@@ -114,7 +114,12 @@ class Run:
         if self.stopped:
             raise asyncio.CancelledError
 
+    async def until_unhung(self):
+        while self.machine.hung:
+            await asyncio.sleep(0.1)
+
     async def disk_delay(self):
+        await self.until_unhung()
         await self.delay(self.machine.disk_s * self.world.random.uniform(0.2, 1))
 
     async def __call__(self, work, *arguments):
@@ -122,6 +127,7 @@ class Run:
         return await asyncio.shield(self.mesh.tasks.spawn(self._on_disk(work, arguments)))
 
     async def examine(self):
+        await self.until_unhung()
         self.ledger.store.gone = self.db is not self.machine.db
         self.ledger.store.check_sound()
 

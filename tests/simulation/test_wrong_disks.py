@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.simulation.catalogue import run_schedule
 from tests.simulation.ledger_scenarios import Clients, eventually
 from tests.simulation.resize_scenario import found, until_voting
 from tests.simulation.restore_scenario import relabelled
@@ -185,6 +186,11 @@ def test_a_replica_that_only_sealed_a_fork_still_counts_for_it():
         await check_kept(world, clients)
 
     simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_grown_network_survives_any_minority_of_wrong_disks(seed):
+    assert run_schedule("grown", seed)["writes"] > 0
 
 
 def test_a_backup_is_restored_among_those_who_have_voted():

@@ -44,11 +44,12 @@ class Identity(msgspec.Struct, frozen=True):
 
 
 class Credential(msgspec.Struct, frozen=True):
-    """What a certificate says. `serial` is in lower-case hexadecimal; `expires` is in Unix seconds."""
+    """What a certificate says. `serial` is in lower-case hexadecimal; the times are in Unix seconds."""
 
     identity: Identity
     serial: str
     expires: float
+    issued: float
 
 
 def new_key() -> Key:
@@ -133,7 +134,10 @@ def credential(certificate: str | bytes) -> Credential:
     else:
         parsed = x509.load_der_x509_certificate(certificate)
     return Credential(
-        _identity(parsed.subject), f"{parsed.serial_number:x}", parsed.not_valid_after_utc.timestamp()
+        _identity(parsed.subject),
+        f"{parsed.serial_number:x}",
+        parsed.not_valid_after_utc.timestamp(),
+        (parsed.not_valid_before_utc + BACKDATE).timestamp(),
     )
 
 

@@ -3,8 +3,10 @@
 import os
 import shutil
 import sqlite3
+import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec import msgpack
@@ -21,6 +23,9 @@ from fedeffect.ledger.seams import SHELVES
 from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.tasks import log
 
+FETCHED_WITHIN_S = 10.0
+"""A running replica may have a record a moment before its files, so a backup waits this long for one."""
+
 Accept = Callable[[Origin, View], Origin]
 """Gives the origin that a copy is to have, or refuses it by raising."""
 
@@ -34,7 +39,8 @@ def back_up(folder: Path, destination: Path, accept: Accept | None = None) -> in
         raise LedgerError(f"{folder} holds no ledger")
     if destination.exists() and any(destination.iterdir()):
         raise LedgerError(f"{destination} is not empty; move its contents away first")
-    return _copy(folder, destination, _checked_copy, accept)
+    patience_s = FETCHED_WITHIN_S if (folder / f"{RECORDS}-wal").exists() else 0
+    return _copy(folder, destination, partial(_checked_copy, patience_s=patience_s), accept)
 
 
 def restore(backup: Path, folder: Path, accept: Accept | None = None) -> int:
@@ -109,7 +115,10 @@ def _copy_files(
     return count
 
 
-def _checked_copy(original: Path, copy: Path) -> None:
+def _checked_copy(original: Path, copy: Path, patience_s: float) -> None:
+    give_up = time.monotonic() + patience_s
+    while not original.exists() and time.monotonic() < give_up:
+        time.sleep(0.1)
     if not original.exists() or digest_of(shutil.copyfile(original, copy)) != original.name:
         raise LedgerError(f"{original} is missing or damaged; try again, or use another copy")
     sync_path(copy)

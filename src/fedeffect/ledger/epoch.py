@@ -74,6 +74,8 @@ class Heartbeat(Struct, frozen=True):
     wanted: tuple[str, ...]
     """The replicas that it has been told should vote."""
     certificate: bytes = b""
+    hung: bool = False
+    """Its disk has not answered for a while."""
 
     def caught_up_in(self, epoch: Epoch) -> bool:
         return self.able and self.epoch == epoch and self.standing.installed == epoch.number

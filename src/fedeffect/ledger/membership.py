@@ -67,7 +67,7 @@ class Membership:
         self._clock = asyncio.get_running_loop().time
         self.heard: dict[str, Heartbeat] = {}
         self.epoch: Epoch | None = None
-        self.able = False
+        self.able = self.hung = False
         self.held = False
         """It proposes no epoch while this is set."""
         self._started_at = self._clock()
@@ -108,6 +108,7 @@ class Membership:
             position,
             wanted,
             self._mesh.certificate,
+            self.hung,
         )
 
     def standings(self) -> dict[str, Standing]:

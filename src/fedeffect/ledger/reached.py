@@ -42,10 +42,10 @@ class Writer:
                 self._noted = progress
 
     def sync(self) -> None:
-        if self._synced != self._noted:
+        if self._synced != (noted := self._noted):
             with suppress(OSError):
                 os.fsync(self._descriptor)
-                self._synced = self._noted
+                self._synced = noted
 
     def close(self) -> None:
         os.close(self._descriptor)

@@ -32,11 +32,13 @@ GRACE_S = 1.0
 PATIENCE_S = 4.0
 """The longest that one call is retried."""
 RETRY_S = 0.02
-EXAMINE_S = 1.0
+EXAMINE_S, HUNG_S = 1.0, 3.0
+"""How often the disk is examined, and how long that may take."""
 DECISIONS_AT_ONCE = 8
 """The arbiter repeats a request that is late. With no limit, a thousand at once would all be late
 (journal/coordinator-speed.md)."""
 DIFFERENT = "hold different histories; move away those that are wrong, and start their coordinators again"
+HUNG = "its disk does not answer"
 FOREIGN = "this data folder is another network's; move it away, and start the coordinator again"
 
 
@@ -184,15 +186,25 @@ class Replica:
             await asyncio.sleep(BEAT_S)
 
     async def _examine_disk(self) -> None:
+        async def examine() -> None:
+            await self._disk.examine()
+            await self.copies.files.examine()
+
         while True:
+            examination = self.mesh.tasks.spawn(examine())
+            for _ in range(round(HUNG_S / EXAMINE_S)):  # in steps, so that a pause of the machine counts once
+                await asyncio.wait([examination], timeout=EXAMINE_S)
+            if not examination.done():
+                log.error(HUNG)
+                self._disk_fault, self.membership.hung = HUNG, True
             try:
-                await self._disk.examine()
-                await self.copies.files.examine()
+                await examination
                 self._disk_fault = None
             except Unavailable as error:
                 if str(error) != self._disk_fault:
                     log.error("%s", error)
                 self._disk_fault = str(error)
+            self.membership.hung = False
             await asyncio.sleep(EXAMINE_S)
 
     def _allies(self, epoch: Epoch) -> dict[str, Heartbeat]:
@@ -207,9 +219,12 @@ class Replica:
         epoch = self.membership.epoch
         if epoch is None or self._term is None or self._term.epoch is not epoch or not self.store.sound:
             return ()
-        if self._rivals:
-            return ()
         allies = self._allies(epoch)
+        can_step_aside = (
+            self.membership.hung and sum(not ally.hung for ally in allies.values()) >= epoch.majority
+        )
+        if self._rivals or can_step_aside:
+            return ()
         return tuple(sorted([self.mesh.name, *allies])) if len(allies) + 1 >= epoch.majority else ()
 
     @property
@@ -238,6 +253,8 @@ class Replica:
             return str(error)
         if self.membership.epoch and rules.is_foreign(own, self.membership.epoch):
             return FOREIGN
+        if self.membership.hung:
+            return HUNG
         if self.membership.held:
             return "it is starting"
         if self._rivals:

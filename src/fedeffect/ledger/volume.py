@@ -34,11 +34,12 @@ class Volume:
         self._inodes = {path: path.stat().st_ino for path in (folder / RECORDS, folder / f"{RECORDS}-wal")}
         self._thread = ThreadPoolExecutor(1, "ledger-store")
         self._copier = ThreadPoolExecutor(1, "ledger-aside")
+        self._noter = ThreadPoolExecutor(1, "ledger-reached")
         self._folder, self._reached = folder, reached.Writer(folder / REACHED)
 
     def close(self) -> None:
-        self._thread.shutdown()
-        self._copier.shutdown()
+        for thread in (self._thread, self._copier, self._noter):
+            thread.shutdown()
         self._reached.close()
 
     async def __call__(self, work: Callable[..., T], /, *arguments: Any) -> T:
@@ -46,6 +47,7 @@ class Volume:
 
     async def examine(self) -> None:
         await self(self._maintain)
+        await asyncio.wrap_future(self._noter.submit(self._reached.sync))
 
     async def set_aside(self) -> None:
         """On a thread of its own, since seals must not wait for a large copy."""
@@ -81,7 +83,6 @@ class Volume:
         return False
 
     def _maintain(self) -> None:
-        self._reached.sync()
         with suppress(OSError), self._ballast.open("ab") as file:
             if file.tell() < BALLAST_BYTES and shutil.disk_usage(self._ballast).free > ROOM_FOR_BALLAST_BYTES:
                 file.write(os.urandom(BALLAST_BYTES - file.tell()))  # zeros take no room if compressed

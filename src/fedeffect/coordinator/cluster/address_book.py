@@ -27,6 +27,7 @@ from fedeffect.coordinator.cluster.home_record import (
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state import records
+from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Home, write_file
 from fedeffect.ledger.epoch import majority
@@ -96,9 +97,14 @@ class AddressBook:
         except _LOCAL_FAULTS as error:
             raise ledger.Unavailable(f"it cannot keep the list of coordinators: {error}") from error
 
-    def has_removed(self, name: str) -> bool:
-        """Whether it was once a coordinator, as far as this home or its records can tell, and is not now."""
-        return name in self._named and name not in self.network.by_name
+    def has_removed(self, held: pki.Credential) -> bool:
+        """Whether its holder was once a coordinator, as far as this home or its records can tell, and is not.
+
+        A certificate that is newer than this home's list shows that the name has been admitted again.
+        """
+        if held.identity.name in self.network.by_name or held.identity.name not in self._named:
+            return False
+        return held.issued < (self._home.path / "network.toml").stat().st_mtime
 
     async def _follow(self) -> None:
         while True:

@@ -122,7 +122,7 @@ class Authoriser:
     def _require_standing(self, held: pki.Credential) -> None:
         if self._is_revoked(held):
             raise Denied(403, f"The certificate of {held.identity.name} has been revoked.")
-        if held.identity.role == "coordinator" and self._book.has_removed(held.identity.name):
+        if held.identity.role == "coordinator" and self._book.has_removed(held):
             raise Denied(403, f"{held.identity.name} is no longer one of the coordinators.")
         if held.expires < time.time() and held.expires < self._gossip.health_monitor.calendar():
             raise Denied(403, f"The certificate of {held.identity.name} has expired. Renew it.")
