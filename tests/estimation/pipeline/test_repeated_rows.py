@@ -48,3 +48,19 @@ def test_the_sensitivity_analysis_has_the_outcomes_own_residual_variance(rows_ea
     assert sums.sensitivity.means[1] == pytest.approx(
         np.mean(columns["chance"] * (1 - columns["chance"])), rel=0.06
     )
+
+
+def test_table_ones_margins_allow_for_a_sample_of_whole_patients():
+    random, labs = np.random.default_rng(0), [f"lab_{at}" for at in range(10)]
+    columns = ward(20_000, 0) | {lab: random.normal(100, 10, 20_000) for lab in labs}
+    columns = rows_of(
+        columns | {"patient_id": np.arange(20_000)},
+        np.arange(20_000).repeat(random.geometric(1 / 10, 20_000)),
+    )
+    lines = run({"site": columns}, **BINARY, covariates=labs).estimate.table_one.lines
+    outside = [
+        abs(figure.value - columns[line.covariate][columns["treated"] == arm].mean()) > figure.margin
+        for line in lines
+        for arm, figure in enumerate((line.before.control, line.before.treated))
+    ]
+    assert sum(outside) <= 3

@@ -17,10 +17,11 @@ from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.estimation.messages.cohort.encoding import Encoding, Number
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.score.baseline_terms import column_terms, sampled_rows, term_count
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
 PLAIN, WEIGHTED = Share(0.1), Share(0.04)
+CLUSTERING = Share(0.001)  # only a site that describes a sample sends it
 
 _VALUE_UNIT, _SQUARE_UNIT = 2.0, 4.0
 """The units, in standard deviations, of a number's value and of its square. Its mean is then as precise as
@@ -46,7 +47,11 @@ def baseline(
     spread = np.maximum(1 / site.effective[:, None] - 1, _LEAST_WEIGHT_SPREAD)
     shift = noise.add(WEIGHTED, (weighted - plain) / units, bound * np.sqrt(spread), further * spread)
     variances = np.array([before.variance, before.variance + shift.variance])
+    clustering = np.zeros(1)
+    if (sampled[:, 0] < site.rows).any():
+        clustering = noise.scale(CLUSTERING, exact.arrays["clustering"], 1 / total(site.patients), least=0.02)
     return {
+        "clustering": clustering,
         "baseline": np.array([before.values, before.values + shift.values]) * units * sent,
         "baseline_noise": variances.max(-1, initial=0.0),
     }

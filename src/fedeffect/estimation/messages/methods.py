@@ -75,3 +75,5 @@ in each subgroup. No site is set aside over one that confounds little."""
 POSSIBLE_FIGURES = MethodChange(4)
 """No figure is outside its possible range, and sums that are far outside it fail the study. A ratio is null
 where the allowance for bias could take an arm's risk to nothing."""
+CLUSTERED_TABLE = MethodChange(4)
+"""Table 1's margins allow for a site's sample being one of whole patients."""

@@ -122,7 +122,8 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
 
 def _baseline(summary: Message) -> Baseline:
     arrays = summary.arrays
-    return Baseline(arrays["baseline"], arrays["baseline_noise"], arrays["comparable"] > 0)
+    clustering = max(float(arrays.get("clustering", [1.0])[0]), 1.0)
+    return Baseline(arrays["baseline"], arrays["baseline_noise"], arrays["comparable"] > 0, clustering)
 
 
 def excluded_rows(summary: Message) -> Excluded | None:

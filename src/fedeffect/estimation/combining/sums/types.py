@@ -87,6 +87,7 @@ class Baseline:
     means: Floats  # (before and after weighting, arms, terms)
     noise: Floats  # the noise's variance in a flag's mean; (before and after weighting, arms)
     comparable: NDArray[np.bool_]  # the covariates that it describes
+    clustering: float = 1.0  # how many times more its sample varies than one of single rows
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ from fedeffect.estimation.messages.cohort.criteria import STEPS, criteria
 from fedeffect.estimation.messages.layout import MASKED
 from fedeffect.estimation.messages.methods import (
     CARRIED_LACK,
+    CLUSTERED_TABLE,
     DESCRIPTIONS,
     LACKING_COLUMNS,
     NOISE,
@@ -60,7 +61,7 @@ _DESCRIPTION_RANGES: dict[str, tuple[ArrayLike, ArrayLike]] = {
     "excluded": (0, layout.MOST_ROWS),
     "tallies": (-layout.MOST_ROWS, layout.MOST_ROWS),
     "at_risk": ([[-layout.MOST_ROWS], [0], [0]], layout.MOST_ROWS),
-    **dict.fromkeys(("baseline_noise", "excluded_noise", "tally_noise"), (0, layout.MOST_ROWS)),
+    **dict.fromkeys(("baseline_noise", "clustering", "excluded_noise", "tally_noise"), (0, layout.MOST_ROWS)),
 }
 
 
@@ -119,6 +120,7 @@ def _description_shapes(request: ScoreRequest) -> layout.Shapes:
     return {
         "baseline": ("float64", (2, 2, term_count(request.encoding))),
         "baseline_noise": ("float64", (2, 2)),
+        **({"clustering": ("float64", (1,))} if CLUSTERED_TABLE.applies(request.method) else {}),
         "comparable": ("uint8", (len(question.covariates),)),
         "excluded": ("int64", (len(criteria(question)), 2)),
         "excluded_noise": ("float64", (1,)),
