@@ -183,8 +183,7 @@ def _leaving(request: ScoreRequest, sites: Sequence[SiteSums], lacks: Sequence[L
     rows, variance = np.array([(site.rows, site.everyone.variance) for site in sites]).T
     ranks, deviation = allowances, math.sqrt(median(rows * variance))
     if CARRIED_LACK.applies(request.method):
-        by_chance = np.array([lack.by_chance if lack else 0.0 for lack in lacks])
-        ranks = allowances * (allowances - by_chance > _LITTLE * deviation)
+        ranks = _ranks(lacks, allowances, _LITTLE * deviation)
     limits = np.unique(ranks)[::-1]
     kept = (ranks <= limits[:, None]) * rows
     shares = kept / total(kept)[:, None]
@@ -193,6 +192,17 @@ def _leaving(request: ScoreRequest, sites: Sequence[SiteSums], lacks: Sequence[L
     immaterial = allowed <= MARGIN * deviation
     limit = limits[np.argmax(immaterial | (reach <= _WORTH_KEEPING * np.min(reach)))]
     return np.flatnonzero(ranks > limit).tolist()
+
+
+def _ranks(lacks: Sequence[Lack | None], allowances: Floats, little: float) -> Floats:
+    """The order of leaving, with 0 for never. Sites with one gap and like allowances go together."""
+    ranks, leaders = np.zeros(len(lacks)), dict[tuple[str, ...], float]()
+    for at in np.argsort(-allowances, kind="stable").tolist():
+        if (lack := lacks[at]) and lack.allowance - lack.by_chance > little:
+            if 2 * lack.allowance < leaders.get(lack.columns, math.inf):
+                leaders[lack.columns] = lack.allowance
+            ranks[at] = leaders[lack.columns]
+    return ranks
 
 
 def _reason(lack: Lack | None) -> str:
