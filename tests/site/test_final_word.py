@@ -142,3 +142,26 @@ async def test_a_refusals_count_has_noise_that_only_adds_and_refusals_are_charge
         if operator.held_studies(site.home.path):
             break
     assert 5 < k < 20
+
+
+async def test_with_a_site_secret_a_guess_at_the_table_cannot_be_tested_on_the_pin(site):
+    site.start()
+    plain = (await site.script.ask("s", PROFILE)).parts["pin"]
+    site.home.policy_file.write_text(ALLOW_ALL + "[release]\nsite_secret = true")
+    keyed = (await site.script.ask("s", PROFILE, round=1)).parts["pin"]
+    assert keyed != plain
+    for round, pin in enumerate((plain, keyed), start=2):
+        answer = await site.script.ask("s", PROFILE, round=round, pin=pin)
+        assert (answer.route, answer.parts["pin"]) == ("summary", pin)
+
+
+async def test_a_log_that_has_lost_its_end_says_so(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    site.kill()
+    site.home.log_file.write_bytes(site.home.log_file.read_bytes().splitlines(keepends=True)[0])
+    with pytest.raises(operator.LogBroken, match="lost its end"):
+        operator.release_log(site.home.path)
+    site.start()
+    await site.script.ask("t", PROFILE)
+    assert [entry.kind for entry in operator.release_log(site.home.path)][:2] == ["registration", "gap"]

@@ -61,13 +61,15 @@ def log(home: Path, study: str | None, sha256: str | None, everything: bool, as_
         [count(e.number), e.time, e.kind, e.study or "", e.analyst or "", _size(e), e.note[:60]]
         for e in listed
     )
+    gaps = sum(entry.kind == "gap" for entry in entries)
     recovered = sum(entry.recovered for entry in entries)
     polls, size = len(entries) - len(listed), sum(entry.bytes for entry in entries)
     return show(
         table([">No.", "Time", "Kind", "Study", "Analyst", ">Bytes", "Note"], rows),
-        f"\n{plural(len(entries), 'message')}, {plural(size, 'byte')} in all."
+        f"\n{plural(len(entries) - gaps, 'message')}, {plural(size, 'byte')} in all."
         + f" Of these, {polls:,} only asked for work; --all lists them." * bool(polls)
-        + f" The log had lost {recovered:,}, which the network's record restored." * bool(recovered),
+        + f" The log had lost {recovered:,}, which the network's record restored." * bool(recovered)
+        + " The log is not complete: only counted answers can be restored." * bool(recovered or gaps),
     )
 
 

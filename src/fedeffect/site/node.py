@@ -219,7 +219,7 @@ class SiteNode:
         if self._home.withdrawn_file.exists():
             self._is_behind.clear()
             return
-        if missing := await self._catch_up.run(self._tell):
+        if missing := await self._catch_up.run(self._tell, self._policy):
             self._events.log("record_lost", recovered=missing)
         self._is_behind.clear()
 

@@ -11,13 +11,14 @@ from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.check import Finding, check_table
 from fedeffect.site.copies import drop_copies
-from fedeffect.site.database import Database
+from fedeffect.site.database import Database, DatabaseDamaged
 from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Withdrawal
 from fedeffect.site.release.link import AlreadyRunning, Link, open_gate
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
+from fedeffect.site.release.witness import Witness
 from fedeffect.wire.dial import Dialler
 
 __all__ = [
@@ -51,8 +52,11 @@ class NotFound(ValueError):
 
 
 def release_log(home: Path) -> list[LogEntry]:
-    """Everything that has left the site, oldest first. Raises `LogBroken` if the log was edited."""
-    return list(read_log(_site(home).log_file))
+    """Everything that has left the site, oldest first. Raises `LogBroken` if the log was edited or cut."""
+    entries = list(read_log(log_file := _site(home).log_file))
+    with suppress(DatabaseDamaged), _database(home) as database:
+        Witness(database).check(log_file)
+    return entries
 
 
 def released_bytes(home: Path, sha256: str) -> bytes:

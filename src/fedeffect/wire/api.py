@@ -216,10 +216,21 @@ class ReceivedAnswer(Wire, frozen=True):
     note: str
 
 
+class AnsweredStudy(Wire, frozen=True):
+    """A study that the site's patients decided an answer to, with all that its privacy budget counts."""
+
+    study: str
+    analyst: str
+    definition: dict[str, Any]
+    submitted: float
+    answer: Literal["estimate", "dry_run", "refusal"]
+
+
 class Received(Wire, frozen=True):
     """The answers that rounds have counted. Pass `next` back as `since` for more; it is null at the end."""
 
     answers: tuple[ReceivedAnswer, ...] = ()
+    studies: tuple[AnsweredStudy, ...] = ()
     next: str | None = None
 
 

@@ -39,7 +39,12 @@ def verdicts(secret, limits=None, **changes):
     there = [found["balance"] == found["balance"].min(), found["attrition"] > 0, found["excluded"] > 0]
     return [
         each.tolist()
-        for each in (*(found[name] for name in VERDICTS), there[0] * (found["balance"] < -32000), *there[1:])
+        for each in (
+            *(found[name] for name in VERDICTS),
+            found["bias"] != 0,
+            there[0] * (found["balance"] < -32000),
+            *there[1:],
+        )
     ]
 
 
@@ -52,6 +57,7 @@ AIMED = {
     "outside a subgroup": BINARY | {"subgroups": {"a": EVERYONE_ELSE}},
     "outside a small cohort's subgroup": BINARY
     | {"subgroups": {"a": EVERYONE_ELSE}, "cohort": "n BETWEEN 600 AND 1400"},
+    "a lone event": {"outcome": CHOSEN, "outcome_type": "binary"},
     "an odd flag": BINARY
     | {"covariates": ["age", "y"], "derived": {"x": "2 * hiv * (n = 700)", "y": "x OR age > 65"}},
     "a code for unknown": derived(f"days + (9999 - days) * ({CHOSEN})", outcome="x"),

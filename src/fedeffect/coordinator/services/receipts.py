@@ -8,6 +8,8 @@ import asyncio
 from bisect import bisect_left
 from itertools import pairwise
 
+import msgspec
+
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
@@ -45,7 +47,27 @@ async def received_from(ledger_cache: LedgerCache, site: str, since: str | None)
     lines = ledger_cache.order[start : start + PAGE + 1]
     found = await asyncio.gather(*(_in_study(ledger_cache, view, site, line) for line in lines[:PAGE]))
     answers = tuple(answer for each in found for answer in each)
-    return api.Received(answers=answers, next=lines[PAGE].id if len(lines) > PAGE else None)
+    studies = tuple(filter(None, (_answered(view, each) for each in found)))
+    return api.Received(answers=answers, studies=studies, next=lines[PAGE].id if len(lines) > PAGE else None)
+
+
+def _answered(view: View, answers: list[api.ReceivedAnswer]) -> api.AnsweredStudy | None:
+    """The study of these answers, unless they served only to plan it."""
+    if not answers or (value := view.get(records.STUDIES + answers[0].study)) is None:
+        return None
+    submitted = records.decode_submitted(value)
+    is_refused = not any(
+        answer.summary and (submitted.dry_run or answer.note == "score") for answer in answers
+    )
+    if is_refused and all(answer.summary for answer in answers):
+        return None
+    return api.AnsweredStudy(
+        study=answers[0].study,
+        analyst=submitted.owner,
+        definition=msgspec.json.decode(submitted.study),
+        submitted=submitted.time,
+        answer="refusal" if is_refused else "dry_run" if submitted.dry_run else "estimate",
+    )
 
 
 async def _in_study(

@@ -1,12 +1,12 @@
 """Each analyst's privacy budget: how far their recent studies may single out any one patient.
 
 Noise hides a patient in one study, but many studies aimed at that patient average it away. A study that
-would pass the budget waits for the hospital's approval. No answer depends on the record of spending, so a
-site that has lost it carries on, and each analyst gets one more budget.
+would pass the budget waits for the hospital's approval. A site that has lost its record of spending
+rebuilds it from the network's list of the studies that it answered.
 """
 
 import time
-from collections.abc import Callable, Hashable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import lru_cache
 
@@ -16,13 +16,14 @@ from msgspec.structs import replace
 from fedeffect.estimation.disclosure.decisions import DECISION_COST
 from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
 from fedeffect.estimation.disclosure.protect import Protected
-from fedeffect.exact.message import canonical_json
+from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import Asked, Counts, columns_read
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
-from fedeffect.study.model import Question
+from fedeffect.study.model import Question, Study
 from fedeffect.study.table import Table
+from fedeffect.wire import api
 
 WINDOW_S = 30 * 86_400  # how long a study counts against the budget; a judgement
 
@@ -34,10 +35,10 @@ with and without one patient, to fill it. They are the answers of large cohorts 
 class Budget:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._looks: dict[tuple[str, str], tuple[float, float]] = {}
-        """By analyst and column: when exposure was last computed from the table, and its value then."""
-        self._reserved: list[tuple[str, str, Question, float, float]] = []
-        """Answers that are being computed: each one's key, analyst, question, time and greatest cost."""
+        self._looks: dict[tuple[str, str], tuple[set[str], float]] = {}
+        """By analyst and column: the entries for which exposure was last computed, and its value then."""
+        self._reserved: list[tuple[str, str, Question, float]] = []
+        """Answers that are being computed: each one's key, analyst, question and greatest cost."""
 
     @contextmanager
     def reserving(
@@ -45,9 +46,7 @@ class Budget:
     ) -> Iterator[None]:
         """Counts an answer that is being computed against any other task's check. Keep the turn from the end
         of this to `charge`."""
-        self._reserved.append(
-            entry := (key, analyst, question, time.time(), _most(question, policy, dry_run))
-        )
+        self._reserved.append(entry := (key, analyst, question, _most(question, policy, dry_run)))
         try:
             yield
         finally:
@@ -74,9 +73,27 @@ class Budget:
     def charge_refusal(self, key: str, analyst: str, question: Question, policy: Policy) -> None:
         self._enter(analyst, {key: _of_a_refusal(question, policy)})
 
-    def _enter(self, analyst: str, entries: Mapping[str, tuple[Asked, float]]) -> None:
+    def note_answered(self, study: str) -> None:
+        """If a power cut undoes this, the study is only charged again."""
+        self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", study, durable=False)
+
+    def recover(self, studies: Iterable[api.AnsweredStudy], policy: Policy) -> None:
+        """Charges each recent study that this record has not seen, at the most that it could have cost."""
+        for each in studies:
+            is_seen = self._database.value("SELECT 1 FROM accounted WHERE study = ?", each.study)
+            if not is_seen and each.submitted > time.time() - WINDOW_S:
+                question = msgspec.convert(each.definition, Study).question()
+                entry: tuple[Asked, float] = question, _most(question, policy, each.answer == "dry_run")
+                if each.answer == "refusal":
+                    entry = _of_a_refusal(question, policy)
+                key = sha256(canonical_json(["recovered", each.analyst, each.answer, question]))
+                self._enter(each.analyst, {key: entry}, each.submitted)
+
+    def _enter(
+        self, analyst: str, entries: Mapping[str, tuple[Asked, float]], at: float | None = None
+    ) -> None:
         rows = [
-            (key, analyst, time.time(), canonical_json(asked).decode(), cost)
+            (key, analyst, at or time.time(), canonical_json(asked).decode(), cost)
             for key, (asked, cost) in entries.items()
         ]
         if rows:
@@ -124,26 +141,28 @@ class Budget:
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
         if is_repeat or analyst in policy.approval.trusted:
             return False
-        query, now = "SELECT question, at, spent FROM spending WHERE analyst = ? AND at > ?", time.time()
-        rows = self._database.rows(query, analyst, now - WINDOW_S)
-        recent = [(*_read(text), at, spent) for text, at, spent in rows]
+        query = "SELECT key, question, spent FROM spending WHERE analyst = ? AND at > ?"
+        rows = self._database.rows(query, analyst, time.time() - WINDOW_S)
+        recent = [(*_read(text), entry, spent) for entry, text, spent in rows]
         recent += [
-            (asked, columns_read(asked), at, most)
-            for other, whose, asked, at, most in self._reserved
+            (asked, columns_read(asked), other, most)
+            for other, whose, asked, most in self._reserved
             if whose == analyst and other != key
         ]
         known: dict[Hashable, float] = {}
         for column, share in sorted(columns_read(question).items()):
             past = [
-                (asked, at, spent, shares[column]) for asked, shares, at, spent in recent if column in shares
+                (asked, entry, spent, shares[column])
+                for asked, shares, entry, spent in recent
+                if column in shares
             ]
-            looked_at, found = self._looks.get((analyst, column), (0.0, 0.0))
+            seen, found = self._looks.get((analyst, column), (set(), 0.0))
             # Computing exposure reads the whole table, so it waits until the budget could have been filled.
-            since = sum(spent * part for _, at, spent, part in past if at > looked_at)
+            since = sum(spent * part for _, entry, spent, part in past if entry not in seen)
             if past and found + cost * share + since > budget:
                 studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
                 found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
-                self._looks[analyst, column] = now, found
+                self._looks[analyst, column] = {entry for _, entry, _, _ in past}, found
                 if found > budget:
                     return True
         return False

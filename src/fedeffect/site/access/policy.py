@@ -31,6 +31,10 @@ class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     pass
 
 
+def secret_key(version: str, site_secret: bytes) -> str:
+    return hmac.digest(site_secret, version.encode(), "sha256").hex()
+
+
 class Release(_Section, frozen=True):
     min_cell: Positive = SMALLEST_CELL
     rows_per_entry: Annotated[float, Meta(gt=0)] = 3
@@ -42,7 +46,7 @@ class Release(_Section, frozen=True):
     def limits(self, version: str, site_secret: bytes) -> Limits:
         """The limits, with the noise key for one version of the table. Without `site_secret`, the same rows
         get the same noise anywhere."""
-        secret = hmac.digest(site_secret, version.encode(), "sha256").hex() if self.site_secret else version
+        secret = secret_key(version, site_secret) if self.site_secret else version
         return Limits(min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret)
 
 

@@ -8,9 +8,10 @@ note names the log's last line then, so it is void beside an older or another lo
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate
-from fedeffect.site.release.release_log import Head
+from fedeffect.site.release.release_log import Head, once_had
 from fedeffect.wire import api
 
 
@@ -32,13 +33,13 @@ class LogCatchUp:
         if self.done.is_set():
             self._horizon = work.horizon
 
-    async def run(self, ask: Callable[[api.Enquiry], Awaitable[api.Received]]) -> int:
+    async def run(self, ask: Callable[[api.Enquiry], Awaitable[api.Received]], policy: Policy) -> int:
         """Adds the answers that the log lacks, and returns their number."""
         breaks, missing = self._breaks, 0
         since = await asyncio.to_thread(self._whole_before)
         while True:
             received = await ask(api.Enquiry(since=since))
-            missing += await asyncio.to_thread(self._gate.account_for, received.answers)
+            missing += await asyncio.to_thread(self._gate.account_for, received, policy)
             if (since := received.next) is None:
                 break
         if breaks == self._breaks:
@@ -52,4 +53,4 @@ class LogCatchUp:
 
     def _whole_before(self) -> str | None:
         noted = self._database.rows("SELECT study, log_bytes, log_line FROM caught_up")
-        return next((study for study, *head in noted if self._gate.log.has(Head(*head))), None)
+        return next((study for study, *head in noted if once_had(self._gate.log.path, Head(*head))), None)

@@ -8,7 +8,7 @@ blanked summary.
 import dataclasses
 import re
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -29,6 +29,7 @@ from fedeffect.site.access.policy import ROLES, Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import Kind, ReleaseLog
+from fedeffect.site.release.witness import Witness
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
 from fedeffect.study.roles import selection_of, uses
@@ -104,6 +105,8 @@ class Gate:
         self._site, self.log = site, log
         self._outbox, self._budget = Outbox(database), Budget(database)
         self._approvals, self._writing = Approvals(database), threading.Lock()
+        self._witness = Witness(database)
+        self._witness.mark_any_gap(log)
 
     def release(self, outgoing: Outgoing, policy: Policy) -> Envelope:
         """If this raises, as on a full disk, there is nothing to send."""
@@ -117,6 +120,9 @@ class Gate:
         self._outbox.keep(envelope.body, outgoing.key if isinstance(outgoing, ProposedSummary) else None)
         with self._writing:
             self.log.append(envelope.kind, envelope.body, envelope.note, envelope.task, envelope.computed_s)
+            self._witness.note(self.log.head)
+        if envelope.task:
+            self._budget.note_answered(envelope.task.study)
         return envelope
 
     def still_allows(self, envelope: Envelope, policy: Policy) -> bool:
@@ -125,10 +131,11 @@ class Gate:
             return False
         return envelope.policy in (None, policy)
 
-    def account_for(self, received: Iterable[api.ReceivedAnswer]) -> int:
-        """Log those of the site's earlier answers that the log has lost, and count them."""
+    def account_for(self, received: api.Received, policy: Policy) -> int:
+        """Charge and log those of the site's earlier answers that its record has lost, and count them."""
+        self._budget.recover(received.studies, policy)
         with self._writing:
-            return self.log.recover(received)
+            return self.log.recover(received.answers)
 
     def _protected(self, answer: ProposedSummary, policy: Policy) -> ProposedSummary | ProposedRefusal:
         """Adds the noise, checks the result and charges the budget. The exact sums go no further

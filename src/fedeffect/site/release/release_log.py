@@ -21,7 +21,8 @@ from fedeffect.wire.api import ReceivedAnswer, Task
 FORMAT = 1
 _TAIL_BYTES = 1 << 16
 
-Kind = Literal["registration", "poll", "summary", "refusal", "withdrawal"]
+Kind = Literal["registration", "poll", "summary", "refusal", "withdrawal", "gap"]
+"""A `gap` is no message, but marks a place where entries were lost."""
 
 
 class LogBroken(ValueError):
@@ -60,7 +61,7 @@ class ReleaseLog:
     """The writing end. The caller lets one thread append at a time."""
 
     def __init__(self, path: Path) -> None:
-        self._path, self._file = path, os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600)
+        self.path, self._file = path, os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600)
         last, size = _last_whole_line(self._file, os.fstat(self._file).st_size)
         self._number = _parse(last, f"The last line of {path}").number if last else 0
         self.head = Head(size, sha256(last) if last else "")
@@ -77,7 +78,7 @@ class ReleaseLog:
     def recover(self, received: Iterable[ReceivedAnswer]) -> int:
         """Add the answers that the log lacks, and count them."""
         missing = {(answer.study, answer.summary): answer for answer in received}
-        with self._path.open("rb") as file:
+        with self.path.open("rb") as file:
             for line in file:
                 if not missing:
                     return 0
@@ -92,11 +93,6 @@ class ReleaseLog:
         )
         return len(missing)
 
-    def has(self, head: Head) -> bool:
-        """Whether this log once had that head, and so begins with all that the head stands for."""
-        last, size = _last_whole_line(self._file, min(head.size, self.head.size))
-        return (size, sha256(last)) == head
-
     def _write(self, entries: Iterable[dict[str, Any]]) -> None:
         number, (size, previous), lines = self._number, self.head, []
         time = datetime.now(UTC).isoformat(timespec="seconds")
@@ -106,9 +102,9 @@ class ReleaseLog:
             size, previous = size + len(lines[-1]), sha256(lines[-1])
         state = os.fstat(self._file)
         if state.st_size < self.head.size or not (
-            self._path.exists() and os.path.samestat(state, self._path.stat())
+            self.path.exists() and os.path.samestat(state, self.path.stat())
         ):
-            raise RecordLost(f"{self._path} was removed, replaced or cut short")
+            raise RecordLost(f"{self.path} was removed, replaced or cut short")
         # Anything past the last whole entry is an append that failed, so its message was never sent.
         if state.st_size > self.head.size:
             os.ftruncate(self._file, self.head.size)
@@ -119,6 +115,14 @@ class ReleaseLog:
 
     def close(self) -> None:
         os.close(self._file)
+
+
+def once_had(path: Path, head: Head) -> bool:
+    """Whether the log once had that head, and so begins with all that the head stands for."""
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        last, size = _last_whole_line(file.fileno(), head.size)
+        return (size, sha256(last)) == head
+    return False
 
 
 def read_log(path: Path) -> Iterator[LogEntry]:

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from fedeffect.exact.message import sha256
+from fedeffect.site.access.policy import secret_key
 from fedeffect.site.database import Database
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.versions import LAYOUT
@@ -23,9 +24,9 @@ class PinLost(Exception):
     """The version of the table that a study began on is gone."""
 
 
-def token(study: str, version: str) -> str:
-    """A study's pin. Only someone who has every cell of the table can compute it, or link two studies'."""
-    return hmac.digest(version.encode(), f"pin {study}".encode(), "sha256")[:16].hex()
+def token(study: str, key: str) -> str:
+    """A study's pin. `key` is that of the noise, so whoever cannot work that out cannot test a guess here."""
+    return hmac.digest(key.encode(), f"pin {study}".encode(), "sha256")[:16].hex()
 
 
 def extract_of(snapshot: Snapshot, site_secret: bytes) -> Extract:
@@ -44,9 +45,9 @@ class Pins:
                 if study not in known:
                     database.change("INSERT INTO pins VALUES (?, ?)", study, version)
 
-    def snapshot(self, task: Task) -> Snapshot:
+    def snapshot(self, task: Task, site_secret: bytes = b"") -> Snapshot:
         stored = self._database.value("SELECT version FROM pins WHERE study = ?", task.study)
-        found = self._echoed(task) if task.pin else self._begun(stored)
+        found = self._echoed(task, site_secret) if task.pin else self._begun(stored)
         if found.version != stored:
             self._database.change("INSERT OR REPLACE INTO pins VALUES (?, ?)", task.study, found.version)
             self._folder.mkdir(exist_ok=True)
@@ -67,12 +68,18 @@ class Pins:
         """A study's id comes from outside the hospital, so it is never used as a path."""
         return self._folder / sha256(study.encode())[:24]
 
-    def _echoed(self, task: Task) -> Snapshot:
+    def _echoed(self, task: Task, site_secret: bytes) -> Snapshot:
+        def is_pinned(version: str) -> bool:
+            """With `release.site_secret` or without, since the policy may have changed."""
+            return any(
+                token(task.study, key) == task.pin for key in (version, secret_key(version, site_secret))
+            )
+
         for version in self._snapshots.versions():
-            if token(task.study, version) == task.pin and (found := self._snapshots.open(version)):
+            if is_pinned(version) and (found := self._snapshots.open(version)):
                 return found
         found = self._snapshots.current()
-        if token(task.study, found.version) != task.pin:
+        if not is_pinned(found.version):
             raise PinLost
         return found
 

@@ -169,9 +169,9 @@ class Responder:
                 asked = "", task.owner, question, self._snapshots.recent(), policy, lambda: None
                 over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run)
                 self._await_approval(task, question, over_budget=over_budget)
-            snapshot = self._pins.snapshot(task)
-            pin = token(task.study, snapshot.version)
-            extract = extract_of(snapshot, self._home.pin_secret())
+            snapshot = self._pins.snapshot(task, secret := self._home.pin_secret())
+            pin = pin or token(task.study, policy.release.limits(snapshot.version, secret).secret)
+            extract = extract_of(snapshot, secret)
             self._studied = self._studied if task.pin else snapshot.version
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
             answer = self._answer_or_refusal(task, pin, request, snapshot, policy, workspace, aside)

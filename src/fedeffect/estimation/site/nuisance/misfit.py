@@ -53,8 +53,10 @@ def misfit(design: Design, rows: ModelRows, residuals: Floats, importance: Float
     free, trace = len(patients) - given, float(total(linalg.diagonal(gram)))
     covariance = (linalg.matmul(residuals, residuals.T) - linalg.matmul(fitted.T, fitted)) / free
     pairs = float(total(np.square(gram).ravel())) - trace * trace / free
-    if min(pairs, covariance[0, 0], covariance[1, 1]) < 1e-4:
+    if min(pairs, covariance[0, 0]) < 1e-4:
         return 0.0
+    if covariance[1, 1] < 1e-4:  # it still counts as tested, or no event and one would differ with no noise
+        return 1e-9
     statistic = (
         linalg.dot(sums[0], sums[1]) - trace * covariance[0, 1]
     )  # less each patient's pair with itself
