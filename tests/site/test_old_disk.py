@@ -1,12 +1,11 @@
 """A site that comes back with an old copy of its home, among real coordinators."""
 
 import shutil
-from collections import Counter
 
 import pytest
 
 from fedeffect.site import operator
-from tests.end_to_end.hospitals import table, write_sites, write_study
+from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually, fedeffect
 
 
@@ -74,14 +73,11 @@ def test_no_old_disk_ends_a_withdrawal_even_one_that_had_rejoined(network, tmp_p
 
 
 def test_a_site_that_has_lost_its_record_hands_out_no_new_budget(network, tmp_path):
-    cells = Counter(zip(*table("county").select(["age", "payer", "early"]).to_pydict().values(), strict=True))
-    aimed = "readmitted AND age = {} AND payer = '{}' AND early = {}".format(*min(cells, key=cells.get))
-
     def submit(seed, *options):
-        return network.json("submit", write_study(tmp_path / "s.toml", outcome=aimed, seed=seed), *options)
+        return network.json("submit", write_study(tmp_path / "s.toml", seed=seed), *options)
 
     home = network.home_of("county")
-    (home / "policy.toml").write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 1.2')
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 0.001')
     submit(1, "--wait")
     network.kill("county")
     shutil.rmtree(home / "record")

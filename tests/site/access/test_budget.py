@@ -69,6 +69,7 @@ def in_turn(*variants):
 
 FOR_ONE = {"outcome": "died AND n = 17"}
 COST = {"outcome": "cost", "outcome_type": "continuous"}
+SECOND_COST = np.sort(hospital().read("cost", 0, ROWS))[-2] + 0.001
 TWO = {"a": "n < 300", "b": "n <= 300"}
 CAMPAIGNS = {
     "with and without": (in_turn({}, {"cohort": "n <> 17"}), 20),
@@ -105,6 +106,10 @@ CAMPAIGNS = {
     "one subgroup at a time": (in_turn(*({"subgroups": {"a": text}} for text in TWO.values())), 17),
     "a test that is never true": (in_turn({"outcome": "died = 7 OR (n = 17 AND died)"}), 4),
     "and one within the range": (in_turn({"outcome": "died = 0.5 OR (n = 17 AND died)"}), 4),
+    "a test that one patient meets": (
+        in_turn({"outcome": f"cost > {SECOND_COST} OR (n = 17 AND cost > 1)"}),
+        4,
+    ),
     "a test for a blank": (in_turn({"outcome": "died IS NULL OR (n = 17 AND died)"}), 4),
     "tests that contradict": (in_turn({"outcome": "died AND (NOT died OR n = 17)"}), 4),
     "a cohort that contradicts": (in_turn({"cohort": "NOT died OR n = 17"}), 8),

@@ -7,7 +7,8 @@ and subtracted to leave that patient nearly alone, often enough for the noise to
 
 The first regression asks only who can move each sum at all. That misleads where a sum is uneven, as in
 `died = 7 OR (n = 17 AND died)`. So a second then puts real values of the column in each patient's place, and
-takes each as an unknown of its own, with its sign. The larger exposure counts.
+takes each as an unknown of its own, with its sign. A third leaves out the values that next to nobody has, as
+in `cost > 1e6`, since those hide nobody. The largest exposure counts.
 
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
@@ -73,7 +74,8 @@ def exposure(
         known[key] = look(spent, _Block.by_any_change)
     if not any(group.is_uneven(column) for group in spent):
         return known[key]
-    return max(known[key], look(_spent(column, studies, by_value=True), _Block.by_value))
+    spent = _spent(column, studies, by_value=True)
+    return max(known[key], *(look(spent, partial(_Block.by_value, least=each)) for each in (0, min_cell)))
 
 
 def _spent(column: str, studies: Iterable[tuple[Asked, float]], *, by_value: bool) -> dict[Group, float]:
@@ -140,11 +142,11 @@ class _Block:
         moved = _by_patient(moved, self._firsts)
         yield moved[:1], moved[1] if layers > 1 else None
 
-    def by_value(self, released: list[Group]) -> _Movements:
+    def by_value(self, released: list[Group], least: int) -> _Movements:
         """How far each tried value moves each sum, relative to the first tried value."""
         if self._column not in self._table.kinds:
             return
-        count, tried = self._trials(tuple(released))
+        count, tried = self._trials(tuple(released), least)
         for at in range(0, len(self._firsts) if count > 1 else 0, _SLICE_PATIENTS):
             firsts, later = self._firsts[at : at + _SLICE_PATIENTS], self._firsts[at + _SLICE_PATIENTS :]
             rows = slice(firsts[0], later[0] if len(later) else self._span[1] - self._span[0])
@@ -160,14 +162,14 @@ class _Block:
             yield _by_patient(added[1:] - added[0], firsts - firsts[0]), None
 
     def _try_values(
-        self, released: tuple[Group, ...]
+        self, released: tuple[Group, ...], least: int
     ) -> tuple[int, Callable[[Any], Callable[..., NDArray[Any]]]]:
         """How many values are tried, and `Influence.trying` for each group's derived columns."""
         written: list[Formula] = [
             part for group in released for part in (*group.within, group.subgroup, group.reader) if part
         ]
         written += [formula for group in released for _, formula in group.derived]
-        trials = trial_tables(self._table, self._column, dict.fromkeys(written), *self._span)
+        trials = trial_tables(self._table, self._column, dict.fromkeys(written), *self._span, least)
         return len(trials), cache(lambda derived: self._influence(derived).trying(trials))
 
     def _rows(self, group: Group) -> Mask:

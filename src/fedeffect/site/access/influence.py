@@ -171,20 +171,25 @@ def _departures(tried: Sequence[Values]) -> NDArray[Any]:
 
 
 def trial_tables(
-    table: Table, column: str, formulas: Iterable[Formula], start: int, stop: int
+    table: Table, column: str, formulas: Iterable[Formula], start: int, stop: int, least: int = 0
 ) -> list[Table]:
     """Copies of the table with the column set to one value each: values that these rows hold, across their
-    range and on each side of each test."""
+    range and on each side of each test. With `least`, only values that so many rows answer the tests as."""
     values = read_columns(table, [column], start, stop)[column]
     keys = values.codes if isinstance(values, Labels) else np.asarray(values)
-    distinct = values[np.unique(keys, return_index=True)[1]]
-    filled = np.flatnonzero(~np.asarray(is_blank(distinct)))
-    chosen = filled[np.linspace(0, len(filled) - 1, _SPREAD).astype(int)].tolist() if len(filled) else [0]
+    _, firsts, counts = np.unique(keys, return_index=True, return_counts=True)
+    distinct, tests = values[firsts], []
     for test in dict.fromkeys(node for formula in formulas for node in nodes(formula)):
         if isinstance(test, Test) and test.column == column:
             with suppress(ColumnMismatch):
-                holds = test.evaluate({column: distinct}).holds
-                chosen += [int(holds.argmax()), int(holds.argmin())]
+                tests.append(test.evaluate({column: distinct}).holds)
+    if least and tests:
+        kinds = np.unique(tests, axis=1, return_inverse=True)[1].ravel()
+        if (usual := np.bincount(kinds, counts)[kinds] >= least).any():
+            distinct, tests = distinct[usual], [holds[usual] for holds in tests]
+    filled = np.flatnonzero(~np.asarray(is_blank(distinct)))
+    chosen = filled[np.linspace(0, len(filled) - 1, _SPREAD).astype(int)].tolist() if len(filled) else [0]
+    chosen += [int(at) for holds in tests for at in (holds.argmax(), holds.argmin())]
     if table.kinds[column] in TEMPORAL:
         distinct = np.asarray(distinct)
     return [_Everyone(table, column, distinct[at : at + 1]) for at in [*dict.fromkeys(chosen)][:_MOST_TRIALS]]
