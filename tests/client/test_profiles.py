@@ -1,12 +1,15 @@
 """Each profile gets its own effect, or none if the study had no such patient."""
 
 import datetime as dt
+from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 
 from fedeffect.client import profiles
+from fedeffect.client.frames import with_effects
 from fedeffect.estimation.combining.bundle import Bundle
 from tests.estimation.pipeline.wards import COVARIATES, run, wards
 
@@ -70,3 +73,25 @@ def test_a_code_has_its_effect_whatever_else_the_file_holds(tmp_path):
 def test_codes_that_a_spreadsheet_has_stripped_of_zeros_are_still_known(tmp_path):
     bundle = bundle_of("dx", ["01", "02", "10"])
     assert predict(tmp_path, bundle, "dx", 1, 10) == predict(tmp_path, bundle, "dx", "01", "10")
+
+
+def test_a_timestamp_is_read_on_its_own_clock():
+    bundle, naive = bundle_of("came"), pd.DataFrame({"came": pd.to_datetime(["2022-06-01 02:00"])})
+    zoned = naive.assign(came=naive.came.dt.tz_localize("Asia/Tokyo"))
+    late = naive.assign(came=naive.came - pd.Timedelta(hours=9))
+    first, second, third = (with_effects(bundle, each, None).estimate[0] for each in (naive, zoned, late))
+    assert first == second != third
+
+
+def test_a_file_may_have_the_studys_own_levels_and_any_other_columns(tmp_path):
+    bundle = bundle_of("dx", ["<65", "65-79", ">=80"])
+    found = predict(tmp_path, bundle, "dx,born", "<65,01/02/1970", ">=80,03/04/1930")
+    assert all(found) and found == predict(tmp_path, bundle, "dx", "<65", ">=80")
+
+
+def test_a_frame_may_have_any_type_of_number_and_any_other_columns():
+    bundle = bundle_of("age")
+    expected = with_effects(bundle, pd.DataFrame({"age": [50, 70]}), None).estimate.tolist()
+    for ages in (pd.Categorical([50, 70]), [Decimal(50), Decimal(70)]):
+        frame = pd.DataFrame({"Age": ages, "patient_id": ["a", None], "notes": [[1], "x"]}, index=[7, 7])
+        assert with_effects(bundle, frame, None).estimate.tolist() == expected

@@ -156,3 +156,11 @@ def test_a_quoted_date_or_time_stands_in_for_a_column_that_is_blank_throughout(f
     blank, days = np.full(2, NAN), np.array(["2024-01-01", "2024-01-31"], "M8[D]")
     assert computed(f"{function}(a, '2024-02-01') - b", a=blank, b=days).tolist() == [31, 1]
     assert computed(f"{function}(a, '8:30')", a=blank).tolist() == [8.5, 8.5]
+
+
+def test_naming_a_part_of_a_formula_changes_no_value():
+    minutes = np.arange(1, 1500)
+    start = np.full(len(minutes), np.datetime64("2024-03-01T08:00"))
+    table = MemoryTable.of({"a": start, "b": start + minutes, "m": minutes})
+    named = {"wait": "b - a", "part": "m / 1440", "x": "wait * 1440 = m AND a + part = b"}
+    assert WithDerived(table, gather(named, [])).read("x", 0, table.rows).all()

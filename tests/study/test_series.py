@@ -113,3 +113,14 @@ def test_a_variant_of_the_horizon_is_run_for_the_one_outcome_that_has_one():
     sections = {"outcomes": {"timed": timed}, "variants": {"short": {"follow_up": {"horizon": 30}}}}
     members = parse_series(MAIN | {"outcome_type": "binary", "follow_up": None} | sections)
     assert [member.name for member in members] == ["main", "timed", "timed, short"]
+
+
+@pytest.mark.parametrize("section", ["variants", "outcomes"])
+def test_a_misspelt_derived_column_is_not_dropped(section):
+    main = MAIN | {"outcome": "injury", "derived": {"injury": "rise > 1"}}
+    with pytest.raises(StudyError, match=r"'injruy'. Did you mean 'injury'"):
+        parse_series(main | {section: {"strict": {"derived": {"injruy": "rise > 2"}}}})
+    others = {"outcomes": {"death": {"outcome": "died"}}}
+    assert (
+        len(parse_series(main | others | {"variants": {"strict": {"derived": {"Injury": "rise > 2"}}}})) == 4
+    )

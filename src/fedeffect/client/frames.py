@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 
-from fedeffect.client.profiles import answers, causes
+from fedeffect.client.profiles import answers, causes, needed
 from fedeffect.console import tables
 from fedeffect.estimation.combining.bundle import Bundle
 from fedeffect.estimation.combining.estimate.assemble import intervals_of
@@ -24,6 +24,7 @@ from fedeffect.estimation.combining.estimate.types import (
     Interval,
     Totals,
 )
+from fedeffect.study.table import fold
 from fedeffect.wire.api import Series
 from fedeffect.wire.shown import NotPublished, Shown
 
@@ -146,7 +147,11 @@ def of_series(series: Series) -> pd.DataFrame:
 
 
 def with_effects(bundle: Bundle, profiles: pd.DataFrame, site: str | None) -> pd.DataFrame:
-    table = pa.Table.from_pandas(profiles, preserve_index=False)
+    wanted = needed(bundle)
+    read = profiles[[name for name in profiles if fold(str(name)) in wanted]]
+    table = pa.Table.from_pandas(
+        read.reset_index(drop=True), preserve_index=True
+    )  # so it always has a column
     answered = answers(bundle, table, site)
     for cause in causes(answered):
         warnings.warn(cause, stacklevel=3)

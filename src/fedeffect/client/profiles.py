@@ -1,5 +1,6 @@
 """The effect for given patients, computed on this machine from a bundle."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -9,17 +10,18 @@ import pyarrow as pa
 from fedeffect.estimation.combining.bundle import Bundle
 from fedeffect.estimation.combining.estimate.assemble import PredictionError, effects_or_causes, intervals_of
 from fedeffect.estimation.combining.estimate.types import Interval
-from fedeffect.estimation.messages.cohort.encoding import Category
+from fedeffect.estimation.messages.cohort.encoding import Category, Number
 from fedeffect.estimation.messages.request import ScoreRequest, question_of
-from fedeffect.sources.datetimes import from_typed
+from fedeffect.sources.datetimes import LOOKS_LIKE, from_typed
 from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
+from fedeffect.sources.readers import is_number
 from fedeffect.sources.source import Source
 from fedeffect.study.codes import are_spelt_numbers
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.memory import MemoryTable
-from fedeffect.study.roles import every_test, formulas
+from fedeffect.study.roles import every_test, formulas, operands, reads
 from fedeffect.study.spelling import some_of
-from fedeffect.study.table import Table
+from fedeffect.study.table import Table, fold
 
 _POSITION = "\0position"
 
@@ -29,15 +31,31 @@ def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
 
     Codes that were text in the study stay text, though a short file may hold only those that are numerals.
     """
-    request = ScoreRequest.read(bundle.request)
-    quoted = {test.column for _, test in every_test(request.question) if test.constants and test.is_of_text}
-    categories = (column for column in request.encoding.columns if isinstance(column, Category))
-    coded = {each.name for each in categories if each.name in quoted or not are_spelt_numbers(each.levels)}
-    source = MappedSource(Source(path=str(path)), coded)
+    source = MappedSource(Source(path=str(path)), _coded(ScoreRequest.read(bundle.request)))
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
-    for column, problem in source.problems.items():
-        raise PredictionError(f"Column {column!r} of {path} {problem}.")
+    for column in sorted(source.problems.keys() & needed(bundle)):
+        raise PredictionError(f"Column {column!r} of {path} {source.problems[column]}.")
     return pa.concat_tables(parts, promote_options="default")
+
+
+def needed(bundle: Bundle) -> set[str]:
+    """The columns that an effect may depend on. A profile's others are never read."""
+    return {name for role, name in reads(question_of(bundle.request)) if role in ("modifier", "subgroup")}
+
+
+def _coded(request: ScoreRequest) -> set[str]:
+    question, columns = request.question, request.encoding.columns
+    quoted = {
+        test.column
+        for _, test in every_test(question)
+        if test.constants and test.is_of_text and not re.match(LOOKS_LIKE, str(test.constants[0]))
+    }
+    quoted -= {name for _, name in operands(question)} | {
+        each.name for each in columns if isinstance(each, Number)
+    }
+    return quoted | {
+        each.name for each in columns if isinstance(each, Category) and not are_spelt_numbers(each.levels)
+    }
 
 
 def _whole(part: MappedColumns) -> pa.Table:
@@ -60,9 +78,8 @@ def causes(found: Sequence[Interval | str]) -> list[str]:
 
 
 def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | str]:
-    columns = {
-        name: _cells(column) for name, column in zip(profiles.column_names, profiles.columns, strict=True)
-    }
+    given, wanted = zip(profiles.column_names, profiles.columns, strict=True), needed(bundle)
+    columns = {name: _cells(column) for name, column in given if fold(name) in wanted}
     table = MemoryTable.of(columns | {_POSITION: np.arange(profiles.num_rows)})
     intervals = effects_or_causes(
         bundle.request, bundle.summaries, _completed(bundle, table), site, bundle.estimate.method
@@ -77,12 +94,12 @@ def _completed(bundle: Bundle, profiles: Table) -> Table:
 
 
 def _cells(column: pa.ChunkedArray) -> np.ndarray:
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
     if pa.types.is_time(column.type):
         return from_typed(column.combine_chunks()).to_numpy(zero_copy_only=False)
     if pa.types.is_timestamp(column.type):
         return from_typed(column).to_numpy()
     if pa.types.is_temporal(column.type):
         return column.to_numpy()
-    is_number = (pa.types.is_integer, pa.types.is_floating, pa.types.is_boolean, pa.types.is_null)
-    kind = pa.float64() if any(test(column.type) for test in is_number) else pa.string()
-    return column.cast(kind, safe=False).to_numpy()
+    return column.cast(pa.float64() if is_number(column.type) else pa.string(), safe=False).to_numpy()

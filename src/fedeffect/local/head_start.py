@@ -17,7 +17,8 @@ from fedeffect import importing
 from fedeffect.local.scratch import scratch_home
 from fedeffect.site import without_pandas
 from fedeffect.site.tasks import memory
-from fedeffect.sources.source import Source, TableError, find_sources
+from fedeffect.sources.site_folder import find_sources
+from fedeffect.sources.source import Source, TableError
 
 _FOLDER = "head-start"
 _THREADS = 2  # as a site's usual policy allows

@@ -20,7 +20,7 @@ from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import GRACE_S, Death, NodeProcess, Processes
 from fedeffect.site.home import SiteHome
-from fedeffect.sources.source import find_sources
+from fedeffect.sources.site_folder import find_sources
 from fedeffect.study.spelling import some_of
 
 SITES_PER_CORE = 8

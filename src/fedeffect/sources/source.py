@@ -2,20 +2,16 @@
 
 import datetime
 import importlib
-import os
-from pathlib import Path
 from types import ModuleType
 from typing import Literal
 
-from msgspec import Struct, field, structs
+from msgspec import Struct, field
 
-from fedeffect.study.strict import convert, read_toml
 from fedeffect.study.table import USUAL_BLANKS
 
 TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
 PARQUET_SUFFIXES = (".parquet", ".pq")
 STATISTICAL_SUFFIXES = (".sas7bdat", ".xpt", ".dta")
-SETTINGS_SUFFIX = ".source.toml"
 
 
 class TableError(ValueError):
@@ -73,37 +69,3 @@ def optional(module: str, extra: str) -> ModuleType:
         raise TableError(
             f"This source needs fedeffect's `{extra}` extra: pip install '.[{extra}]'."
         ) from None
-
-
-def find_sources(folder: Path) -> dict[str, Source]:
-    """One source for each table in a folder, by site name, with any settings from NAME.source.toml."""
-    if not folder.is_dir():
-        raise TableError(f"{folder} is not a folder.")
-    paths: dict[str, Path] = {}
-    for path in sorted(folder.absolute().iterdir()):
-        if name := _site_name(path):
-            if name in paths:
-                raise TableError(f"Site {name!r} has two tables: {paths[name].name} and {path.name}.")
-            paths[name] = path
-    sources = {name: Source(path=str(path)) for name, path in paths.items()}
-    for settings in folder.absolute().glob(f"*{SETTINGS_SUFFIX}"):
-        name = settings.name.removesuffix(SETTINGS_SUFFIX)
-        written = read_toml(settings, TableError)
-        source = convert(written["source"] if written.keys() == {"source"} else written, Source, TableError)
-        table = settings.parent / source.path if source.path else paths.get(name)
-        if table is None and source.postgres is None:
-            raise TableError(f"{settings} has no table beside it, and names no `path` or `postgres`.")
-        sources[name] = source if source.postgres else structs.replace(source, path=str(table))
-    if not sources:
-        raise TableError(f"{folder} holds no Parquet, CSV, SAS or Stata table.")
-    return dict(sorted(sources.items()))
-
-
-def _site_name(path: Path) -> str | None:
-    if path.name.startswith((".", "_", "~$")):
-        return None
-    for suffix in (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES):
-        if path.name.lower().endswith(suffix):
-            return path.name[: -len(suffix)]
-    names = (name for _, _, files in os.walk(path, followlinks=True) for name in files)
-    return path.name if any(name.endswith(".parquet") for name in names) else None

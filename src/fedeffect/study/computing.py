@@ -58,8 +58,7 @@ def typed(formula: Formula, kind_of: Callable[[str], Kind]) -> Typed:
     """Raises ColumnMismatch for an operation that its columns' kinds do not allow."""
     match formula:
         case ColumnReference(name):
-            read = _as_written if kind_of(name) == "number" else lambda values: values
-            return Typed(kind_of(name), lambda table, start, stop: read(table.read(name, start, stop)))
+            return Typed(kind_of(name), functools.partial(_operand, name, kind_of(name)))
         case Condition():
             return Typed("number", functools.partial(_truth_values, formula))
         case Operation():
@@ -98,17 +97,31 @@ class WithDerived:
     def read(self, column: str, start: int, stop: int) -> Values:
         if (derived := self._derived.get(column)) is None:
             return self._table.read(column, start, stop)
+        values = self._computed(derived, start, stop)
+        values = values if derived.kind in TEMPORAL else _single(values)
+        return np.where(is_odd(values), np.nan, values) if column in self._flags else values
+
+    def unrounded(self, column: str, start: int, stop: int) -> Floats | None:
+        """A derived column as another formula takes it, so that naming a part changes nothing."""
+        derived = None if column in self._flags else self._derived.get(column)
+        return self._computed(derived, start, stop) if derived else None
+
+    def _computed(self, derived: Typed, start: int, stop: int) -> Floats:
         with np.errstate(all="ignore"):
             values = np.broadcast_to(derived.values(self, start, stop), min(stop, self.rows) - start)
-            values = _finite(values) + 0.0
-            values = values if derived.kind in TEMPORAL else _single(values)
-            return np.where(is_odd(values), np.nan, values) if column in self._flags else values
+            return _finite(values) + 0.0
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return None if column in self._derived else self._table.flag(column, start, stop)
 
     def listed(self, column: str) -> Listed | None:
         return None if column in self._derived else self._table.listed(column)
+
+
+def _operand(name: str, kind: Kind, table: Table, start: int, stop: int) -> Values:
+    if isinstance(table, WithDerived) and (values := table.unrounded(name, start, stop)) is not None:
+        return values
+    return _as_written(table.read(name, start, stop)) if kind == "number" else table.read(name, start, stop)
 
 
 def typed_operands(operation: Operation, kind_of: Callable[[str], Kind]) -> list[Typed]:

@@ -1,5 +1,6 @@
 """A series: one file that holds a main study, other outcomes, and variants that are run for each outcome."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -66,6 +67,7 @@ def parse_series(document: Document) -> list[SeriesMember]:
     if (count := (1 + len(outcomes)) * (1 + len(variants))) > MAX_MEMBERS:
         raise StudyError(f"The file makes {count:,} studies, but a series may have at most {MAX_MEMBERS}.")
     members: dict[str, SeriesMember] = {}
+    read: dict[tuple[str, str], set[str]] = defaultdict(set)  # derived columns, by section and name
     is_followed = main.follow_up or any("follow_up" in each for each in outcomes.values())
     for outcome, of_outcome in {"": {}, **outcomes}.items():
         for variant, of_variant in {"": {}, **variants}.items():
@@ -81,6 +83,8 @@ def parse_series(document: Document) -> list[SeriesMember]:
                 study = parse_study(_changed(_changed(base, of_outcome), of_variant))
             except StudyError as error:
                 raise StudyError(f"In {name!r}: {error}") from None
+            for entry in (("outcomes", outcome), ("variants", variant)):
+                read[entry] |= {*(study.derived or ())}
             parent = members.get(fold(outcome or MAIN)) if variant else None
             nested = _nested(study, parent.study) if parent else None
             study, shares = nested or study, parent.name if parent and nested else None
@@ -90,6 +94,13 @@ def parse_series(document: Document) -> list[SeriesMember]:
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
             differences = tuple(_differences(parent.study if parent else main, study))
             members[fold(name)] = SeriesMember(name, study, differences, measure_of(study), shares)
+    for (section, name), used in read.items():
+        defined = document[section][name].get("derived", {}) if name else {}
+        for unused in sorted({*map(fold, defined)} - used):
+            raise StudyError(
+                f"[{section}.{name}] defines a column that none of its studies reads. "
+                + unknown("derived column", unused, used)
+            )
     return list(members.values())
 
 

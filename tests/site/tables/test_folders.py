@@ -2,7 +2,8 @@
 
 import pytest
 
-from fedeffect.sources.source import TableError, find_sources
+from fedeffect.sources.site_folder import find_sources
+from fedeffect.sources.source import TableError
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 
@@ -84,3 +85,33 @@ def test_a_delta_table_within_the_folder_is_refused(tmp_path):
     (part(tmp_path / "t" / "stays" / "0.parquet", 80).parent / "_delta_log").mkdir()
     with pytest.raises(TableError, match="Delta"):
         snapshot_of(tmp_path / "t")
+
+
+@pytest.mark.parametrize("path", ["extract.parquet", "exports/june.parquet", "exports"])
+def test_a_table_that_a_sites_settings_name_is_no_second_site(tmp_path, path):
+    part(tmp_path / (path if "." in path else f"{path}/0.parquet"), 80)
+    (tmp_path / "st_marys.source.toml").write_text(f"[source]\npath = '{path}'\n")
+    assert {name: each.path for name, each in find_sources(tmp_path).items()} == {
+        "st_marys": str(tmp_path / path)
+    }
+
+
+@pytest.mark.parametrize("name", ["0.pq", "0.PARQUET", "year=2026/000000_0"])
+def test_a_folder_is_a_site_whatever_its_parts_are_called(tmp_path, name):
+    part(tmp_path / "county" / name, 80)
+    assert list(find_sources(tmp_path)) == ["county"]
+
+
+@pytest.mark.parametrize("name", ["county.xlsx", "county/2026.csv"])
+def test_a_table_that_cannot_be_read_is_not_left_out_in_silence(tmp_path, name):
+    part(tmp_path / "north.parquet", 80)
+    for other in (name, "north.xlsx", "_old.xlsx", "notes/readme"):
+        (tmp_path / other).parent.mkdir(exist_ok=True)
+        (tmp_path / other).touch()
+    with pytest.raises(TableError, match=r"county.* cannot be read"):
+        find_sources(tmp_path)
+    part(tmp_path / "county.parquet", 80)
+    assert list(find_sources(tmp_path)) == ["county", "north"]
+    part(tmp_path / "county.pq", 80)
+    with pytest.raises(TableError, match="two tables"):
+        find_sources(tmp_path)

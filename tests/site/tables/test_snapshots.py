@@ -12,7 +12,8 @@ import pytest
 
 from fedeffect.site.tables import ingest, ordering, permutation, spill
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.source import Source, TableError, find_sources
+from fedeffect.sources.site_folder import find_sources
+from fedeffect.sources.source import Source, TableError
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.memory import MemoryTable
@@ -242,3 +243,11 @@ def test_a_snapshot_outlives_a_power_cut_and_then_its_source(tmp_path, monkeypat
     source = Source(path=str(write_parquet(tmp_path / "t.parquet", patients(400))))
     assert Snapshots(tmp_path / "snapshots", source).open(pinned.version).rows == 300
     assert {pinned.folder.stat().st_ino, pinned.folder.parent.stat().st_ino} <= {inode for inode, _ in synced}
+
+
+@pytest.mark.parametrize(("rows", "settings"), [(300, {}), (400, {"text": ("age",)})])
+def test_a_stated_extract_date_does_not_follow_the_path_to_other_rows(tmp_path, rows, settings):
+    stated = datetime.date(2020, 1, 1)
+    snapshot_of(write_parquet(tmp_path / "january.parquet", patients()), extract_date=stated)
+    later = write_parquet(tmp_path / "february.parquet", patients(rows) | {"cost": np.ones(rows)})
+    assert snapshot_of(later, extract_date=stated, **settings).extract_date > stated

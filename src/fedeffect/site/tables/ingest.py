@@ -8,6 +8,7 @@ from itertools import chain
 from typing import Any
 
 import pyarrow as pa
+from msgspec import structs
 
 from fedeffect.checked import Damaged
 from fedeffect.exact.message import canonical_json, sha256
@@ -77,7 +78,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         notes=tuple(notes),
         extract_date=source.extract_date or last_change(source),
         stated_date=source.extract_date,
-        settings=sha256(canonical_json(source)),
+        settings=sha256(canonical_json(structs.replace(source, path=None, postgres=None, query=None))),
         blanks=tuple(sorted(map(fold, source.missing))),
     )
     return manifest, mapped.signature

@@ -23,7 +23,7 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
     extract_date: datetime.date
     stated_date: datetime.date | None = None
     settings: str = ""
-    """A hash of the source's settings."""
+    """A hash of the source's settings, but for where it is."""
     blanks: tuple[str, ...] = ()
     """The text that was read as a blank."""
     seal: str = ""
@@ -31,6 +31,11 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
 
     def sealed(self) -> "SnapshotManifest":
         return structs.replace(self, seal=sha256(canonical_json(structs.replace(self, seal=""))))
+
+
+def _is_later(new: SnapshotManifest, old: SnapshotManifest) -> bool:
+    """Whether another version has other rows, and not the same ones read in another way."""
+    return old.settings == new.settings or old.rows != new.rows
 
 
 def redated(
@@ -41,6 +46,6 @@ def redated(
     dated = {name: old for name, old in earlier.items() if old.stated_date == new.stated_date is not None}
     if version in dated:
         return structs.replace(new, extract_date=dated[version].extract_date)
-    if any(old.settings == new.settings or old.extract_date != old.stated_date for old in dated.values()):
+    if any(_is_later(new, old) or old.extract_date != old.stated_date for old in dated.values()):
         return structs.replace(new, extract_date=last_change(source))
     return new

@@ -1,0 +1,89 @@
+"""Finds the sites in a folder of tables, for a network on one machine."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec import structs
+
+from fedeffect.sources.source import PARQUET_SUFFIXES, STATISTICAL_SUFFIXES, TEXT_SUFFIXES, Source, TableError
+from fedeffect.study.strict import convert, read_toml
+
+SETTINGS_SUFFIX = ".source.toml"
+
+_READ = (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES)
+_UNREAD = (".xlsx", ".xls", ".ods", ".sav", ".rds", ".feather", ".arrow", ".orc", ".csv.zip", ".csv.bz2")
+_HIDDEN = (".", "_", "~$")
+_PARQUET_START = b"PAR1"
+
+
+def find_sources(folder: Path) -> dict[str, Source]:
+    """One source for each table in a folder, by site name, with any settings from NAME.source.toml.
+
+    No table is two sites, and none is left out in silence.
+    """
+    if not folder.is_dir():
+        raise TableError(f"{folder} is not a folder.")
+    folder = folder.absolute()
+    stated = {
+        file.name.removesuffix(SETTINGS_SUFFIX): _read(file) for file in folder.glob(f"*{SETTINGS_SUFFIX}")
+    }
+    sources = {name: source for name, source in stated.items() if source.path or source.postgres}
+    claimed = [Path(source.path).resolve() for source in sources.values() if source.path]
+    unread: dict[str, Path] = {}
+    for path in sorted(folder.iterdir()):
+        if path.name.startswith(_HIDDEN) or (name := _name(path)) is None:
+            continue
+        if name not in stated and any(table.is_relative_to(path.resolve()) for table in claimed):
+            continue
+        if not _is_readable(path):
+            unread[name] = path
+        elif name not in sources:
+            sources[name] = structs.replace(stated.get(name, Source()), path=str(path))
+        elif name not in stated or sources[name] != stated[name]:
+            raise TableError(
+                f"Site {name!r} has two tables: {Path(sources[name].path or '').name} and {path.name}."
+            )
+    for name in sorted(unread.keys() - sources.keys()):
+        raise TableError(
+            f"{unread[name]} cannot be read as a site's table. Save it as Parquet or as one CSV file. If it "
+            "is no site, move it, or begin its name with an underscore."
+        )
+    for name in sorted(stated.keys() - sources.keys()):
+        raise TableError(
+            f"{folder / name}{SETTINGS_SUFFIX} has no table beside it, and names no `path` or `postgres`."
+        )
+    if not sources:
+        raise TableError(f"{folder} holds no Parquet, CSV, SAS or Stata table.")
+    return dict(sorted(sources.items()))
+
+
+def _read(settings: Path) -> Source:
+    written = read_toml(settings, TableError)
+    source = convert(written["source"] if written.keys() == {"source"} else written, Source, TableError)
+    return structs.replace(source, path=str(settings.parent / source.path)) if source.path else source
+
+
+def _name(path: Path) -> str | None:
+    """The site that a file or folder would be, if it holds a table in any format."""
+    for suffix in (*_READ, *_UNREAD):
+        if path.name.lower().endswith(suffix):
+            return path.name[: -len(suffix)]
+    has_tables = any(_is_parquet(file) or file.name.lower().endswith(_READ) for file in _within(path))
+    return path.name if has_tables else None
+
+
+def _is_readable(path: Path) -> bool:
+    return any(map(_is_parquet, _within(path))) if path.is_dir() else path.name.lower().endswith(_READ)
+
+
+def _within(folder: Path) -> Iterator[Path]:
+    return (Path(parent, name) for parent, _, names in os.walk(folder, followlinks=True) for name in names)
+
+
+def _is_parquet(file: Path) -> bool:
+    """Hive's files have no suffix."""
+    if file.suffix or not file.is_file() or not os.access(file, os.R_OK):
+        return file.suffix.lower() in (*PARQUET_SUFFIXES, ".parq")
+    with file.open("rb") as opened:
+        return opened.read(len(_PARQUET_START)) == _PARQUET_START
