@@ -8,7 +8,7 @@ import pytest
 
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.source import find_sources
+from fedeffect.sources.site_folder import find_sources
 from fedeffect.study.parse import parse_study
 from fedeffect.study.series import is_series, parse_series
 

@@ -6,5 +6,4 @@ Found by review of the fixes to the readers.
 - **Cause.** A snapshot's record did not depend on the readers.
 - **Fix.** The layout is 4. A site reads its table again, and only studies that have had an answer stay on the old rows.
 - **Test.** `tests/site/tables/test_layouts.py`, on a snapshot that 0.3.0 wrote
-- **Cost.** One reading of the table. If the rows' version then differs, results show the day the file last changed,
-  until `extract_date` is changed.
+- **Cost.** One reading of the table.

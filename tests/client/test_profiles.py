@@ -23,6 +23,8 @@ def bundle_of(modifier, codes=("a",), **study):
         columns["dx"] = random.choice(np.array(codes, object), ROWS)
         columns["came"] = np.datetime64("2022-01-01") + random.integers(0, 700, ROWS)
         columns["clock"] = random.integers(0, 24 * 60, ROWS).astype("m8[m]")
+        columns["seen"] = np.datetime64("2022-05-31T00:00") + random.integers(0, 4000, ROWS)
+        columns["days"] += 0.002 * (columns["seen"] - columns["seen"].min()).astype(int) * columns["treated"]
         columns["lab"][::10] = np.nan
     done = run(sites, covariates=[*{*COVARIATES, modifier}], modifiers=[modifier], features=None, **study)
     return Bundle("", 1, "", done.estimate, done.request, done.summaries)
@@ -76,9 +78,9 @@ def test_codes_that_a_spreadsheet_has_stripped_of_zeros_are_still_known(tmp_path
 
 
 def test_a_timestamp_is_read_on_its_own_clock():
-    bundle, naive = bundle_of("came"), pd.DataFrame({"came": pd.to_datetime(["2022-06-01 02:00"])})
-    zoned = naive.assign(came=naive.came.dt.tz_localize("Asia/Tokyo"))
-    late = naive.assign(came=naive.came - pd.Timedelta(hours=9))
+    bundle, naive = bundle_of("seen"), pd.DataFrame({"seen": pd.to_datetime(["2022-06-01 02:00"])})
+    zoned = naive.assign(seen=naive.seen.dt.tz_localize("Asia/Tokyo"))
+    late = naive.assign(seen=naive.seen - pd.Timedelta(hours=9))
     first, second, third = (with_effects(bundle, each, None).estimate[0] for each in (naive, zoned, late))
     assert first == second != third
 

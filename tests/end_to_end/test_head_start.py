@@ -10,13 +10,13 @@ import sys
 from pathlib import Path
 from fedeffect.local.head_start import head_start
 from fedeffect.site.tables import snapshots
-from fedeffect.sources import source
+from fedeffect.sources.site_folder import find_sources
 
 sites, kept = map(Path, sys.argv[1:])
 with head_start(sites) as ahead:
     ahead.hand_over(kept)
 snapshots.ingest = None
-rows = kept.exists() and snapshots.Snapshots(kept, source.find_sources(sites)[ahead.site]).current().rows
+rows = kept.exists() and snapshots.Snapshots(kept, find_sources(sites)[ahead.site]).current().rows
 print(ahead.site, rows, ahead.home.exists())
 """
 

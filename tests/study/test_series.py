@@ -122,5 +122,5 @@ def test_a_misspelt_derived_column_is_not_dropped(section):
         parse_series(main | {section: {"strict": {"derived": {"injruy": "rise > 2"}}}})
     others = {"outcomes": {"death": {"outcome": "died"}}}
     assert (
-        len(parse_series(main | others | {"variants": {"strict": {"derived": {"Injury": "rise > 2"}}}})) == 4
+        len(parse_series(main | others | {"variants": {"strict": {"derived": {"injury": "rise > 2"}}}})) == 4
     )

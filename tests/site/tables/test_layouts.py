@@ -50,7 +50,7 @@ def upgraded_site(tmp_path, version):
     database = Database(Path(":memory:"))
     database.change("INSERT INTO pins VALUES (?, ?)", "s", version)
     snapshots = Snapshots(tmp_path / "snapshots", Source(path=str(STORED / "table.csv")))
-    return snapshots, Pins(database, snapshots)
+    return snapshots, Pins(database, snapshots, tmp_path / "pins")
 
 
 def stored_snapshot(tmp_path, layout):
@@ -237,7 +237,7 @@ def test_rows_that_release_0_3_misread_serve_only_the_studies_that_began_on_them
     (folder / f"{sha256(canonical_json([3, source, signature(source)]))}.state").write_text(version)
     database = Database(Path(":memory:"))
     database.change("INSERT INTO pins VALUES (?, ?)", "unanswered", version)
-    pins = Pins(database, Snapshots(folder, source))
+    pins = Pins(database, Snapshots(folder, source), tmp_path / "pins")
     tasks = {"begun": token("begun", version), "unanswered": None, "new": None}
     tables = [pins.snapshot(SimpleNamespace(study=study, pin=pin)) for study, pin in tasks.items()]
     assert [np.isnan(table.read("back", 0, 2)).sum() for table in tables] == [1, 0, 0]
