@@ -27,7 +27,7 @@ start, so it was empty in a newcomer's first run. Whether c1's seal came before 
 
 Stores keep their format: the seals are a new field of the origin, and a fork's epoch is part of its name. The protocol between replicas went from 3 to 4.
 
-**Tests.** `tests/simulation/test_wrong_disks.py` forces each race by holding back one replica's seals. Of its first 17 cases, 15 fail on 0.3.0. The simulator has a new scenario, `grown`,
+**Tests.** `tests/simulation/test_wrong_disks.py` forces each race by holding back one replica's seals. Of its first 17 cases, 15 fail on 0.3.0. The simulator has a new scenario, `grown`, which 0.3.0 fails in 18 of 30 schedules,
 and `tests/ledger/voters_model.py` searches every order of growth with the production rules. `tests/end_to_end/test_old_homes.py` has the real processes.
 
 ## What went wrong on the way
@@ -36,7 +36,7 @@ and `tests/ledger/voters_model.py` searches every order of growth with the produ
 - **Counting only the ancestors that sealed** also failed on paper. With two old disks of three it would choose the old timeline, where 0.3.0 kept everything. That looks the same as one
   folder from a drill, so now neither side wins and the operator is asked.
 - **The first version passed all its scripts and 90 schedules of `grown`, and was still wrong.** The new model found this in 1.5 s: b misses the epoch that gives c its vote, a gets an old disk,
-  and c is down. Then a and b are all the voters that b knows of, and they go on without c's record. Hence the rule for even numbers. With it, four epochs give 219,532 states and no loss.
+  and c is down. Then a and b are all the voters that b knows of, and they go on without c's record. Hence the rule for even numbers. With it, five epochs give 3,154,654 states and no loss.
 
 ## The cost
 

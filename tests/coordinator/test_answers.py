@@ -71,6 +71,24 @@ def test_of_two_answers_sent_at_once_one_is_accepted_and_it_is_the_one_counted(s
             ].summary == sha256(winner)
 
 
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_an_accepted_summary_is_not_replaced_after_a_power_cut(simulated, replicas):
+    @simulated(replicas=replicas)
+    async def _(net):
+        site, task, summary = await open_round(net)
+        assert (await site.send(task, summary)).outcome == "accepted"
+        for machine in net.world.machines.values():
+            machine.crash(power_loss=True)
+        for notebook in net.notebooks.values():
+            notebook.entries = [entry for entry in notebook.entries if entry.is_claim]
+        net.world.boot_all()
+        assert await status_of(site.send(task, summary_of("s1", task.request, 999))) == 409
+        assert (await site.send(task, summary)).outcome == "duplicate"
+        assert (
+            2 * sum(machine.has_file(sha256(summary)) for machine in net.world.machines.values()) > replicas
+        )
+
+
 def test_an_accepted_summary_outlives_a_restart_of_every_coordinator(simulated):
     @simulated
     async def _(net):

@@ -8,6 +8,7 @@ from fedeffect.coordinator.state import records
 from fedeffect.ledger import Unavailable
 from fedeffect.wire import api
 from tests.coordinator.toy import STUDY
+from tests.simulation.loop import now
 
 SITES = {"s1": {"rows": 100}, "s2": {"rows": 100}}
 
@@ -69,3 +70,17 @@ def test_a_store_that_loses_a_study_while_it_runs_does_not_deny_it(simulated, lo
         with pytest.raises(Unavailable, match="damaged"):
             await machine.run.coordinator.studies.published(study, 1)
         assert not machine.run.ledger.status().serving
+
+
+def test_a_sighting_just_after_another_reaches_every_coordinator(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        net.sites["s1"].stop()
+        first, *others = (each.components.presence for each in coordinators(net))
+        for protocol in range(60):
+            for said in (0, protocol):
+                with first.polled("s1", api.Poll(protocol=said), now()):
+                    await asyncio.sleep(net.world.random.uniform(0.03, 0.2))
+            await asyncio.sleep(0.8)
+            assert [presence.workload("s1").protocol for presence in others] == [protocol] * 2

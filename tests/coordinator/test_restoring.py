@@ -172,3 +172,12 @@ async def test_a_backup_that_names_no_network_is_told_by_its_studies(authority, 
     for backup, adopt in [(ours, False), (theirs, True)]:
         home_record.restore(backup, home, adopt=adopt)
         shutil.rmtree(home.data)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing in such a backup names its authority")
+async def test_a_new_machine_refuses_another_networks_backup_that_names_none(backup, tmp_path):
+    ledger.back_up(backup, tmp_path / "nameless", lambda *_: ledger.Origin())
+    with pytest.raises(ledger.LedgerError, match="another network"):
+        home_record.restore(
+            tmp_path / "nameless", machine(network(tmp_path / "other"), tmp_path / "home"), adopt=False
+        )

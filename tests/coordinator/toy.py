@@ -87,6 +87,9 @@ class ListAnswerLog:
     def add(self, entry):
         self.entries.append(entry)
 
+    async def secure(self, entries):
+        self.entries += entries
+
     def drop(self, round):
         self.entries = [e for e in self.entries if e.round != round]
 

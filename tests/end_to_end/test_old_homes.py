@@ -118,8 +118,7 @@ def test_an_old_home_hears_coordinators_that_it_had_removed_and_that_have_enroll
     grow(machines, "c2", "c3")
     machines.await_coordinators("c1", "c2", "c3")
     put_back(machines, "c1")
-    machines.await_coordinators("c1", "c2", "c3")
-    eventually(lambda: (ask(machines, "c1", "/v1/health")[1] or {}).get("replicas") == 3)
+    assert eventually(lambda: (ask(machines, "c1", "/v1/health")[1] or {}).get("replicas")) == 3
 
 
 def test_a_network_that_has_gone_back_stops_until_it_is_restored(stack, study):
@@ -191,6 +190,18 @@ def test_a_removed_coordinators_key_opens_nothing(stack):
         assert ask(machines, "c1", "/v1/network", tidings, member="c3")[0] == 403
         machines.kill("c1")
         machines.start("c1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coordinator is admitted by its name")
+def test_a_removed_key_opens_nothing_once_its_name_is_used_again(stack):
+    machines = Machines(stack, ["c1", "c2", "c3"])
+    machines.await_coordinators("c1", "c2", "c3")
+    machines.follow("fedeffect network shrink c3 --authority authority --home operator")
+    machines.kill("c3")
+    Path("c3").rename("removed")
+    grow(machines, "c3")
+    machines.await_coordinators("c1", "c2", "c3")
+    assert ask(machines, "c1", "/v1/network", member="removed")[0] == 403
 
 
 def test_a_coordinator_that_was_away_while_the_others_changed_returns(stack):

@@ -132,7 +132,6 @@ MUTANTS = {
     ),
     "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", older_stores_too)]),
     "trust-any-timeline": Mutant("restores", "caught up", [(epoch, "_on_the_agreed_timeline", any_timeline)]),
-    "no-rivals": Mutant("grown", "caught up", [(epoch, "rivals", lambda *_: [])]),
     "no-file-catch-up": Mutant("storm", "caught up", [(CatchUp, "_copy_files", nothing)]),
     "no-rehearsal": Mutant("sick", "no stall", [(Supervisor, "_rehearses", always)]),
     "vanishing-unnoticed": Mutant("sick", "honest", [(Run, "examine", nothing)]),

@@ -193,6 +193,38 @@ def test_a_grown_network_survives_any_minority_of_wrong_disks(seed):
     assert run_schedule("grown", seed)["writes"] > 0
 
 
+@pytest.mark.parametrize(("restored", "is_new_era"), [("", False), ("a", False), ("ab", True), ("abc", True)])
+def test_an_era_begins_only_when_backups_make_up_the_majority(restored, is_new_era):
+    async def scenario(world):
+        clients, a = await serving(world, THREE), world.machines["a"]
+        backup, era = relabelled(a.image(), restored=True), a.run.ledger.era
+        await check_kept(world, clients)
+        for machine in world.machines.values():
+            machine.crash()
+            if machine.name in restored:
+                machine.load(backup)
+        await check_kept(world, clients)
+        assert (a.run.ledger.era != era) == is_new_era
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.xfail(
+    strict=True, reason="cut off, it cannot be told from a true lone coordinator, which must serve"
+)
+def test_a_home_of_one_voter_that_nobody_can_reach_denies_nothing():
+    async def scenario(world):
+        _, alone = await grown(world)
+        world.network.cut.update((one, other) for one in THREE for other in THREE if "a" in (one, other))
+        a, world.event_hooks = world.machines["a"], []
+        a.wanted = a.veterans = ONE
+        swap(a, alone)
+        await asyncio.sleep(5)
+        assert not a.run.ledger.status().serving
+
+    simulate(scenario, 0, sizes=(3,))
+
+
 def test_a_backup_is_restored_among_those_who_have_voted():
     async def scenario(world):
         clients = await serving(world, THREE)

@@ -86,7 +86,7 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
 async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event) -> None:
     async with AsyncExitStack() as stack:
         config = ledger_config(home, settings)
-        is_held = len(config.peers) == 1 and not is_disposable(home.path)
+        is_held = len(config.wanted) == 1 and not is_disposable(home.path)
         store = await stack.enter_async_context(ledger.open_ledger(config, held=is_held))
         coordinator, record, book = await _start(stack, home, me, settings, store)
         log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})

@@ -236,7 +236,12 @@ def agree(proposal: Epoch, witnesses: Mapping[str, Standing], names: tuple[str, 
     store = witnesses[names[0]]
     timeline = store.timeline
     if not _is_vouched_for(names[0], witnesses):
-        restored = any(witnesses[name].restored for name in names)
+        own = [
+            each
+            for n, each in witnesses.items()
+            if n in store.voters and each.installed and not each.restored
+        ]
+        restored = len(own) < majority(len(store.voters))
         timeline += (str(Fork(name_of(proposal.nonce), store.installed, restored)),)
     return replace(proposal, sources=names, timeline=timeline, voters=proposal.voters or store.voters)
 

@@ -148,7 +148,7 @@ class Ledger(Protocol):
         """As `file_path`, for many named files at once. `MissingFile` names all that are lost."""
 
     async def copy_files(self, digests: Collection[str], holder: str) -> Collection[str]:
-        """Brings files here, from `holder` if it can, and returns those that it could not."""
+        """Puts files on this disk durably, from `holder` if it can, and returns those that it could not."""
 
     async def release(self, key: str) -> None:
         """Lets every replica drop this record's `working_files`, unless another record needs them."""

@@ -375,7 +375,7 @@ class Replica:
         return {name: self.copies.files.path(digest) for name, digest in digests.items()}
 
     async def copy_files(self, digests: Collection[str], holder: str) -> Collection[str]:
-        return await self.copies.download([*map(check_digest, digests)], [holder])
+        return await self.copies.secure([*map(check_digest, digests)], [holder])
 
     async def collect(self, keep: Collection[str] = ()) -> int:
         return await self._patiently(lambda term: self.copies.collect(term, keep))

@@ -17,7 +17,7 @@ class Fork(NamedTuple):
     after: float
     """The last epoch of the timeline before. The forks of 0.3.0 do not say, so any may have come first."""
     restored: bool
-    """Its first records came from a backup."""
+    """It needed backups to make up a majority, so an operator has accepted that later records may be gone."""
 
     def __str__(self) -> str:
         return f"{self.name}-{self.after}" + "-restored" * self.restored

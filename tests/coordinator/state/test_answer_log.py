@@ -1,4 +1,6 @@
-from fedeffect.coordinator.state.answer_log import FileAnswerLog
+from contextlib import closing
+
+from fedeffect.coordinator.state.answer_log import BackgroundAnswerLog, FileAnswerLog
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer
 from fedeffect.wire.api import Refusal
@@ -39,3 +41,13 @@ def test_an_entry_after_a_torn_line_is_kept(tmp_path):
     path.write_bytes(path.read_bytes()[:-5])
     answer_log.add(ENTRIES[2])
     assert list(answer_log.read()) == ENTRIES
+
+
+async def test_a_claim_is_synced_even_if_its_folder_was_deleted(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr("fedeffect.coordinator.state.answer_log.sync_path", synced.append)
+    with closing(BackgroundAnswerLog(folder := tmp_path / "answers")) as answer_log:
+        folder.rmdir()
+        await answer_log.secure(ENTRIES[:1])
+        assert synced == [tmp_path, *folder.iterdir(), folder]
+        assert list(answer_log.read()) == ENTRIES[:1]

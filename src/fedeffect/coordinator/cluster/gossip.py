@@ -10,7 +10,9 @@ import asyncio
 import hashlib
 from collections import deque
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import compress
 
 import msgspec
 
@@ -27,6 +29,8 @@ GONE_S = 1.0
 NEWS_S, CLAIM_S = 4.0, 10.0
 """Timeouts of the two calls. A file that takes longer goes on copying, and the site's next try finds it."""
 CLAIMS_AT_ONCE, CLAIM_BYTES = 256, 2 << 20
+RECOVERY_TRIES = 40
+"""How often a claim from before a restart is put to the others, a beat apart, before it is let go."""
 GATHER_S = 0.01
 """News is batched for this long, so that a thousand answers do not make a thousand messages."""
 
@@ -41,6 +45,8 @@ class News(msgspec.Struct, frozen=True):
     report: HealthReport
     account: Account | None
     sighted: int
+    held_s: float
+    """How long the poll was held. Without it a sighting could seem older than the one before, and be lost."""
 
 
 class Ask(Request[News], frozen=True):
@@ -64,7 +70,7 @@ class Claim(Request[list[bool]], frozen=True):
 
 @dataclass
 class _Ballot:
-    """One claim's progress: how many more peers must agree, and how many may still refuse."""
+    """One claim's progress: how many more coordinators must agree, and how many may still refuse."""
 
     entry: AnswerEntry
     needed: int
@@ -118,7 +124,29 @@ class Gossip:
                 for ballot in outbox:
                     ballot.count(False)
 
-        await self._mesh.with_each(lambda: self.others, keep_in_touch)
+        self._outboxes[self.name] = deque()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.canvass(self.name))
+            group.create_task(self._recover(is_over))
+            await self._mesh.with_each(lambda: self.others, keep_in_touch)
+
+    async def _recover(self, is_over: Callable[[RoundKey], bool]) -> None:
+        """Settles the answers that were claimed before a power cut, so that no others take their place."""
+        store, tries = self._answer_store, 0
+
+        async def finish(entry: AnswerEntry) -> None:
+            with suppress(Unavailable):
+                if await self.agree(entry):
+                    store.settle(entry)
+
+        while tries < RECOVERY_TRIES and (
+            left := [e for e in store.recovered if store.is_unsettled(e) and not is_over(e.round)]
+        ):
+            if self.ready:
+                await asyncio.gather(*map(finish, left))
+                tries += 1
+            await asyncio.sleep(BEAT_S)
+        store.let_go()
 
     def alive(self) -> list[str]:
         """This coordinator, and the others that have just said that they are ready."""
@@ -136,6 +164,7 @@ class Gossip:
         return any(study in busy for at, busy in self._heard.values() if now() - at < GONE_S)
 
     async def news(self, ask: Ask) -> News:
+        began = now()
         if ask.run == self._run and ask.position == self._answer_store.position:
             await self.changed.wait(BEAT_S)
         await asyncio.sleep(GATHER_S)
@@ -151,6 +180,7 @@ class Gossip:
             self.health_monitor.report(),
             presence.account(now()) if ask.sightings else None,
             presence.position if ask.sightings else sighted,
+            now() - began,
         )
 
     async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
@@ -175,27 +205,28 @@ class Gossip:
                 self._heard.pop(peer, None)
             if ask.sightings:
                 sighted_at = asked_at
-                self._presence.merge(news.sightings, asked_at)
+                self._presence.merge(news.sightings, asked_at + news.held_s)
             for entry in news.entries:
                 if not is_over(entry.round):
                     self._answer_store.settle(entry)
 
     async def claim(self, claim: Claim) -> list[bool]:
-        """Agree to another coordinator's claims, each once its summary is here too."""
+        """Agree to a coordinator's claims, once each and its summary are on this disk."""
         await asyncio.gather(*map(self._ledger.put_file, claim.summaries))
         summaries = [_summary(entry) for entry in claim.entries]
         lacking = await self._ledger.copy_files([*filter(None, summaries)], claim.holder)
-        return [
+        votes = [
             summary not in lacking and self._answer_store.claim(entry, now())
             for entry, summary in zip(claim.entries, summaries, strict=True)
         ]
+        await self._answer_store.secure([*compress(claim.entries, votes)])
+        return votes
 
     async def agree(self, entry: AnswerEntry) -> bool:
         """Whether a majority accepts this answer as its site's only one in the round."""
-        agreed = self._answer_store.claim(entry, now())
-        if not agreed or not self.others:
-            return agreed
-        if len(self._outboxes) < (needed := self._mesh.majority - 1):
+        if not self._answer_store.claim(entry, now()):
+            return False
+        if len(self._outboxes) < (needed := self._mesh.majority):
             raise Unavailable("this coordinator is starting")
         ballot = _Ballot(
             entry, needed, len(self._outboxes) - needed, asyncio.get_running_loop().create_future()
@@ -217,7 +248,9 @@ class Gossip:
                 continue
             votes = [False] * len(ballots)
             try:
-                claim = Claim(self.name, [ballot.entry for ballot in ballots], summaries)
+                claim = Claim(
+                    self.name, [ballot.entry for ballot in ballots], [] if peer == self.name else summaries
+                )
                 votes = await self._mesh.ask(peer, claim, CLAIM_S)
             except Unavailable:
                 pass

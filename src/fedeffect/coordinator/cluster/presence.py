@@ -199,10 +199,10 @@ class Presence:
         fresh = takewhile(lambda site: self._order[site] > after, reversed(self._order))
         return {site: (round(now - self._heard[site][0], 2), self._heard[site][1]) for site in fresh}
 
-    def merge(self, sightings: Mapping[str, tuple[float, Workload]], asked_at: float) -> None:
-        """Ages count back from when the news was asked for, so an echo can never freshen a sighting."""
+    def merge(self, sightings: Mapping[str, tuple[float, Workload]], made_at: float) -> None:
+        """Ages count back from the earliest that the news was made, so no echo freshens a sighting."""
         for site, (age_s, workload) in sightings.items():
-            at = asked_at - age_s - 0.01
+            at = made_at - age_s - 0.01
             if site not in self._heard or at > self._heard[site][0]:
                 self._hear(site, at, workload)
 

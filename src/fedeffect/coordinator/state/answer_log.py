@@ -1,11 +1,12 @@
 """The answer store's entries on disk, one file for each open round. A line is a hash, a space and the JSON.
 
-It saves sites from answering again after every coordinator has restarted at once. Since they can,
-nothing here is synced, and a line that is torn or damaged is skipped.
+Only claims are synced, since a settled entry can be made again from them. A line that is torn or damaged is
+skipped.
 """
 
+import asyncio
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import groupby
@@ -15,7 +16,9 @@ from pathlib import Path
 import msgspec
 
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
+from fedeffect.disk import sync_path
 from fedeffect.exact.message import sha256
+from fedeffect.ledger import Unavailable
 
 
 class FileAnswerLog:
@@ -32,12 +35,20 @@ class FileAnswerLog:
                         yield msgspec.json.decode(content, type=AnswerEntry)
 
     def add(self, entry: AnswerEntry) -> None:
-        self._append([entry])
+        with suppress(OSError):
+            self._append([entry])
 
-    def _append(self, entries: Iterable[AnswerEntry]) -> None:
+    def _append(self, entries: Iterable[AnswerEntry], *, sync: bool = False) -> None:
+        if not self._folder.is_dir():
+            self._folder.mkdir()
+            sync_path(self._folder.parent)
         for round, alike in groupby(sorted(entries, key=_round), _round):
-            with suppress(OSError), self._path(round).open("ab") as file:
+            with self._path(round).open("ab") as file:
                 file.writelines(b"\n" + _line(msgspec.json.encode(entry)) for entry in alike)
+            if sync:
+                sync_path(self._path(round))
+        if sync:
+            sync_path(self._folder)
 
     def drop(self, round: RoundKey) -> None:
         with suppress(OSError):
@@ -64,7 +75,14 @@ class BackgroundAnswerLog(FileAnswerLog):
 
     def _write(self) -> None:
         self._is_due = False
-        self._append([self._unwritten.popleft() for _ in range(len(self._unwritten))])
+        with suppress(OSError):
+            self._append([self._unwritten.popleft() for _ in range(len(self._unwritten))])
+
+    async def secure(self, entries: Sequence[AnswerEntry]) -> None:
+        try:
+            await asyncio.wrap_future(self._thread.submit(self._append, entries, sync=True))
+        except OSError as error:
+            raise Unavailable(f"a coordinator's disk failed: {error.strerror}") from error
 
     def drop(self, round: RoundKey) -> None:
         self._thread.submit(super().drop, round)

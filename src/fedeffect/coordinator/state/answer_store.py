@@ -1,15 +1,17 @@
 """The answers to open rounds. Every coordinator holds them all, so any of them can close any round.
 
-An answer is *claimed* on a majority before it is *settled* and acknowledged, so two different answers
-under one key cannot both be accepted. The answer store is not the ledger: if every copy of an answer is lost,
-its site is asked again. What counts in the end is the participant list, which is written once.
+An answer is *claimed* on a majority's disks before it is *settled* and acknowledged, so two different
+answers under one key cannot both be accepted. The answer store is not the ledger: if every copy of an answer
+is lost, its site is asked again. What counts in the end is the participant list, which is written once.
 """
 
+import math
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.coordinator.state.records import Answer
 
@@ -35,6 +37,8 @@ class AnswerEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     revision: int = 0
     computed_s: float = 0.0
     """As the site reported it. It only decides whom rounds wait for, so the ledger never holds it."""
+    is_claim: bool = False
+    """Only in the log: it was claimed here, and may not have been accepted."""
 
     def outranks(self, other: "AnswerEntry") -> bool:
         if self.revision != other.revision:
@@ -43,11 +47,15 @@ class AnswerEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class AnswerLog(Protocol):
-    """Keeps settled entries over a restart, as well as it can."""
+    """Keeps entries over a restart."""
 
     def read(self) -> Iterable[AnswerEntry]: ...
 
-    def add(self, entry: AnswerEntry) -> None: ...
+    def add(self, entry: AnswerEntry) -> None:
+        """As well as it can."""
+
+    async def secure(self, entries: Sequence[AnswerEntry]) -> None:
+        """Durably, or raises `Unavailable`."""
 
     def drop(self, round: RoundKey) -> None: ...
 
@@ -59,8 +67,30 @@ class AnswerStore:
         self._claims: dict[tuple[RoundKey, str], tuple[Answer, float]] = {}
         self._log: list[tuple[int, AnswerEntry]] = []
         self.position = 0
+        claimed = {}
         for entry in answer_log.read():
-            self._keep(entry)
+            if entry.is_claim:
+                claimed[entry.round, entry.site] = replace(entry, is_claim=False)
+                self._rounds.setdefault(entry.round, {})
+            else:
+                self._keep(entry)
+        self.recovered = [entry for entry in claimed.values() if self.is_unsettled(entry)]
+        """The last run's claims that it may have acknowledged. Each stands until it is settled or let go."""
+        for entry in self.recovered:
+            assert entry.answer is not None
+            self._claims[entry.round, entry.site] = entry.answer, math.inf
+
+    def is_unsettled(self, entry: AnswerEntry) -> bool:
+        held = self.entries(entry.round).get(entry.site)
+        return held is None or held.revision < entry.revision
+
+    def let_go(self) -> None:
+        self.recovered = []
+        self._claims = {key: claim for key, claim in self._claims.items() if claim[1] < math.inf}
+
+    async def secure(self, claimed: Sequence[AnswerEntry]) -> None:
+        if claimed:
+            await self._answer_log.secure([replace(entry, is_claim=True) for entry in claimed])
 
     def entries(self, round: RoundKey) -> Mapping[str, AnswerEntry]:
         return self._rounds.get(round, {})
@@ -75,7 +105,7 @@ class AnswerStore:
         rival, at = self._claims.get(key, (entry.answer, now))
         if not rival.says_the_same(entry.answer) and now - at < CLAIM_S:
             return False
-        self._claims[key] = entry.answer, now
+        self._claims[key] = entry.answer, max(now, at)
         return True
 
     def settle(self, entry: AnswerEntry) -> None:
