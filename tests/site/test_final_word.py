@@ -165,3 +165,40 @@ async def test_a_log_that_has_lost_its_end_says_so(site):
     site.start()
     await site.script.ask("t", PROFILE)
     assert [entry.kind for entry in operator.release_log(site.home.path)][:2] == ["registration", "gap"]
+
+
+async def test_an_approval_does_not_cover_a_question_that_came_after_the_one_shown(site):
+    site.home.policy_file.write_text(HOLD)
+    site.start()
+    site.script.post("s", PROFILE)
+    await until(lambda: operator.held_studies(site.home.path))
+    site.script.tasks = []
+    site.script.post("s", first_step(question(cohort="age > 50")), round=1)
+    await until(lambda: site.events.count('"held"') == 2)
+    operator.approve(site.home.path, "s")
+    with pytest.raises(operator.NotFound, match="another question"):
+        operator.approve(site.home.path, "s")
+    assert [each.question.cohort for each in operator.held_studies(site.home.path)] == ["age > 50"]
+    operator.approve(site.home.path, "s")
+    assert (await site.script.answer("s", round=1)).route == "summary"
+
+
+async def test_a_site_that_has_run_starts_and_waits_with_a_mistake_in_its_policy(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    site.kill()
+    site.home.policy_file.write_text("[colums]")
+    site.start()
+    await until(lambda: any(b'"policy"' in call.body for call in site.script.sent("poll")))
+    site.home.policy_file.write_text(ALLOW_ALL)
+    assert (await site.script.ask("t", PROFILE)).route == "summary"
+
+
+async def test_a_damaged_record_does_not_stop_a_withdrawal(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    site.kill()
+    for file in site.home.record_folder.glob("site.sqlite*"):
+        file.write_bytes(b"damaged" * 4096)
+    assert await asyncio.to_thread(operator.withdraw, site.home.path)
+    assert site.script.sent("withdraw") and not list(site.home.data.iterdir())

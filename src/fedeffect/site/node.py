@@ -75,11 +75,21 @@ def _run_node(home: SiteHome, events: Events) -> None:
             events.log("damaged", file=str(home.log_file))
 
 
+def _starting_policy(home: SiteHome, gate: Gate) -> Policy:
+    """A mistake in the policy stops a new site. One that has run starts with nothing allowed, and waits."""
+    try:
+        return home.policy()
+    except PolicyError:
+        if not gate.log.head.size:
+            raise
+        return Policy()
+
+
 class SiteNode:
     def __init__(self, home: SiteHome, gate: Gate, database: Database, events: Events) -> None:
-        site = home.credential().identity.name
+        site, policy = home.credential().identity.name, _starting_policy(home, gate)
         self._home, self._gate, self._events = home, gate, events
-        self._responder, self._scheduler = Responder(home, site, database, events), Scheduler()
+        self._responder, self._scheduler = Responder(home, site, database, events, policy), Scheduler()
         self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
         self._link = Link(home, gate, self._dialler, events)
         self._worker = Worker(
@@ -92,9 +102,9 @@ class SiteNode:
             self._catch_up.done,
             self._declare,
         )
-        self._approval = home.policy().approval
+        self._approval = policy.approval
         self._troubles: dict[str, api.Trouble | None] = {}
-        self._policy, self._offer = home.policy(), self._first_offer()
+        self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
         self._entry, self._strange_entries, self._withdraw_at = api.Entry(), set[str](), 0.0
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
@@ -111,7 +121,7 @@ class SiteNode:
             return None
         try:
             return self._responder.registration(self._home.policy())
-        except PASSING_FAULTS as error:
+        except (PolicyError, *PASSING_FAULTS) as error:
             trouble = self._troubles["tidying"] = trouble_of(error)
             has_run = self._gate.log.head.size or any(self._home.snapshots_folder.glob("*.state"))
             if not (has_run or isinstance(error, Damaged)) or (

@@ -11,7 +11,7 @@ from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.check import Finding, check_table
 from fedeffect.site.copies import drop_copies
-from fedeffect.site.database import Database, DatabaseDamaged
+from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Withdrawal
@@ -98,9 +98,16 @@ def withdraw(home: Path) -> bool:
 
     began = time.monotonic()
     while True:
-        with suppress(AlreadyRunning):
+        try:
             asyncio.run(without_a_node())
             return True
+        except DatabaseDamaged:
+            set_aside(site.database_file)
+        except LogBroken:  # nothing can be sent without a log
+            drop_copies(site)
+            raise
+        except AlreadyRunning:
+            pass
         waited_s, is_told = time.monotonic() - began, site.network_told_file.exists()
         if site.copies_gone_file.exists() and (is_told or waited_s > _TELLING_S):
             return is_told
@@ -119,8 +126,14 @@ def rejoin(home: Path) -> None:
 
 def _decide(home: Path, study: str, decision: Decision) -> None:
     with _database(home) as database:
-        if not Approvals(database).decide(study, decision):
-            raise NotFound(f"No study {study!r} is waiting for approval at this site.")
+        approvals = Approvals(database)
+        if approvals.decide(study, decision):
+            return
+        if study in approvals.waiting():
+            raise NotFound(
+                f"The study {study!r} now asks another question. Read it with `fedeffect site held`."
+            )
+        raise NotFound(f"No study {study!r} is waiting for approval at this site.")
 
 
 def _site(path: Path) -> SiteHome:

@@ -355,3 +355,11 @@ def test_a_stricter_mu_does_not_turn_the_budget_off():
     policy, database = Policy(release=Release(mu=0.3)), Database(":memory:")
     Budget(database).charge("key", "ann", question(), Protected(Message(), 0.09, 0.06), policy)
     assert database.value("SELECT spent FROM spending") == 0.06
+
+
+def test_a_clock_that_steps_back_does_not_turn_the_budget_off(monkeypatch):
+    ledger, now = Budget(Database(":memory:")), time.time()
+    monkeypatch.setattr(time, "time", lambda: now + 3600)
+    assert answered(in_turn({})[:6], ledger=ledger) == 6
+    monkeypatch.setattr(time, "time", lambda: now)
+    assert answered(in_turn(FOR_ONE)[:20], ledger=ledger) <= 4

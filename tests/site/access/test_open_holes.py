@@ -13,6 +13,7 @@ from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Release
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import FOR_ONE, ROWS, answered, hospital, in_turn
 from tests.site.harness import question
 
@@ -59,3 +60,15 @@ def test_many_extracts_do_not_average_a_registrations_noise_away(tmp_path):
 def test_the_sums_for_fitting_have_noise():
     request, exact = Header(step="fit", question=question()).request(), Message({}, {"gradient": np.ones(3)})
     assert protect(request, "site", exact, Limits()).summary.encode() != exact.encode()
+
+
+@pytest.mark.xfail(strict=True, reason="an arm counts as closed only where it has nobody at all")
+def test_whether_an_arm_is_closed_does_not_turn_on_one_patient():
+    def is_widened(secret):
+        columns = wards.ward(2000, 0)
+        columns["treated"][:150], columns["treated"][150] = 0, 1
+        columns["marked"] = (np.arange(2000) < 150 + secret) * 1.0
+        found = wards.run({"site": columns}, **wards.BINARY, covariates=["marked"]).estimate
+        return any("widened" in warning for warning in found.warnings)
+
+    assert is_widened(0) == is_widened(1)

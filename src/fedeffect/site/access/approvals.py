@@ -58,10 +58,15 @@ class Approvals:
         )
 
     def held(self) -> list[HeldStudy]:
+        """The studies that wait, which then count as shown to the hospital."""
         rows = self._database.rows(
             "SELECT study, analyst, title, since, question, (study, question) IN over_budget FROM approvals "
             "WHERE decision IS NULL ORDER BY rowid"
         )
+        with self._database.transaction() as database:
+            database.executemany(
+                "INSERT OR IGNORE INTO shown VALUES (?, ?)", [(row[0], row[4]) for row in rows]
+            )
         return [
             HeldStudy(study, analyst, title, since, msgspec.json.decode(question, type=Question), bool(over))
             for study, analyst, title, since, question, over in rows
@@ -73,8 +78,13 @@ class Approvals:
         }
 
     def decide(self, study: str, decision: Decision) -> bool:
-        """Records a decision. Returns False if the study is not waiting for one."""
+        """Records a decision. Returns False if the study is not waiting for one.
+
+        Once a question has been shown under an id, approving that id covers no other.
+        """
         statement = "UPDATE approvals SET decision = ? WHERE study = ? AND decision IS NULL"
+        if decision == "approved":
+            statement += " AND ((study, question) IN shown OR study NOT IN (SELECT study FROM shown))"
         return self._database.change(statement, decision, study) > 0
 
     def forget_undecided(self, study: str) -> None:

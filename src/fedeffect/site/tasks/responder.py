@@ -88,10 +88,14 @@ def _check_names(names: Collection[str], policy: Policy) -> None:
 
 
 class Responder:
-    def __init__(self, home: SiteHome, site: str, database: Database, events: Events) -> None:
+    def __init__(
+        self, home: SiteHome, site: str, database: Database, events: Events, policy: Policy | None = None
+    ) -> None:
         self._site, self._events = site, events
         self._home = home
-        self._snapshots = Snapshots(home.snapshots_folder, home.source(), threads(home.policy().resources))
+        self._snapshots = Snapshots(
+            home.snapshots_folder, home.source(), threads((policy or home.policy()).resources)
+        )
         self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._studied: str | None = None  # the version on which a study last began
