@@ -66,8 +66,8 @@ def test_the_sums_for_fitting_have_noise():
 def test_whether_an_arm_is_closed_does_not_turn_on_one_patient():
     def is_widened(secret):
         columns = wards.ward(2000, 0)
-        columns["treated"][:150], columns["treated"][150] = 0, 1
-        columns["marked"] = (np.arange(2000) < 150 + secret) * 1.0
+        columns["treated"][:60], columns["treated"][60] = 0, 1
+        columns["marked"] = (np.arange(2000) < 60 + secret) * 1.0
         found = wards.run({"site": columns}, **wards.BINARY, covariates=["marked"]).estimate
         return any("widened" in warning for warning in found.warnings)
 
