@@ -7,7 +7,7 @@ from typing import get_args
 from urllib.parse import urlsplit
 
 import click
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
@@ -18,6 +18,7 @@ from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import MEMBER_DAYS, Credential, Identity
+from fedeffect.identity.revocations import is_revoked
 from fedeffect.wire import api
 
 _authority = click.option(
@@ -85,6 +86,20 @@ def sign(role: api.Role, name: str, request: Path, authority: Path, out: Path, d
     note(f"Send {out} back to {name}; it holds no secret.")
 
 
+def _require_its_own(authority: Authority, home: Path) -> None:
+    if not authority.is_that_of(Home(home)):
+        raise Failure(f"{authority.path} is the authority of another network than {home}'s.", BAD_INPUT)
+
+
+def _learn_revocations(authority: Authority, home: Path, client: Client) -> set[str]:
+    """The network's, which the authority then has too."""
+    _require_its_own(authority, home)
+    listed: api.Revoked = client.call(api.REVOKED)
+    if unrecorded := (refused := {*listed.serials, *listed.members}) - authority.revoked():
+        authority.keep_revoked(unrecorded)
+    return refused
+
+
 @network.command()
 @_authority
 @click.option("--home", type=options.EXISTING_FOLDER, help="An operator's home, to ask the network too.")
@@ -94,17 +109,17 @@ def members(authority: Path, home: Path | None, as_json: bool) -> None:
     issued, revoked = Authority(authority).issued(), Authority(authority).revoked()
     if home is not None:
         with Client(home) as client:
-            refused = set(client.call(api.REVOKED).serials)
-        if unrecorded := refused - revoked:
-            Authority(authority).keep_revoked(unrecorded)
+            refused = _learn_revocations(Authority(authority), home, client)
         if lost := revoked - refused:
             note(f"The network has lost the revocation of {', '.join(sorted(lost))}. Revoke them again.")
         revoked |= refused
     if as_json:
-        return options.print_json([asdict(c) | {"revoked": c.serial in revoked} for c in issued])
+        return options.print_json([asdict(c) | {"revoked": is_revoked(c, revoked)} for c in issued])
 
     def standing(held: Credential) -> str:
-        return "revoked" if held.serial in revoked else "expired" if held.expires < time.time() else "valid"
+        return (
+            "revoked" if is_revoked(held, revoked) else "expired" if held.expires < time.time() else "valid"
+        )
 
     rows = ([c.identity.role, c.identity.name, standing(c), moment(c.expires), c.serial] for c in issued)
     return show(table(["Role", "Name", "Standing", "Expires", "Serial"], rows))
@@ -118,11 +133,21 @@ def members(authority: Path, home: Path | None, as_json: bool) -> None:
 @click.option("--reason", default="", help="Kept with the revocation.")
 def revoke(role: api.Role, name: str, authority: Path, home: Path, reason: str) -> None:
     """Refuse every certificate issued to a member so far: at once, and on open connections too."""
-    revocation = Authority(authority).revocation(Identity(role, name), reason)
+    if (member := Identity(role, name)) == Home(home).credential().identity:
+        raise Failure(f"{home} is {name}'s own home. Enrol another operator, and use that one's.", BAD_INPUT)
     with Client(home) as client:
+        _learn_revocations(Authority(authority), home, client)
+        revocation = Authority(authority).revocation(member, reason)
         client.call(api.REVOKE, revocation)
-    Authority(authority).keep_revoked(revocation.serials)
-    note(f"Revoked {plural(len(revocation.serials), 'certificate')} of the {role} {name!r}.")
+    Authority(authority).keep_revoked(revocation.serials + revocation.members)
+    if not revocation.serials:
+        raise Failure(
+            f"In {authority}, no certificate was issued to the {role} {name!r}, so check the name. "
+            "Any that another copy of the authority issued to it are now refused.",
+            BAD_INPUT,
+        )
+    known = plural(len(revocation.serials), "certificate")
+    note(f"Revoked {known} of the {role} {name!r}, and any that another copy of the authority issued.")
     if role == "site":
         note("Studies still wait for it, until it enrols again or you run `fedeffect network remove`.")
 
@@ -141,8 +166,7 @@ def _change(authority: Path, home: Path, revise: Callable[[Network], dict[str, R
     """Changes the coordinators in the ledger and then in the authority, so it is safe to run again."""
     with Client(home) as client:
         before: Network = client.call(api.NETWORK)
-        if not Authority(authority).is_that_of(Home(home)):
-            raise Failure(f"{authority} is the authority of another network than {home}'s.", BAD_INPUT)
+        _require_its_own(Authority(authority), home)
         change = api.Change(revision=before.revision, coordinators=tuple(revise(before).values()))
         after: Network = client.call(api.CHANGE, change)
     Authority(authority).keep_network(after)
@@ -187,6 +211,7 @@ def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
         while True:
             health: api.Health = client.call(api.COORDINATORS)
             if not health.leaving and health.coordinator in after.by_name:
+                Authority(authority).keep_network(replace(after, leaving=()))
                 return note(
                     f"Stop {', '.join(names)}, and destroy the keys. Give any replacement a new name."
                 )

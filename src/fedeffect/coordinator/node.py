@@ -91,13 +91,21 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
         coordinator, record, book = await _start(stack, home, me, settings, store)
         log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
         async with asyncio.TaskGroup() as group:
-            running = [group.create_task(part.run()) for part in (coordinator, record, book)]
+            running = [
+                *map(group.create_task, (_after_restating(record, coordinator), record.run(), book.run()))
+            ]
             if is_held:
                 await listen_first()
                 store.membership.held = False
             await stop.wait()
             for task in running:
                 task.cancel()
+
+
+async def _after_restating(record: HomeRecord, coordinator: Coordinator) -> None:
+    """So a coordinator that says it is ready has put its home's revocations in the ledger."""
+    await record.restated.wait()
+    await coordinator.run()
 
 
 async def _start(
@@ -135,7 +143,7 @@ async def _listen(
     scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
     handlers = Handlers(coordinator, record, book, results, metrics, scratch)
-    authoriser = Authoriser(coordinator.components, book, metrics)
+    authoriser = Authoriser(coordinator.components, record, book, metrics)
     authoriser.add(handlers.changes(), sync_first=True)
     authoriser.add(handlers.reads(), sync_first=False)
     authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)

@@ -12,6 +12,7 @@ from pathlib import Path
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Grant, Home, read_toml, write_file, write_toml
+from fedeffect.identity.revocations import generation_mark, is_revoked, next_generation, revocation_of
 from fedeffect.wire.api import Revocation
 
 
@@ -47,14 +48,25 @@ class Authority:
         root, host = "members", None
         if identity.role == "coordinator":
             root, host = "coordinators", self.network().coordinator(identity.name).host
-        return self._grant(pki.member_certificate(request_pem, self._root(root), self._key(root), days, host))
+        revoked = self.revoked()
+        generation = next_generation(identity, revoked)
+        for held in self.issued_to(identity) if revoked else ():
+            if is_revoked(held, revoked) and pki.has_key_of(self._certificate(held), request_pem):
+                raise pki.CertificateError(
+                    f"the request is for a key that was revoked; have {identity.name} run "
+                    "`fedeffect enrol renew` for a new one"
+                )
+        signed = pki.member_certificate(
+            request_pem, self._root(root), self._key(root), days, host, generation
+        )
+        return self._grant(signed)
 
     def regrant(self, coordinator: str) -> Grant | None:
         """A grant for a coordinator's last key at its present address, or None if it was never enrolled."""
-        held = [each for each in self.issued() if each.identity == pki.Identity("coordinator", coordinator)]
+        held = self.issued_to(pki.Identity("coordinator", coordinator))
         if not held:
             return None
-        last = (self.path / "issued" / f"{held[-1].serial}.pem").read_text()
+        last = self._certificate(max(held, key=lambda each: each.issued))
         host, root = self.network().coordinator(coordinator).host, "coordinators"
         return self._grant(pki.moved_certificate(last, self._root(root), self._key(root), host))
 
@@ -80,23 +92,28 @@ class Authority:
         credentials = (pki.credential(path.read_text()) for path in (self.path / "issued").glob("*.pem"))
         return sorted(credentials, key=lambda c: (c.identity.role, c.identity.name, c.expires))
 
+    def issued_to(self, identity: pki.Identity) -> list[pki.Credential]:
+        return [each for each in self.issued() if each.identity == identity]
+
     def revocation(self, identity: pki.Identity, reason: str = "") -> Revocation:
-        """The message that revokes every certificate issued to a member so far."""
+        """Revokes every certificate issued to a member so far, by any copy of this folder."""
         if identity.role == "coordinator":
             raise pki.CertificateError(
                 "a coordinator cannot be revoked while it votes; use `fedeffect network shrink`, "
                 "after which its keys open nothing, and give its replacement another name"
             )
-        serials = tuple(c.serial for c in self.issued() if c.identity == identity)
-        if not serials:
-            raise pki.CertificateError(f"no certificate was issued to the {identity.role} {identity.name!r}")
-        return Revocation(serials=serials, reason=reason)
+        generations = range(next_generation(identity, self.revoked()) + 1)
+        serials = [held.serial for held in self.issued_to(identity)]
+        return revocation_of([*serials, *(generation_mark(identity, each) for each in generations)], reason)
 
     def revoked(self) -> set[str]:
         return Home(self.path).revoked()
 
     def keep_revoked(self, serials: Collection[str]) -> None:
         Home(self.path).keep_revoked(serials)
+
+    def _certificate(self, held: pki.Credential) -> str:
+        return (self.path / "issued" / f"{held.serial}.pem").read_text()
 
     def _key(self, root: str) -> pki.Key:
         return pki.key_from_pem((self.path / f"{root}.key").read_bytes())

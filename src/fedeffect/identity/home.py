@@ -26,6 +26,7 @@ import tomli_w
 from fedeffect.disk import sync_path
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
+from fedeffect.identity.revocations import marks_of
 from fedeffect.study import strict
 
 T = TypeVar("T")
@@ -39,7 +40,7 @@ class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     members_root: str
     network: Network
     revoked: tuple[str, ...] = ()
-    """The revoked serial numbers, for a coordinator: it may be about to restore a backup that lacks them."""
+    """The marks of revoked certificates, for a coordinator: it may restore a backup that lacks them."""
 
 
 @dataclass(frozen=True)
@@ -55,8 +56,10 @@ class Home:
         return self.path / "keys"
 
     def revoked(self) -> set[str]:
-        """The serial numbers of the revoked certificates that this home has been told of."""
-        return {serial for path in self.path.glob("record/revoked/*.json") for serial in _read_serials(path)}
+        """The marks of the revoked certificates that this home has been told of."""
+        return marks_of(
+            mark for path in self.path.glob("record/revoked/*.json") for mark in _read_serials(path)
+        )
 
     def keep_revoked(self, serials: Collection[str]) -> None:
         """Records revocations. Each call writes its own file, so none can undo another."""

@@ -50,6 +50,8 @@ class Credential(msgspec.Struct, frozen=True):
     serial: str
     expires: float
     issued: float
+    generation: int = 0
+    """How often the member had been revoked when it was signed: see `revocations`."""
 
 
 def new_key() -> Key:
@@ -89,12 +91,14 @@ def root_certificate(key: Key, label: str) -> str:
     return _sign(builder, key)
 
 
-def member_certificate(request_pem: str, root_pem: str, root_key: Key, days: float, host: str | None) -> str:
+def member_certificate(
+    request_pem: str, root_pem: str, root_key: Key, days: float, host: str | None, generation: int = 0
+) -> str:
     """Sign a request. Only its key, role and name are taken from it, never its extensions.
 
     A coordinator's certificate also names its `host`, which etcd checks.
     """
-    return _certify(_load_request(request_pem), root_pem, root_key, days, host)
+    return _certify(_load_request(request_pem), root_pem, root_key, days, host, generation)
 
 
 def moved_certificate(certificate_pem: str, root_pem: str, root_key: Key, host: str) -> str:
@@ -110,6 +114,7 @@ def _certify(
     root_key: Key,
     days: float,
     host: str | None,
+    generation: int = 0,
 ) -> str:
     identity = _identity(request.subject)
     purposes = [ExtendedKeyUsageOID.CLIENT_AUTH]
@@ -117,7 +122,7 @@ def _certify(
         purposes.append(ExtendedKeyUsageOID.SERVER_AUTH)
     issuer = x509.load_pem_x509_certificate(root_pem.encode()).subject
     builder = (
-        _builder(_subject(identity), request.public_key(), issuer, root_key, days)
+        _builder(_subject(identity, generation), request.public_key(), issuer, root_key, days)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(_key_usage(signs_certificates=False), critical=True)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
@@ -133,11 +138,13 @@ def credential(certificate: str | bytes) -> Credential:
         parsed = x509.load_pem_x509_certificate(certificate.encode())
     else:
         parsed = x509.load_der_x509_certificate(certificate)
+    generations = parsed.subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER)
     return Credential(
         _identity(parsed.subject),
         f"{parsed.serial_number:x}",
         parsed.not_valid_after_utc.timestamp(),
         (parsed.not_valid_before_utc + BACKDATE).timestamp(),
+        int(generations[0].value) if generations else 0,
     )
 
 
@@ -145,11 +152,17 @@ def certifies(certificate_pem: str, key: Key) -> bool:
     return x509.load_pem_x509_certificate(certificate_pem.encode()).public_key() == key.public_key()
 
 
-def _subject(identity: Identity) -> x509.Name:
+def has_key_of(certificate_pem: str, request_pem: str) -> bool:
+    certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
+    return certificate.public_key() == _load_request(request_pem).public_key()
+
+
+def _subject(identity: Identity, generation: int = 0) -> x509.Name:
     return x509.Name(
         [
             x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role),
             x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
+            *[x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation))] * bool(generation),
         ]
     )
 

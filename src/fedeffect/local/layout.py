@@ -10,14 +10,18 @@ nodes/sites/NAME/
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from fedeffect import coordinator, site
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import Identity
-from fedeffect.ledger import find_etcd
+from fedeffect.identity.revocations import is_revoked
+from fedeffect.ledger import LedgerError, find_etcd
 from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.local.processes import NodeProcess
 from fedeffect.site.access.policy import open_policy, read_policy, write_policy
@@ -41,19 +45,28 @@ def lay_out(
     policy: Path | None,
     enrolled: Callable[[int], object],
 ) -> list[NodeProcess]:
-    """Make whatever `home` lacks, and keep whatever it has: keys, data, and each site's policy."""
+    """Make whatever `home` lacks, and keep whatever it has: keys, data, and each site's policy.
+
+    A site that is revoked gets no node.
+    """
     identities = [Identity("site", name) for name in sources]
     if policy:
         read_policy(policy)
     authority = _authority(home, ports, replicas)
-    _enrol(authority, home, Identity("analyst", "analyst"))
-    _enrol(authority, home / "operator", Identity("operator", "operator"))
-    nodes = []
-    for replica in authority.network().coordinators:
-        folder = home / "nodes" / "coordinators" / replica.name
-        if not (folder / "keys").exists():
-            coordinator.found(folder)
-        _enrol(authority, folder, Identity("coordinator", replica.name))
+    network, barred, known = authority.network(), _barred(authority, home), authority.issued()
+    if (analyst := Identity("analyst", "analyst")) in barred:
+        raise LayoutError(f"The analyst of {home} is revoked. Renew its certificate, or choose another home.")
+    _enrol(authority, home, analyst)
+    if (operator := Identity("operator", "operator")) not in barred:
+        _enrol(authority, home / "operator", operator)
+    identities, nodes = [identity for identity in identities if identity not in barred], []
+    for replica in (*network.coordinators, *network.leaving):
+        folder, identity = _coordinators(home) / replica.name, Identity("coordinator", replica.name)
+        is_founder = not network.revision and all(held.identity != identity for held in known)
+        if is_founder and not (folder / "keys").exists():
+            with suppress(LedgerError):  # an `up` that was cut short has founded it
+                coordinator.found(folder)
+        _enrol(authority, folder, identity)
         nodes.append(_node(replica.name, "coordinator", folder, coordinator.serve))
 
     def add_site(identity: Identity) -> NodeProcess:
@@ -69,11 +82,27 @@ def lay_out(
     return nodes
 
 
+def _coordinators(home: Path) -> Path:
+    return home / "nodes" / "coordinators"
+
+
+def _barred(authority: Authority, home: Path) -> set[Identity]:
+    """The members with no certificate left. Only an operator may admit them again."""
+    marks = authority.revoked().union(*(Home(folder).revoked() for folder in _coordinators(home).glob("*")))
+    if unrecorded := marks - authority.revoked():
+        authority.keep_revoked(unrecorded)
+    issued = authority.issued() if marks else []
+    return {held.identity for held in issued} - {
+        held.identity for held in issued if not is_revoked(held, marks)
+    }
+
+
 def _authority(home: Path, ports: Ports, replicas: int | None) -> Authority:
     """The network's authority, listing ports that we have claimed: last time's, if they are still free."""
     folder = home / "authority"
     if (folder / "network.toml").exists():
-        before = Authority(folder).network()
+        homes = [Home(key.parents[1]) for key in sorted(_coordinators(home).glob("*/keys/key.pem"))]
+        before = max([Authority(folder).network(), *map(Home.network, homes)], key=lambda each: each.revision)
     elif (home / "network.toml").exists():
         raise LayoutError(f"{home} is the home of a deployed network's member. Choose another folder.")
     else:
@@ -89,12 +118,13 @@ def _authority(home: Path, ports: Ports, replicas: int | None) -> Authority:
             f"{had} replicas need etcd, which is not on the PATH. Install it (Debian: apt install "
             "etcd-server; conda-forge: etcd), or use --replicas 1."
         )
-    network = Network(
-        NAME,
-        tuple(
-            Replica(r.name, LOOPBACK, *map(ports.claim, (r.port, r.peer_port, r.arbiter_port)))
-            for r in before.coordinators
-        ),
+
+    def claimed(old: Replica) -> Replica:
+        return Replica(old.name, LOOPBACK, *map(ports.claim, (old.port, old.peer_port, old.arbiter_port)))
+
+    leaving = [each for each in before.leaving if (_coordinators(home) / each.name / "keys").exists()]
+    network = replace(
+        before, coordinators=tuple(map(claimed, before.coordinators)), leaving=tuple(map(claimed, leaving))
     )
     if not (folder / "network.toml").exists():
         return Authority.create(folder, network)

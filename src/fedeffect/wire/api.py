@@ -413,16 +413,21 @@ class Sites(Wire, frozen=True):
 
 
 class Revocation(Wire, frozen=True):
-    """Certificates to refuse from now on, by their serial numbers in hexadecimal."""
+    """Certificates to refuse from now on: by serial number in hexadecimal, or as ROLE/NAME/GENERATION.
 
-    serials: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=1000)]
+    A member's certificates are of generation 0 until it is first revoked, then 1, and so on.
+    """
+
+    serials: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
+    members: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
     reason: Sentence = ""
 
 
 class Revoked(Wire, frozen=True):
-    """The serial numbers of all the certificates that are refused."""
+    """All the certificates that are refused, as in `Revocation`."""
 
     serials: tuple[str, ...]
+    members: tuple[str, ...] = ()
 
 
 class Change(Wire, frozen=True):

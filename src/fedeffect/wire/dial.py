@@ -7,6 +7,7 @@ Constants that name no source are judgements, which trade quick failover against
 """
 
 import asyncio
+import datetime as dt
 import math
 import random
 from collections.abc import Callable, Coroutine, Mapping
@@ -73,7 +74,8 @@ class Dialler:
         self._preferred, self._left_at = 0, -math.inf
         self._usual_s = SECOND_OPINION_S[1]
         self._homing: asyncio.Task[None] | None = None
-        self._is_site = home.credential().identity.role == "site"
+        self._held = home.credential()
+        self._is_site = self._held.identity.role == "site"
         self._first_beat_s = SITE_FIRST_BEAT_S if self._is_site else BEAT_S[0]
 
     async def __aenter__(self) -> Self:
@@ -202,6 +204,14 @@ class Dialler:
         endpoints, first = self._endpoints, self._preferred
         try:
             winner, answer = await race.run(endpoints, first, self._patience_s, due_at)
+        except Unreachable as error:
+            if (
+                self._held.expires < dt.datetime.now(dt.UTC).timestamp()
+            ):  # TLS then cuts it off, with no reason
+                raise Unreachable(
+                    f"the certificate in {self._home.path} has expired; renew it with `fedeffect enrol renew`"
+                ) from error
+            raise
         finally:
             await race.stop()
         if endpoints is self._endpoints:

@@ -8,6 +8,7 @@ record/revoked/        every revocation that it has seen
 import asyncio
 import hashlib
 import logging
+import math
 import ssl
 from pathlib import Path
 
@@ -17,15 +18,18 @@ from msgspec.structs import replace
 from fedeffect import ledger
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import records
+from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
 from fedeffect.identity.addresses import Network
 from fedeffect.identity.home import Home, write_file
+from fedeffect.identity.revocations import marks_of, revocation_of
 from fedeffect.ledger.tasks import pages
 from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
 
 SAVE_EVERY_S, RETRY_S = 0.5, 5.0  # judgements
+RESTATING_S, _LOOK_S = 2.0, 0.02  # judgements
 SERIALS_A_RECORD = 1000  # the most that an `api.Revocation` holds
 
 
@@ -101,7 +105,8 @@ class HomeRecord:
 
     def __init__(self, home: Home, components: Components) -> None:
         self._home, self._ledger, self._ledger_cache = home, components.ledger, components.ledger_cache
-        self._saved = home.revoked()
+        self._components, self._saved = components, home.revoked()
+        self.restated, self._restated_at, self._is_whole = asyncio.Event(), math.inf, False
         self._ledger_cache.roster.revoked.update(self._saved)
 
     async def run(self) -> None:
@@ -109,6 +114,8 @@ class HomeRecord:
         while True:
             try:
                 await self._revoke_again()
+                self._restated_at = min(self._restated_at, now())
+                self.restated.set()
                 view, order = await self._ledger_cache.sync(), self._ledger_cache.order
                 first = view.get(records.STUDIES + order[0].id) if order else None
                 break
@@ -118,6 +125,24 @@ class HomeRecord:
         while True:
             await asyncio.sleep(SAVE_EVERY_S if await self._save() else RETRY_S)
 
+    async def all_restated(self) -> None:
+        """Holds the first calls of a run until the others' revocations are in the ledger too.
+
+        After a restore, only a peer's home may know of one. It needs a majority, and waits a little for all.
+        """
+        give_up_at = now() + RESTATING_S
+        while not self._is_whole:
+            await self._ledger_cache.sync()
+            ready, is_late = {*self._components.gossip.alive()}, now() > self._restated_at + RESTATING_S
+            is_enough = is_late or ready >= {*self._ledger.status().serving}
+            if self.restated.is_set() and len(ready) >= self._ledger.mesh.majority and is_enough:
+                await self._ledger_cache.sync()
+                self._is_whole = True
+            elif now() > give_up_at:
+                raise ledger.Unavailable("this coordinator is starting")
+            else:
+                await asyncio.sleep(_LOOK_S)
+
     async def save_revocations(self) -> None:
         await self._ledger_cache.sync()
         await self._save()
@@ -125,9 +150,9 @@ class HomeRecord:
     async def _revoke_again(self) -> None:
         """Tells the other coordinators of revocations that a restored ledger has lost."""
         listed = (json.decode(v, type=api.Revocation) for _, v in await self._ledger.scan(records.REVOKED))
-        lost = sorted(self._saved.difference(*(revocation.serials for revocation in listed)))
+        lost = sorted(self._saved.difference(*(marks_of(each.serials + each.members) for each in listed)))
         for serials in pages(lost, SERIALS_A_RECORD):
-            value = records.encode(api.Revocation(serials=serials, reason="Revoked before a restore."))
+            value = records.encode(revocation_of(serials, "Revoked before a restore."))
             await self._ledger.create(records.REVOKED + sha256(value), value)
             log.warning("revoked again", extra={"serials": serials})
 

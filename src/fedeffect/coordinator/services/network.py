@@ -7,16 +7,19 @@ from typing import Literal
 from msgspec.structs import replace
 
 from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
+from fedeffect.identity.pki import Identity
+from fedeffect.identity.revocations import GENERATION_MARK, generation_mark, revocation_of, serial_number
 from fedeffect.ledger import Unavailable, View
 from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
 
 CERTIFICATES = "certificate/"
-"""`certificate/SITE/SERIAL` is an empty record: the site has registered with that certificate."""
+"""`certificate/SITE/SERIAL[/GENERATION]` is an empty record: the site has registered with that certificate."""
 
 TROUBLES: dict[api.Trouble | None, str] = {
     "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
@@ -75,22 +78,34 @@ class NetworkService:
         )
 
     async def revoke(self, revocation: api.Revocation, by: str) -> None:
+        if not (revocation.serials or revocation.members):
+            raise Denied(400, "The revocation names no certificate.")
+        if odd := [text for text in revocation.serials if serial_number(text) is None]:
+            raise Denied(400, f"The serial number {odd[0]!r} is not in hexadecimal.")
+        if odd := [text for text in revocation.members if not GENERATION_MARK.fullmatch(text)]:
+            raise Denied(400, f"The member {odd[0]!r} is not ROLE/NAME/GENERATION, such as analyst/ann/0.")
         value = records.encode(revocation)
         await self._components.ledger.create(records.REVOKED + sha256(value), value)
-        log.warning("revoked", extra={"serials": revocation.serials, "by": by})
+        log.warning("revoked", extra={"serials": revocation.serials + revocation.members, "by": by})
 
     async def revoked(self) -> api.Revoked:
         await self._ledger_cache.sync()
-        return api.Revoked(serials=tuple(sorted(self._ledger_cache.roster.revoked)))
+        everything = revocation_of(self._ledger_cache.roster.revoked)
+        return api.Revoked(serials=everything.serials, members=everything.members)
 
-    async def note_certificate(self, site: str, serial: str) -> None:
-        await self._components.ledger.create(f"{CERTIFICATES}{site}/{serial}", b"")
+    async def note_certificate(self, site: str, serial: str, generation: int) -> None:
+        key = f"{CERTIFICATES}{site}/{serial}" + f"/{generation}" * bool(generation)
+        await self._components.ledger.create(key, b"")
 
     def _revoked_sites(self, view: View) -> set[str]:
         """The sites all of whose known certificates are revoked."""
         revoked = self._ledger_cache.roster.revoked
-        used = [key.split("/")[1:] for key in view.keys(CERTIFICATES)] if revoked else []
-        return {site for site, _ in used} - {site for site, serial in used if serial not in revoked}
+        used = [[*key.split("/"), "0"][1:4] for key in view.keys(CERTIFICATES)] if revoked else []
+        return {site for site, *_ in used} - {
+            site
+            for site, serial, generation in used
+            if revoked.isdisjoint([serial, generation_mark(Identity("site", site), int(generation))])
+        }
 
     def sites_online(self) -> int:
         return sum(self._state(site) == "online" for site in self._ledger_cache.roster.sites)

@@ -20,6 +20,7 @@ from fedeffect.estimation.planning.cohort.agreed_conventions import trusted_colu
 from fedeffect.estimation.planning.cohort.bound import most_rows
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.identity.revocations import marks_of
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import selection_of
@@ -138,7 +139,8 @@ class Roster:
     def apply(self, key: str, value: bytes) -> None:
         """Take in a record. They may come in any order, and more than once."""
         if key.startswith(records.REVOKED):
-            self.revoked.update(msgspec.json.decode(value, type=Revocation).serials)
+            revocation = msgspec.json.decode(value, type=Revocation)
+            self.revoked |= marks_of(revocation.serials + revocation.members)
             self.on_revocation()
             return
         _, site, number = key.split("/")

@@ -9,6 +9,7 @@ from typing import Any
 from aiohttp import web
 
 from fedeffect.coordinator.cluster.address_book import AddressBook
+from fedeffect.coordinator.cluster.home_record import HomeRecord
 from fedeffect.coordinator.cluster.marks import Marks
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
@@ -16,6 +17,7 @@ from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import Call, Handler, message
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.identity import pki
+from fedeffect.identity.revocations import is_revoked
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
 
@@ -27,7 +29,10 @@ _UNMARKED = api.PING, api.TELL, api.METRICS
 
 
 class Authoriser:
-    def __init__(self, components: Components, book: AddressBook, metrics: Metrics) -> None:
+    def __init__(
+        self, components: Components, record: HomeRecord, book: AddressBook, metrics: Metrics
+    ) -> None:
+        self._record = record
         self._book, self._marks = book, Marks(components.ledger, components.ledger_cache)
         self._ledger_cache, self._presence, self._metrics = (
             components.ledger_cache,
@@ -89,6 +94,8 @@ class Authoriser:
             raise Denied(
                 403, f"This needs the role {allowed}; {held.identity.name}'s is {held.identity.role}."
             )
+        if route not in _UNMARKED:
+            await self._record.all_restated()
         if sync_first:
             await self._sync(held.identity)
             if request.transport is None or request.transport.is_closing():
@@ -97,7 +104,7 @@ class Authoriser:
         self._require_standing(held)
         if route not in _UNMARKED:
             await self._marks.check(request.headers.get(api.MARK_HEADER))
-        reply = await handler(Call(request, held.identity, held.serial))
+        reply = await handler(Call(request, held.identity, held.serial, held.generation))
         self._require_standing(held)
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
         if route not in _UNMARKED and (mark := self._marks.latest()):
@@ -124,11 +131,11 @@ class Authoriser:
             raise Denied(403, f"The certificate of {held.identity.name} has been revoked.")
         if held.identity.role == "coordinator" and self._book.has_removed(held):
             raise Denied(403, f"{held.identity.name} is no longer one of the coordinators.")
-        if held.expires < time.time() and held.expires < self._gossip.health_monitor.calendar():
+        if held.expires < self._gossip.health_monitor.calendar():
             raise Denied(403, f"The certificate of {held.identity.name} has expired. Renew it.")
 
     def _is_revoked(self, held: pki.Credential) -> bool:
-        return held.serial in self._ledger_cache.roster.revoked
+        return is_revoked(held, self._ledger_cache.roster.revoked)
 
 
 def _holder(transport: Any) -> pki.Credential | None:

@@ -29,6 +29,7 @@ class Call:
     caller: Identity
     serial: str
     """The serial number of the caller's certificate."""
+    generation: int = 0
 
     @property
     def study(self) -> str:

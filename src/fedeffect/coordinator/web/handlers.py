@@ -98,7 +98,7 @@ class Handlers:
 
     async def _register(self, call: Call) -> api.Registered:
         registered = await self._sites.register(call.caller.name, await call.body(api.Registration))
-        await self._network.note_certificate(call.caller.name, call.serial)
+        await self._network.note_certificate(call.caller.name, call.serial, call.generation)
         return registered
 
     async def _enquire(self, call: Call) -> api.Received:

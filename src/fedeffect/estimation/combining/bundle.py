@@ -8,6 +8,7 @@ an auditor compares the digest with the published one.
 """
 
 import io
+import re
 import zipfile
 import zlib
 from collections.abc import Mapping
@@ -26,6 +27,8 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 FORMAT = 1
 SEAL_BYTES = 64
 LARGEST_MEMBER_BYTES = 1 << 30  # far above any real member, so that a crafted archive cannot exhaust memory
+_MEMBER = re.compile(r"manifest\.json|estimate\.json|request|summaries/[0-9a-f]{64}")
+_LOCAL_HEADER_BYTES = 30
 
 
 class AuditError(Exception):
@@ -132,9 +135,23 @@ def _check_summaries(bundle: Bundle) -> None:
             raise AuditError(f"The summary of {site} is not one that a site could send: {error}") from error
 
 
+def _check_layout(archive: zipfile.ZipFile) -> None:
+    """Every reader must find the same members, whether it takes the first of a name or ignores the index."""
+    members, end = archive.infolist(), 0
+    if len({each.filename for each in members}) < len(members):
+        raise AuditError("The bundle was altered: two of its members have the same name.")
+    for each in members:
+        if not _MEMBER.fullmatch(each.orig_filename) or each.header_offset != end:
+            raise AuditError("The bundle was altered: it holds something that is no part of an estimate.")
+        end += _LOCAL_HEADER_BYTES + len(each.filename) + each.compress_size
+    if end != archive.start_dir:
+        raise AuditError("The bundle was altered: it holds something that is no part of an estimate.")
+
+
 def _unpack(archive: zipfile.ZipFile) -> Bundle:
     text = _member(archive, "manifest.json", "The manifest")
     _require("bundle format", msgspec.json.decode(text, type=dict).get("format"), FORMAT)
+    _check_layout(archive)
     manifest = msgspec.json.decode(text, type=Manifest)
     text = _member(archive, "estimate.json", "The estimate", manifest.digest)
     _require("method version", msgspec.json.decode(text, type=dict).get("method"), METHOD)

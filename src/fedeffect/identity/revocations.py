@@ -1,0 +1,54 @@
+"""What a revocation refuses, as *marks*: strings that homes, grants and the ledger keep alike.
+
+A certificate has two. One is its serial number. The other is ROLE/NAME/GENERATION, which it shares with every
+certificate that the member was given between two revocations. Revoking that refuses them all, whichever copy
+of the authority signed them and whatever its clock said. The next is of a later generation.
+"""
+
+import re
+from collections.abc import Collection, Iterable, Set
+from typing import get_args
+
+from fedeffect.identity.pki import Credential, Identity
+from fedeffect.wire.api import Revocation, Role
+
+GENERATION_MARK = re.compile(
+    rf"({'|'.join(sorted({*get_args(Role)} - {'coordinator'}))})/[^/]+/(0|[1-9][0-9]*)"
+)
+
+
+def generation_mark(identity: Identity, generation: int) -> str:
+    return f"{identity.role}/{identity.name}/{generation}"
+
+
+def is_revoked(held: Credential, marks: Set[str]) -> bool:
+    return held.serial in marks or generation_mark(held.identity, held.generation) in marks
+
+
+def next_generation(identity: Identity, marks: Set[str]) -> int:
+    """The first that is not revoked. A revocation names every generation up to its own."""
+    generation = 0
+    while generation_mark(identity, generation) in marks:
+        generation += 1
+    return generation
+
+
+def serial_number(text: str) -> str | None:
+    """As a `Credential` has it, from any usual spelling; None if it is no hexadecimal number."""
+    try:
+        return f"{int(text.replace(':', '').replace(' ', ''), 16):x}"
+    except ValueError:
+        return None
+
+
+def marks_of(names: Iterable[str]) -> set[str]:
+    """Earlier releases stored serial numbers as they were typed."""
+    return {serial_number(name) or name for name in names}
+
+
+def revocation_of(marks: Collection[str], reason: str = "") -> Revocation:
+    return Revocation(
+        serials=tuple(sorted(mark for mark in marks if "/" not in mark)),
+        members=tuple(sorted(mark for mark in marks if "/" in mark)),
+        reason=reason,
+    )
