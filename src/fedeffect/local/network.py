@@ -14,7 +14,7 @@ from pathlib import Path
 from fedeffect import importing
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
-from fedeffect.identity.home import write_file
+from fedeffect.identity.home import Home, write_file
 from fedeffect.local.head_start import HeadStart
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
@@ -157,12 +157,12 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
     coordinators until calls timed out, and their retries would keep it so.
     """
     homes = {node.name: SiteHome(node.home) for node in processes.running.values() if node.role == "site"}
-    replicas = sum(node.role == "coordinator" for node in processes.running.values())
-    missing = {name for name, site in homes.items() if not site.withdrawn_file.exists()}
+    staying, missing = Home(home).network().by_name.keys(), {*homes}
     logs = {node.name: node.log for node in processes.running.values() if node.role == "site"}
     admitted, heard = 0, time.monotonic()
     with Client(home, patience_s=0) as impatient:
         while True:
+            missing = {name for name in missing if not homes[name].withdrawn_file.exists()}
             done = len(homes) - len(missing)
             turns = min(len(homes), done + SITES_PER_CORE * cores)
             processes.admit(turns - admitted)
@@ -173,7 +173,7 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
                 raise NodeDied(deaths)
             try:
                 missing -= {site.site for site in impatient.sites() if site.state == "online"}
-                if not missing and len(impatient.health().reachable) == replicas:
+                if not missing and staying <= {*impatient.health().reachable}:
                     processes.admit(len(homes) - admitted)
                     return
                 heard = time.monotonic()

@@ -34,6 +34,27 @@ def resealed(change):
     return body + sha256(body).encode()
 
 
+def with_a_forged_member(name, *, listed):
+    """It comes first, so a reader that takes the first of a name, or ignores the index, finds it."""
+    buffer = io.BytesIO()
+    with zipfile.ZipFile(io.BytesIO(pack())) as true, zipfile.ZipFile(buffer, "w") as archive:
+        archive.writestr(name, b'{"effect": 0.5}')
+        archive.filelist[:] = archive.filelist * listed
+        archive.NameToInfo.clear()
+        for each in true.namelist():
+            archive.writestr(each, true.read(each))
+        archive.comment = bytes(SEAL_BYTES)
+    body = buffer.getvalue()[:-SEAL_BYTES]
+    return body + sha256(body).encode()
+
+
+@pytest.mark.parametrize("name", ["estimate.json", "./estimate.json", "Estimate.json"])
+@pytest.mark.parametrize("listed", [True, False])
+def test_a_second_estimate_fails_the_audit(audited, name, listed):
+    with pytest.raises(AuditError, match="altered"):
+        audited(with_a_forged_member(name, listed=listed))
+
+
 @pytest.fixture
 def audited(tmp_path):
     def check(data):

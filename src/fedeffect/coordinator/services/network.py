@@ -19,7 +19,7 @@ from fedeffect.wire import api
 log = logging.getLogger(__name__)
 
 CERTIFICATES = "certificate/"
-"""`certificate/SITE/SERIAL[/GENERATION]` is an empty record: the site has registered with that certificate."""
+"""`certificate/SITE/SERIAL[/GENERATION]` is an empty record: the site has registered with it."""
 
 TROUBLES: dict[api.Trouble | None, str] = {
     "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
