@@ -64,6 +64,7 @@ class Quadratic:
     score: Floats
     curvature: Floats
     rows: int | None
+    trusted: float = np.inf  # how far from `at` each coordinate may be taken in tuning the penalties
 
     def posterior(
         self, prior: Prior, variance: Floats, dispersion: float, tunings: int, known: Floats | None = None
@@ -82,7 +83,7 @@ class Quadratic:
             probes = signs * np.sqrt(penalty)[:, None]
             solved = linalg.solve_factored(factor, np.column_stack([target, probes]))
             mode, determined = solved[:, 0], 1 - total(probes * solved[:, 1:])
-            variance = _tuned(prior, mode, determined)
+            variance = _tuned(prior, mode.clip(self.at - self.trusted, self.at + self.trusted), determined)
             if self.rows is not None:
                 step = mode - self.at
                 loss = self.loss - dot(step, self.score - matvec(self.curvature, step) / 2)

@@ -70,7 +70,5 @@ def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Desce
         prior_of_correction(design.prior, design.width, design.departures[m]) if borrowing else design.prior
         for m, borrowing in enumerate(borrows)
     ]
-    steps, refreshes = (4, 2) if all(borrows) else (6, 3)
-    return fit(
-        likelihood, design.used, priors, start, borrowed=True, steps=steps, refreshes=refreshes, like=like
-    )
+    refreshes = 2 if all(borrows) else 3
+    return fit(likelihood, design.used, priors, start, borrowed=True, refreshes=refreshes, like=like)

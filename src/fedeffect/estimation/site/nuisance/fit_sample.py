@@ -116,6 +116,15 @@ class FitSample:
         apart, together = total(deviations * deviations), total(by_patient * by_patient)
         return np.minimum((apart + 1e-9) / (together + 1e-9), 1.0)
 
+    @cached_property
+    def rarer_shares(self) -> Floats:
+        """For each model with binary labels, the rarer label's share of the first rows. It is never zero."""
+        rows, models = self.cohort.read(0, min(self._length, self.cohort.rows)), list(self.models)
+        known, ones = rows.known[models], rows.labels[models] > 0.5
+        counts = [np.count_nonzero(known & side, axis=1) for side in (ones, ~ones)]
+        shares: Floats = (np.minimum(*counts) + 1) / (len(rows.lots) + 2)
+        return shares
+
     def _sharing(self, other: "FitSample") -> "FitSample":
         object.__setattr__(other, "_kept", self._kept)
         vars(other)["_length"] = self._length

@@ -28,7 +28,7 @@ from fedeffect.estimation.site.nuisance import fourier_gradient as fourier
 from fedeffect.estimation.site.nuisance.fit_sample import FitSample
 from fedeffect.estimation.site.nuisance.likelihood import CALIBRATION_ROWS, Likelihood
 from fedeffect.estimation.site.nuisance.neural_turn import take_turn
-from fedeffect.estimation.site.nuisance.newton import Fit, curvature_rows, fit
+from fedeffect.estimation.site.nuisance.newton import Fit, NotConverged, curvature_rows, fit
 from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.nuisance.small_cells import (
     WITHHELD,
@@ -53,6 +53,19 @@ _WEIGHED_ROWS = 65536  # for the weights' sums, by which an intercept is profile
 
 
 def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft:
+    """A fit that does not converge is withheld. The site may still score with the others' models."""
+    try:
+        return _answer(request, site, cohort, limits)
+    except NotConverged:
+        return Draft(Message(arrays=_blank(request, site)))
+
+
+def _blank(request: Message, site: str) -> Arrays:
+    kinds = shapes(request, site).items()
+    return {name: np.full(shape, name == "dispersion", dtype) for name, (dtype, shape) in kinds}
+
+
+def _answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft:
     design = Design.of(request)
     if design.task in ("search", "train"):
         cohort = Thinned(cohort, IN_SHAPES, limits, design.plan.problem.seed)
@@ -61,11 +74,9 @@ def answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft
     if design.task == "waves" and design.fourier:
         thinned = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
         return fourier.answer(design, design.fourier, thinned, limits)
-    arrays: Arrays = {name: np.zeros(shape, dtype) for name, (dtype, shape) in shapes(request, site).items()}
+    arrays = _blank(request, site)
     if design.task == "search":
         return _search(design, site, cohort, limits, arrays)
-    if "dispersion" in arrays:
-        arrays["dispersion"] += 1
     parts, counted = _releasable(design, cohort, limits)
     if not parts:
         return Draft(Message(arrays=arrays))
@@ -153,19 +164,18 @@ def _expand(
 
     fits: list[Fit] = []
     sample = likelihoods[0].sample
-    steps, refreshes = (3, 1) if sample.stop < sample.cohort.rows else (4, 2)  # a rough fit need not converge
+    refreshes = 1 if sample.stop < sample.cohort.rows else 2
     for likelihood in likelihoods:
         start = likelihood.calibrate([np.zeros((len(sent), len(terms)))], CALIBRATION_ROWS)
         priors, like = [design.prior] * len(sent), fits[0].descents if fits else ()
-        fits.append(
-            fit(likelihood, used, priors, start, borrowed=False, steps=steps, refreshes=refreshes, like=like)
-        )
+        fits.append(fit(likelihood, used, priors, start, borrowed=False, refreshes=refreshes, like=like))
     whole = replace(sample, folds=1)
     needed = max(
         packed_curvature.entries(len(design.pooled[m])) * each for m, each in _rows_per_label(sample)
     )
     rows = max(
-        curvature_rows(used), int(1.2 * needed * limits.rows_per_entry / len(design.plan.problem.covariates))
+        curvature_rows(likelihoods[0], used),
+        int(1.2 * needed * limits.rows_per_entry / len(design.plan.problem.covariates)),
     )
     average = total([result.coefficients for result in fits], axis=0) / len(fits)
     curvatures = Likelihood(whole, likelihoods[0].models, likelihoods[0].fmap).curvature(average, used, rows)

@@ -18,6 +18,7 @@ from fedeffect.estimation.messages.nuisance.quadratic import (
     Prior,
     Quadratic,
 )
+from fedeffect.estimation.messages.protocol import NotEstimable
 from fedeffect.estimation.site.nuisance.likelihood import Likelihood
 from fedeffect.exact import linalg
 from fedeffect.exact.layers import Singles
@@ -34,6 +35,16 @@ _MOST_RECORDED = 1500
 from a borrowed start."""
 _SURE = 0.15  # a step of this chi-square for each coefficient is too short to need checking
 _STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less than subsampling does
+_LEAST_ROWS, _LEAST_EVENTS = 8192, 200  # in the subsample for the curvature
+_MOST_STEPS = 100
+_TRUSTED_LOGITS = 3.0
+"""How far a logistic model's coefficient may go on one quadratic's word. From a small chance, Newton's step
+overshoots by the odds ratio itself, and penalties that are tuned to such a step vanish."""
+_LEAST_STRIDE = 2.0**-12  # if so short a step gains nothing, the loss is least to within its rounding
+
+
+class NotConverged(NotEstimable):
+    """A fit took all its steps, and is still not at its minimum."""
 
 
 @dataclass(frozen=True)
@@ -63,12 +74,12 @@ def fit(
     start: Floats,
     *,
     borrowed: bool,
-    steps: int,
     refreshes: int,
     like: Sequence["Descent"] = (),
 ) -> Fit:
-    """Fit all the models in the same passes. The first `refreshes` steps renew curvature and penalties.
+    """Fit all the models in the same passes. Raises NotConverged if one does not converge.
 
+    The first `refreshes` steps renew curvature and penalties, and so does a later one far from the last.
     A step is kept only if it lowers the exact penalised loss, but for a short last one after a step that did.
     `like` is from another fold. Folds take nearly the same path, so its matrices and penalties serve again.
     """
@@ -84,9 +95,13 @@ def fit(
         if like:
             descent.follow(like[m], known[m] >= _ROWS_TO_SHARE * len(used[m]))
     best, score, predictors = start.copy(), first.score, first.predictors
-    for step in range(steps):
-        if step < refreshes:
-            _refresh(likelihood, used, descents, best)
+    for step in range(_MOST_STEPS):
+        if step > refreshes:
+            for descent in descents:
+                descent.stop_following()
+        if step != refreshes:
+            due = [step < refreshes or (not each.sure and each.wants_curvature) for each in descents]
+            _refresh(likelihood, used, descents, best, due)
         trial = best.copy()
         for m, descent in enumerate(descents):
             trial[m, used[m]] = descent.propose()
@@ -98,21 +113,26 @@ def fit(
                 best[m], score[m] = trial[m], result.score[m]
                 for kept, chunk in zip(predictors, result.predictors, strict=True):
                     kept[m] = chunk[m]
-    return Fit(best, best, score, predictors, descents)
+    stuck = (model.name for model, each in zip(likelihood.models, descents, strict=True) if not each.sure)
+    raise NotConverged(f"The fit of its '{next(stuck)}' model did not converge.")
 
 
 def _refresh(
-    likelihood: Likelihood, used: Sequence[Index], descents: Sequence["Descent"], at: Floats
+    likelihood: Likelihood, used: Sequence[Index], descents: Sequence["Descent"], at: Floats, due: list[bool]
 ) -> None:
     stale = [
-        index[: len(index) * descent.wants_curvature] for descent, index in zip(descents, used, strict=True)
+        index[: len(index) * (is_due and descent.wants_curvature)]
+        for descent, index, is_due in zip(descents, used, due, strict=True)
     ]
-    curvatures = likelihood.curvature(at, stale, curvature_rows(used))
-    likelihood.each_model(lambda m: descents[m].refresh(curvatures[m]))
+    curvatures = likelihood.curvature(at, stale, curvature_rows(likelihood, used))
+    likelihood.each_model(lambda m: descents[m].refresh(curvatures[m]) if due[m] else None)
 
 
-def curvature_rows(used: Sequence[Index]) -> int:
-    return max(_ROWS_PER_FEATURE * max(map(len, used)), 8192)
+def curvature_rows(likelihood: Likelihood, used: Sequence[Index]) -> int:
+    """Enough for the features, and for the events of a rare treatment or outcome."""
+    guiding = likelihood.logistic & [model.guides for model in likelihood.models]
+    rarest = float(likelihood.sample.rarer_shares[guiding].min(initial=1.0))
+    return max(_ROWS_PER_FEATURE * max(map(len, used)), _LEAST_ROWS, int(_LEAST_EVENTS / rarest))
 
 
 class Descent:
@@ -124,6 +144,7 @@ class Descent:
         self._centre = np.append(0.0, self._origin[1:])
         self._prior = Prior(np.append(prior.group, FREE), np.append(prior.variance, _SLOPE_VARIANCE))
         self._rows, self._variance = rows, self._prior.variance
+        self._trusted = _TRUSTED_LOGITS if rows is None else np.inf
         self._at = self._trial = np.append(start - self._origin, 0.0)
         self._loss, self._score, self._stride = np.inf, np.zeros_like(self._at), 1.0
         self._history: list[tuple[Floats, Floats]] = []
@@ -141,11 +162,16 @@ class Descent:
             self._given, self._copying = list(other._posteriors), rows_enough
             self.curvature = other.curvature if rows_enough else self.curvature
 
+    def stop_following(self) -> None:
+        """The other fold's matrices have not brought this one to its minimum, so it makes its own."""
+        if not self.sure:
+            self._given, self._copying = [], False
+
     @property
     def wants_curvature(self) -> bool:
         """Whether the curvature is missing or stale. A logistic model's changes as its predictions move."""
-        if not len(self.curvature) or self._rows is not None or self._copying:
-            return not len(self.curvature)
+        if self._copying or not len(self._joint) or self._rows is not None:
+            return not (self._copying or len(self._joint))
         moved = self._at - self._curved_at
         return bool(
             dot(moved, matvec(self._joint, moved)) > _STALE_LOGITS * _STALE_LOGITS * self._joint[0, 0]
@@ -158,7 +184,7 @@ class Descent:
             along = matvec(curvature, self._centre)
             self._joint = np.block([[curvature, along[:, None]], [along, dot(along, self._centre)]])
             self.curvature = self._joint[:-1, :-1]  # so that one copy is held
-        quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows)
+        quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows, self._trusted)
         if not self._given:
             tunings, known = 1 if len(self._joint) > 400 else 3, None if len(curvature) else self._factor
             posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings, known)
@@ -189,7 +215,9 @@ class Descent:
         for step, change in pairs:
             direction = direction + (shares.pop() - dot(change, direction) / dot(step, change)) * step
         most = 0.05 + (_SURE if self._last_step_gained else 0.01) * len(direction)
-        self.sure = bool(dot(direction, downhill) < self.dispersion * most)
+        self.sure = bool(dot(direction, downhill) < self.dispersion * most) or self._stride < _LEAST_STRIDE
+        if (longest := np.abs(direction).max()) > self._trusted:
+            direction = direction * (self._trusted / longest)
         self._trial = self._at + self._stride * direction
         return self._origin + self._trial[:-1] + self._trial[-1] * self._centre
 
@@ -203,5 +231,5 @@ class Descent:
         self._last_step_gained = better and self._loss < np.inf
         if better:
             self._at, self._loss, self._score = self._trial, loss, score
-        self._stride = min(2 * self._stride, 1.0) if better else self._stride / 2
+        self._stride = min(2 * self._stride, 1.0) if better else max(self._stride, _LEAST_STRIDE) / 2
         return better

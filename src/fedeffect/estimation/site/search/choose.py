@@ -24,7 +24,6 @@ _AT_SMALL_SITE, _SMALL_ROWS = 13.0, 2000
 _PER_DIRECTION, _PER_WEIGHT = 50.0, 2.5  # a direction's weights could fit noise by that much
 _TO_ENTER, _TO_GUESS = 12.0, 2.0
 _MOST_ADDED = 60  # terms at a stage
-_STEPS = 1  # Newton steps in a refit
 _ROWS_PER_TERM = 10  # in the subsample for the curvature
 
 
@@ -73,7 +72,7 @@ def _rank(state: State, offered: Sequence[Term], count: int, threshold: float) -
 
 def prune(state: State, count: int) -> tuple[State, list[float]]:
     """Refit, and keep up to `count` significant learned terms, best first, with their worth."""
-    result, given = state.fit(steps=_STEPS, refreshes=1), len(state.given)
+    result, given = state.fit(refreshes=1), len(state.given)
     penalty = 1 / state.prior.variance
     curvatures = [part / unit for part, unit in zip(result.curvature, result.dispersion, strict=True)]
     order, costs = eliminate(

@@ -112,7 +112,7 @@ def additive(
         columns, sample, models, given, [], np.zeros((len(models), len(given))), np.ones(len(models))
     )
     state = replace(state, coefficients=state.likelihood().calibrate([state.coefficients], 8192))
-    result = state.fit(steps=4, refreshes=2)
+    result = state.fit(refreshes=2)
     return replace(state, coefficients=result.coefficients, dispersion=result.dispersion)
 
 

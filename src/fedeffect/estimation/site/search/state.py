@@ -50,14 +50,13 @@ class State:
     def _fmap(self) -> Map:
         return self.columns.compile(self.terms)
 
-    def fit(self, steps: int, refreshes: int) -> Fit:
+    def fit(self, refreshes: int) -> Fit:
         return fit(
             self.likelihood(),
             self.used,
             [self.prior] * len(self.models),
             self.coefficients,
             borrowed=False,
-            steps=steps,
             refreshes=refreshes,
         )
 
