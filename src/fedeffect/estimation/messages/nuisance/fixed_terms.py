@@ -3,6 +3,7 @@
 Constants that name no source are judgements, with no recorded tuning.
 """
 
+import math
 from collections.abc import Container, Sequence
 from functools import lru_cache
 
@@ -10,7 +11,7 @@ import numpy as np
 
 from fedeffect.estimation.messages.nuisance.linear import Index
 from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Model
-from fedeffect.estimation.messages.nuisance.quadratic import FREE, Prior
+from fedeffect.estimation.messages.nuisance.quadratic import FREE, MAIN, Prior
 from fedeffect.estimation.messages.nuisance.sparsity import MANY_FLAGS
 from fedeffect.estimation.messages.nuisance.terms import (
     MOST_ATOMS,
@@ -23,13 +24,14 @@ from fedeffect.estimation.messages.nuisance.terms import (
     wide_atoms,
 )
 from fedeffect.exact.features import Shape
+from fedeffect.exact.maths import Floats
 
 _MOST_ARM_SLOPES = 96  # linear terms that also interact with the arm, which bounds the cost of a wide study
 _AHEAD = 16  # learned terms that are placed before any interaction with the arm
-_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(1, 9)
+_CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(MAIN + 1, MAIN + 8)
 _SPREAD = {
     FREE: 3.0,
-    _LINEAR: 0.2,
+    MAIN: 0.2,
     SPARSE: 0.2,
     _CURVED: 0.05,
     _LEARNED: 0.5,
@@ -40,6 +42,7 @@ _SPREAD = {
 """The prior standard deviation of a coefficient in each group. These are only starting values: empirical
 Bayes tunes all but FREE's in each fit."""
 _OWN_EFFECT = 0.15  # the prior standard deviation of a site's departure from the arm's pooled coefficient
+_FREE_MAIN_EFFECTS = 16  # more main effects than this share so many's variance, which bounds the noise added
 
 
 def linear_terms(columns: DesignColumns) -> list[Term]:
@@ -103,6 +106,21 @@ def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
     return Prior(prior.group + _GROUPS * corrected, variance)
 
 
+def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats) -> Prior:
+    """The prior, widened so that a site's rows can set any main effect. `shares` are its indicators' means.
+
+    The pooled fit may know nothing of a covariate as it is here: every site withheld so rare a flag, or only
+    sites outside the fit have that diagnosis. An indicator's variance is for a step of one standard
+    deviation, as a number's is.
+    """
+    count, variance, group = columns.treatment, prior.variance.copy(), prior.group.copy()
+    main, usual = slice(2, 2 + count), _SPREAD[MAIN] * min(math.sqrt(_FREE_MAIN_EFFECTS / max(count, 1)), 1.0)
+    numbers = [_scale(term) for term in linear_terms(columns)[: columns.numbers]]
+    spread = np.r_[usual * np.array(numbers), usual / np.sqrt(shares * (1 - shares) + 1e-12)]
+    variance[main], group[main] = np.maximum(variance[main], np.square(spread.clip(0, _SPREAD[FREE]))), MAIN
+    return Prior(group, variance)
+
+
 @lru_cache(maxsize=4096)
 def _group(columns: DesignColumns, term: Term) -> int:
     atoms = [atom for atom in term if atom != columns.arm]
@@ -114,7 +132,7 @@ def _group(columns: DesignColumns, term: Term) -> int:
         return _ARM_LINEAR if linear else _ARM_OTHER
     if linear and columns.treatment - columns.numbers >= MANY_FLAGS and columns.is_indicator(atoms[0].source):
         return SPARSE
-    return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.SINUSOID else _LEARNED
+    return MAIN if linear else _CURVED if single and atoms[0].shape == Shape.SINUSOID else _LEARNED
 
 
 @lru_cache(maxsize=8192)

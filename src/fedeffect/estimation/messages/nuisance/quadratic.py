@@ -17,8 +17,12 @@ from fedeffect.exact.random import Stream
 
 FREE = 0
 """The group of coefficients whose prior variances are fixed, and not tuned."""
+MAIN = 1
+"""The group of the covariates' main effects. Each has a variance of its own about the group's, as in
+Student's t, so that one strong confounder is not shrunk with many weak ones."""
 _PROBES = 16  # random vectors in Hutchinson's estimate of a diagonal, where more are slower and less noisy
 _HYPERPRIOR_WEIGHT = 1.0  # in tuning, a starting variance counts as this many coefficients
+_GROUP_WEIGHT = 1.0  # and so does the group's variance, in tuning a main effect's own
 
 
 @dataclass(frozen=True)
@@ -113,4 +117,5 @@ def _tuned(prior: Prior, mode: Floats, determined: Floats) -> Floats:
         variance[members] *= (size + _HYPERPRIOR_WEIGHT) / (
             max(float(total(determined[members])), 0.0) + _HYPERPRIOR_WEIGHT
         )
-    return variance
+    own = (_GROUP_WEIGHT * variance + mode * mode) / (_GROUP_WEIGHT + determined.clip(0, 1))
+    return np.where(prior.group == MAIN, own, variance)

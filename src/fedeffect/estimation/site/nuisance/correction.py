@@ -6,8 +6,9 @@ from dataclasses import replace
 import numpy as np
 
 from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.fixed_terms import prior_of_correction
+from fedeffect.estimation.messages.nuisance.fixed_terms import prior_of_correction, with_free_main_effects
 from fedeffect.estimation.messages.nuisance.plan import fit_rows
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns
 from fedeffect.estimation.site.nuisance.bends import fit_bends
 from fedeffect.estimation.site.nuisance.constant import or_constant
 from fedeffect.estimation.site.nuisance.fit_sample import FitSample
@@ -18,6 +19,7 @@ from fedeffect.estimation.site.nuisance.newton import Descent, Fit, fit
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.search import local
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 # A small site cannot spare half its rows, so it takes ten folds, each within one of the network's two or
@@ -42,11 +44,12 @@ def _corrected(design: Design, cohort: Cohort) -> Predictor:
     folds = _MANY_FOLDS if cohort.rows < _FEW_ROWS and len(head) < _FEW_TERMS else plan.folds
     every, fitted = FitSample(cohort, tuple(range(len(models))), fit_rows(plan.problem), folds), []
     first: Sequence[Descent] = ()
+    shares = _indicator_shares(columns, cohort)
     for fold in range(folds):
         sample = every.fold(fold)
         offset = Offset.of(design, design.fourier, sample, whole) if design.fourier else None
         likelihood = Likelihood(replace(sample, cohort=offset) if offset else sample, models, head)
-        result = _fit(design, likelihood, fold % plan.folds, first)
+        result = _fit(design, likelihood, fold % plan.folds, first, shares)
         first = first or result.descents
         coefficients = np.pad(result.coefficients, ((0, 0), (0, len(whole) - len(head))))
         if offset:
@@ -58,7 +61,13 @@ def _corrected(design: Design, cohort: Cohort) -> Predictor:
     return Predictor.of(design, terms, fitted)
 
 
-def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Descent]) -> Fit:
+def _indicator_shares(columns: DesignColumns, cohort: Cohort) -> Floats:
+    codes, flags = cohort.read(0, min(cohort.rows, CALIBRATION_ROWS)).codes, slice(columns.numbers, -1)
+    pairs = zip(columns.covariate[flags], columns.level[flags], strict=True)
+    return np.array([np.count_nonzero(codes[j] == level) for j, level in pairs]) / codes.shape[1]
+
+
+def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Descent], shares: Floats) -> Fit:
     """Start from the shared version that fits best here, or from nothing if none beats an intercept alone."""
     versions = [design.spread(candidate[fold]) for candidate in design.candidates]
     nothing = np.zeros((len(design.models), len(design.terms)))
@@ -70,5 +79,6 @@ def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Desce
         prior_of_correction(design.prior, design.width, design.departures[m]) if borrowing else design.prior
         for m, borrowing in enumerate(borrows)
     ]
+    priors = [with_free_main_effects(prior, design.columns, shares) for prior in priors]
     refreshes = 2 if all(borrows) else 3
     return fit(likelihood, design.used, priors, start, borrowed=True, refreshes=refreshes, like=like)
