@@ -62,7 +62,10 @@ def _corrected(design: Design, cohort: Cohort) -> Predictor:
 
 
 def _indicator_shares(columns: DesignColumns, cohort: Cohort) -> Floats:
-    codes, flags = cohort.read(0, min(cohort.rows, CALIBRATION_ROWS)).codes, slice(columns.numbers, -1)
+    codes, flags = (
+        cohort.read(0, min(cohort.rows, CALIBRATION_ROWS)).codes,
+        slice(columns.numbers, columns.treatment),
+    )
     pairs = zip(columns.covariate[flags], columns.level[flags], strict=True)
     return np.array([np.count_nonzero(codes[j] == level) for j, level in pairs]) / codes.shape[1]
 

@@ -1,0 +1,33 @@
+"""A site adjusts for every listed covariate, even one of which the pooled fit knows nothing."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.bedside import linear, network, studied
+
+
+def mean_error(estimates):
+    """In the standard errors of one study, since the effect is zero."""
+    return np.mean([each.effect.estimate / each.standard_error for each in estimates])
+
+
+@pytest.mark.parametrize(("count", "log_odds"), [(1, 3.5), (8, 1.2)])
+def test_flags_that_every_site_withholds_as_rare_are_adjusted_for(count, log_odds):
+    flags = {f"rare_{at}": 0.02 for at in range(count)}
+
+    def severity(c):
+        return 0.3 * linear(c) + log_odds * sum(c[flag] for flag in flags)
+
+    networks = [network(seed, severity, (400,) * 30, -1.2, -2.5, **flags) for seed in range(2)]
+    assert abs(mean_error([studied(sites).estimate for sites in networks])) < 2
+
+
+def test_a_covariate_that_confounds_only_at_small_sites_is_adjusted_for_there():
+    sites = network(0, linear, (12_000,) * 6 + (400,) * 40)
+    for at, columns in enumerate(list(sites.values())[6:]):
+        severity = linear(columns) + (columns["pulse"] - 88) / 16
+        chances = expit([severity, severity - 1.3])
+        columns["treated"], columns["died"] = 1.0 * (np.random.default_rng(at).random((2, 400)) < chances)
+    own = [site.own.estimate for site in studied(sites).estimate.sites if site.rows < 1000]
+    assert abs(np.mean(own)) < 3 * np.std(own) / np.sqrt(len(own))
