@@ -9,7 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
-from fedeffect.estimation.messages.nuisance.fixed_terms import arrange, ladder_terms, prior_of, used_by
+from fedeffect.estimation.messages.nuisance.fixed_terms import (
+    arrange,
+    ladder_terms,
+    linear_terms,
+    prior_of,
+    used_by,
+)
 from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures, FrequencyLaw
 from fedeffect.estimation.messages.nuisance.linear import Index
 from fedeffect.estimation.messages.nuisance.neural_features import Deep, DeepColumns, TrainingSchedule
@@ -20,7 +26,9 @@ from fedeffect.estimation.messages.nuisance.terms import DesignColumns, Term, pa
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
-Task = Literal["search", "train", "curvature", "gradient", "waves", "score"]
+Task = Literal["search", "offers", "train", "curvature", "gradient", "waves", "score"]
+
+NO_RIVAL = -1
 
 _FEW_FOLLOWERS = 3  # with more models than this that do not guide the map, each takes only its leading terms
 _FOLLOWER_WIDTH = 192
@@ -38,6 +46,7 @@ class DesignHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     sizes: tuple[int, ...]
     schedule: TrainingSchedule | None = msgspec.field(default=None, name="course")
     law: FrequencyLaw | None = None
+    pooled_reach: int = 0
 
     @classmethod
     def of(cls, request: Message) -> "DesignHeader":
@@ -53,6 +62,9 @@ class Design:
     which no site found significant. `departures` is for each model the variance of sites' coefficients about
     the pooled ones, as a multiple of the prior's. `reach` is the search's effective sample size. `deep` is
     the neural network, and `fourier` the Fourier features, in the few studies that have them.
+
+    In a round of the pooled search, each row of `offers` has two places in `offerable`: a term, and the kept
+    term that it would replace or NO_RIVAL. `pooled_reach` is the rows behind that search, if there was one.
     """
 
     task: Task
@@ -65,6 +77,8 @@ class Design:
     reach: int = 0
     deep: Deep | None = None
     fourier: FourierFeatures | None = None
+    pooled_reach: int = 0
+    offers: NDArray[np.int16] = field(default_factory=lambda: np.zeros((0, 2), np.int16))
     own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
 
     @staticmethod
@@ -89,11 +103,15 @@ class Design:
             )
             if header.law
             else None,
+            header.pooled_reach,
+            request.arrays.get("nuisance.offers", np.zeros((0, 2), np.int16)),
         )
 
     def message(self) -> Message:
         arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
         arrays |= pack(self.learned, self.columns)
+        if len(self.offers):
+            arrays["offers"] = self.offers
         if self.deep:
             arrays["network"] = self.deep.weights
         if self.fourier:
@@ -101,7 +119,17 @@ class Design:
         law = self.fourier.law if self.fourier else None
         sizes, schedule = tuple(map(len, self.pooled)), self.deep.schedule if self.deep else None
         header = msgspec.to_builtins(
-            DesignHeader(self.task, self.plan, self.width, self.departures, self.reach, sizes, schedule, law)
+            DesignHeader(
+                self.task,
+                self.plan,
+                self.width,
+                self.departures,
+                self.reach,
+                sizes,
+                schedule,
+                law,
+                self.pooled_reach,
+            )
         )
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 
@@ -117,6 +145,10 @@ class Design:
     @property
     def ladders(self) -> list[Term]:
         return ladder_terms(self.columns, self.plan.ladders)
+
+    @property
+    def offerable(self) -> list[Term]:
+        return [*linear_terms(self.columns), *self.learned]
 
     @cached_property
     def terms(self) -> list[Term]:

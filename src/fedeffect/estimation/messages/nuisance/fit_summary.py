@@ -19,6 +19,9 @@ def shapes(request: Message, site: str) -> dict[str, tuple[str, tuple[int, ...]]
         return {name: ("int16", shape) for name, shape in packed.items()} | {
             "worth": ("uint8", (plan.room.terms,))
         }
+    if header.task == "offers":
+        shape = len(plan.problem.guides), len(request.arrays["nuisance.offers"])
+        return {"score": ("float64", shape), "information": ("float64", shape)}
     if header.task == "train" and header.schedule:
         return {"weights": ("int16", (header.schedule.layout.size,))}
     if header.task == "waves" and header.law:
@@ -50,6 +53,7 @@ def check(request: Message, site: str, summary: Message) -> None:
     ranges = {
         "weight": (0, FIT_ROWS),
         "score": (-_LARGEST, _LARGEST),
+        "information": (0, _LARGEST),
         "sums": (-_LARGEST, _LARGEST),
         "steps": (0, 256),
         "caution": (0, 1e4),

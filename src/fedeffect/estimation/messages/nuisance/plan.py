@@ -20,6 +20,8 @@ LEAST_SEARCH_ROWS = 300
 """A smaller site is not asked to search for terms."""
 SEARCH_ROWS = 400_000
 """The most rows that a site searches. Half as many cost accuracy: journal/quick-planning.md."""
+POOLED_SEARCH_ROWS = 16_384
+"""The most rows that a site reads in a round of the pooled search."""
 _SEARCH_CODES = 100_000_000  # the most rows x covariates in a search, which bounds its memory
 _MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12  # terms and directions in one site's Map summary
 _MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000

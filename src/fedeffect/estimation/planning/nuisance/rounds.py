@@ -1,6 +1,7 @@
 """The coordinator's half of the Map and Fit rounds.
 
     Map   a few sites search their rows for terms; the map is the union of their best
+    Map   where sites are small, they sum the evidence for terms on offer, in up to six rounds
     Map   where terms cannot follow the models, large sites take turns at training a network
     Fit   a few sites fit the map and send their loss's curvature; its minimum is the pooled fit
     Fit   every site large enough sends its exact score there, for one Newton step
@@ -21,10 +22,17 @@ from numpy.typing import NDArray
 from fedeffect.estimation.disclosure.pooled_gradient import GradientNoise
 from fedeffect.estimation.messages.nuisance import packed_curvature
 from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.plan import POOLED_SEARCH_ROWS
 from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
 from fedeffect.estimation.messages.nuisance.quadratic import factorise
 from fedeffect.estimation.messages.nuisance.terms import unpack
-from fedeffect.estimation.planning.nuisance import fourier_fit, neural_averaging, pooling, sizing
+from fedeffect.estimation.planning.nuisance import (
+    fourier_fit,
+    neural_averaging,
+    pooled_search,
+    pooling,
+    sizing,
+)
 from fedeffect.estimation.planning.nuisance.pooling import Expansion
 from fedeffect.estimation.planning.nuisance.proposals import merge, seconded
 from fedeffect.exact.maths import total
@@ -63,7 +71,7 @@ def begin(problem: NuisanceProblem, sizes: Mapping[str, int]) -> NuisanceRound |
     sizes = {site: int(rows) for site, rows in sizes.items() if rows > 0}
     design = Design("search", sizing.make_plan(problem, sizes))
     if not design.plan.room.terms:
-        return _ask_for_curvature(design, sizes)
+        return _after_search(design, sizes)
     return NuisanceRound(
         "map", design.message(), Message({"sizes": sizes}), sizing.searching_sites(problem, sizes)
     )
@@ -75,7 +83,9 @@ def advance(
     design, sizes = Design.of(request), memo.meta["sizes"]
     answers = {site: summaries[site].arrays for site in sorted(summaries)}
     if design.task == "search":
-        return _ask_for_turn(_with_proposals(design, sizes, answers), sizes, sizes)
+        return _after_search(_with_proposals(design, sizes, answers), sizes)
+    if design.task == "offers":
+        return _after_offers(design, memo, answers)
     if design.task == "train":
         return _after_turn(design, memo, answers)
     if design.task == "gradient":
@@ -110,6 +120,33 @@ def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[s
     worth = np.array(list(merged.values())[:count], np.uint8)
     deep = neural_averaging.start(design.plan.problem, sizes, list(proposals.values()))
     return replace(design, learned=list(merged)[:count], worth=worth, reach=reach, deep=deep)
+
+
+def _after_search(design: Design, sizes: Mapping[str, int]) -> NuisanceRound | SharedModels:
+    room, asked = sizing.pooled_searchers(design, sizes)
+    if design.deep or not asked:
+        return _ask_for_turn(design, sizes, sizes)
+    return _ask_for_evidence(pooled_search.begin(design, room), sizes, asked)
+
+
+def _ask_for_evidence(
+    turn: pooled_search.Turn, sizes: Mapping[str, int], asked: tuple[str, ...]
+) -> NuisanceRound:
+    memo = Message({**turn.memo.meta, "sizes": sizes}, turn.memo.arrays)
+    return NuisanceRound("map", turn.design.message(), memo, asked)
+
+
+def _after_offers(
+    design: Design, memo: Message, answers: Mapping[str, Arrays]
+) -> NuisanceRound | SharedModels:
+    """The round after one of the pooled search. A site that sent nothing is not asked again."""
+    sizes = memo.meta["sizes"]
+    sent = {site: arrays for site, arrays in answers.items() if arrays["information"].any()}
+    design = replace(design, pooled_reach=sum(min(sizes.get(site, 0), POOLED_SEARCH_ROWS) for site in sent))
+    then = pooled_search.advance(design, memo, list(sent.values()))
+    if isinstance(then, Design):
+        return _ask_for_curvature(then, sizes)
+    return _ask_for_evidence(then, sizes, tuple(sent))
 
 
 def _ask_for_turn(

@@ -11,9 +11,11 @@ from itertools import accumulate
 
 from fedeffect.estimation.disclosure.thinning import IN_SUMS
 from fedeffect.estimation.messages.nuisance import packed_curvature
+from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.plan import (
     FIT_ROWS,
     LEAST_SEARCH_ROWS,
+    POOLED_SEARCH_ROWS,
     SEARCH_ROWS,
     NuisancePlan,
     fit_rows,
@@ -23,6 +25,7 @@ from fedeffect.estimation.messages.nuisance.plan import (
 from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
 from fedeffect.estimation.messages.nuisance.terms import DesignColumns
 from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.score.bias_evidence import USUAL_REACH
 from fedeffect.exact.maths import coarse
 from fedeffect.exact.random import hash64
 
@@ -35,6 +38,7 @@ _CRAMPED = 200  # it also does if two folds allow fewer pooled terms than this, 
 _SMALL_SEARCH_ROWS, _MOST_SEARCHING = 150_000, 40
 """Where sites are small, more of them search, up to so many rows or sites. journal/nuisance-map.md compares
 8, 20 and 40 sites."""
+_MOST_POOLED_SEARCHING, _LEAST_POOLED_ROWS, _MOST_OFFERS, _POOLING_GAIN = 64, 60, 400, 1.5
 _MOST_LADDERS, _MOST_LEARNED = 300, 1000  # the most cosine terms, and learned terms, in a map
 _MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000
 """More sites than the first are asked for gradients only until they hold the second, in rows."""
@@ -93,6 +97,21 @@ def searching_sites(problem: NuisanceProblem, sizes: Mapping[str, int]) -> tuple
             )
         ]
     )
+
+
+def pooled_searchers(design: Design, sizes: Mapping[str, int]) -> tuple[int, tuple[str, ...]]:
+    """The most offers in a round of the pooled search, and the sites to ask: none, if it is not worth while.
+
+    It is for a study whose own search was small, if its sites together have far more rows than the largest.
+    """
+    ranked = ranked_sites(design.plan.problem, sizes, POOLED_SEARCH_ROWS, "search")[:_MOST_POOLED_SEARCHING]
+    rows = [min(sizes[site], POOLED_SEARCH_ROWS) for site in ranked]
+    if not (design.plan.learned and design.reach < USUAL_REACH and sum(rows) > _POOLING_GAIN * max(rows)):
+        return 0, ()
+    middle = rows[sum(2 * running < sum(rows) for running in accumulate(rows))]
+    room = min(int(IN_SUMS * middle / _USUAL.rows_per_entry), _MOST_OFFERS)
+    able = tuple(site for site in ranked if sizes[site] >= _LEAST_POOLED_ROWS)
+    return (room, able) if room >= 2 * design.columns.treatment > 0 else (0, ())
 
 
 def pooled_width(problem: NuisanceProblem, folds: int, sizes: Mapping[str, int]) -> int:

@@ -81,7 +81,7 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
         max(_mean(linearised.known.astype(np.float64)), _LEAST_KNOWN),
     )
     removed = confounded * coefficients[0] * coefficients[1]
-    products = reach * known * coefficients[0] * coefficients[1]
+    products = max(reach, design.pooled_reach) * known * coefficients[0] * coefficients[1]
     strengths = products * products * _mean(spread) / (linearised.noise + 1e-12)  # of chi-squares, multiplied
     missed, late = (
         _CROWD * removed / (1 + strengths / _FAINT),

@@ -38,6 +38,7 @@ from fedeffect.estimation.site.nuisance.small_cells import (
 )
 from fedeffect.estimation.site.nuisance.small_overlaps import crossings, safe_factor
 from fedeffect.estimation.site.nuisance.thinning import Thinned
+from fedeffect.estimation.site.search import offer_sums
 from fedeffect.estimation.site.search.grow import grow
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, total
@@ -71,6 +72,8 @@ def _answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draf
         cohort = Thinned(cohort, IN_SHAPES, limits, design.plan.problem.seed)
     if design.task == "train" and design.deep:
         return take_turn(design.plan.problem, design.deep, cohort, limits)
+    if design.task == "offers":
+        return offer_sums.answer(design, Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed), limits)
     if design.task == "waves" and design.fourier:
         thinned = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
         return fourier.answer(design, design.fourier, thinned, limits)

@@ -111,9 +111,7 @@ def additive(
     state = State(
         columns, sample, models, given, [], np.zeros((len(models), len(given))), np.ones(len(models))
     )
-    state = replace(state, coefficients=state.likelihood().calibrate([state.coefficients], 8192))
-    result = state.fit(refreshes=2)
-    return replace(state, coefficients=result.coefficients, dispersion=result.dispersion)
+    return state.fitted()
 
 
 def by_relevance(state: State) -> list[int]:

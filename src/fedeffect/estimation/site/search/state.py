@@ -1,7 +1,7 @@
 """A search's current model, and its residuals."""
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -59,6 +59,12 @@ class State:
             borrowed=False,
             refreshes=refreshes,
         )
+
+    def fitted(self) -> "State":
+        """The state at its best coefficients, sought from an intercept alone."""
+        start = self.likelihood().calibrate([np.zeros_like(self.coefficients)], 8192)
+        result = replace(self, coefficients=start).fit(refreshes=2)
+        return replace(self, coefficients=result.coefficients, dispersion=result.dispersion)
 
     def residuals(self, chunk: FitBlock) -> NDArray[np.float32]:
         """(2, models, rows): its residuals and weights, at unit dispersion."""

@@ -1,0 +1,83 @@
+"""A site's part in the pooled search: its evidence for each term on offer, which the coordinator adds up.
+
+That is the term's score and its information in each model, both after allowing for the linear terms and for
+those that the search has kept. An offer to replace a kept term is judged as if that term were absent.
+"""
+
+from collections.abc import Sequence
+from operator import itemgetter
+
+import numpy as np
+
+from fedeffect.estimation.disclosure.draft import Draft, PartSize
+from fedeffect.estimation.messages.nuisance.design import NO_RIVAL, Design
+from fedeffect.estimation.messages.nuisance.linear import Index
+from fedeffect.estimation.messages.nuisance.plan import POOLED_SEARCH_ROWS
+from fedeffect.estimation.messages.nuisance.quadratic import factorise
+from fedeffect.estimation.messages.nuisance.terms import Term
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.nuisance.fit_sample import FitSample
+from fedeffect.estimation.site.nuisance.rows import Cohort
+from fedeffect.estimation.site.nuisance.small_cells import WITHHELD, view, without_rare_levels
+from fedeffect.estimation.site.search.state import State
+from fedeffect.exact import linalg
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+
+_FIRST = 2  # the constant and the arm come before the terms that may be offered
+_RIDGE = 0.01  # against collinearity alone. A real penalty would leave a kept term's signal to its neighbours
+
+
+def answer(design: Design, cohort: Cohort, limits: Limits) -> Draft:
+    """An offer's sums are zero if they are withheld. A small site answers only the first offers.
+
+    Sums that allow for a near twin would be those of the few patients between the two. So the kept terms give
+    way to their stand-ins too, and all are checked against every earlier round's offers.
+    """
+    problem, columns = design.plan.problem, design.columns
+    sample = FitSample(cohort, problem.guides, POOLED_SEARCH_ROWS)
+    (sample,) = without_rare_levels([sample], problem.covariates, limits.min_cell)
+    terms, (offered, rivals) = [(), (columns.arm,), *design.offerable], design.offers.T.astype(np.intp)
+    allowed, rows = view([sample], columns, terms, limits.min_cell), int(sample.known.min())
+    stand_in = allowed.stand_in[_FIRST:]
+    is_new, is_own = rivals == NO_RIVAL, stand_in[offered] == _FIRST + offered
+    may_replace = (stand_in[rivals] >= _FIRST) & (is_own | (offered == rivals))
+    sent = np.flatnonzero(np.where(is_new, stand_in[offered] >= _FIRST, may_replace))
+    sent = sent[: int(rows / max(limits.rows_per_entry, 1.0))]
+    sums = np.zeros((2, len(problem.guides), len(offered)))
+    arrays = {"score": sums[0], "information": sums[1]}
+    if not (len(sent) and allowed.own[:_FIRST].all()):
+        return Draft(Message(arrays=arrays))
+    kept = stand_in[np.r_[: columns.treatment, rivals[~is_new]]]
+    given, models = (
+        np.union1d(np.arange(_FIRST), kept[kept != WITHHELD]),
+        [design.models[m] for m in problem.guides],
+    )
+    start = np.zeros((len(models), len(given)))
+    state = State(columns, sample, models, [terms[at] for at in given], [], start, np.ones(len(models)))
+    places = np.where(is_new, NO_RIVAL, np.searchsorted(given, stand_in[rivals]))
+    sums[:, :, sent] = _evidence(state.fitted(), [terms[at] for at in stand_in[offered[sent]]], places[sent])
+    parts = (PartSize(f"{model.name} {name}", len(sent), rows) for model in models for name in arrays)
+    return Draft(Message(arrays=arrays), {"terms": allowed.cells}, tuple(parts))
+
+
+def _evidence(state: State, offered: Sequence[Term], rivals: Index) -> Floats:
+    """(score or information, models, offers), at unit dispersion. `rivals` index the state's terms."""
+    likelihood, given = state.likelihood(offered), len(state.terms)
+    padded, scores = np.pad(state.coefficients, ((0, 0), (0, len(offered)))), state.score(likelihood)
+    grams = likelihood.grams(padded, [(slice(None), itemgetter(m)) for m in range(len(state.models))])
+    found, swaps = np.zeros((2, len(state.models), len(offered))), np.flatnonzero(rivals != NO_RIVAL)
+    for m, (used, gram) in enumerate(zip(state.used, grams, strict=True)):
+        matrix = gram.matrix(1.0, 1)
+        factor = factorise(matrix[np.ix_(used, used)], np.full(len(used), _RIDGE))
+        inverse = linalg.solve_factored(factor, np.eye(len(used)))
+        slopes = linalg.matmul(inverse, cross := matrix[used, given:])
+        score = scores[m, given:] - linalg.matvec(slopes.T, scores[m, used])
+        information = linalg.diagonal(matrix)[given:] - total(slopes * cross, axis=0)
+        rival = np.searchsorted(used, rivals[swaps])
+        coefficient = (state.coefficients[m, used] + linalg.matvec(inverse, scores[m, used]))[rival]
+        slope, variance = slopes[rival, swaps], inverse[rival, rival]
+        score[swaps] += slope * coefficient / variance
+        information[swaps] += slope * slope / variance
+        found[:, m] = np.array([score, np.maximum(information, 0.0)]) / state.dispersion[m]
+    return found
