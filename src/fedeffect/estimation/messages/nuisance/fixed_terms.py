@@ -42,7 +42,7 @@ _SPREAD = {
 """The prior standard deviation of a coefficient in each group. These are only starting values: empirical
 Bayes tunes all but FREE's in each fit."""
 _OWN_EFFECT = 0.15  # the prior standard deviation of a site's departure from the arm's pooled coefficient
-_FREE_MAIN_EFFECTS = 16  # more main effects than this share so many's variance, which bounds the noise added
+_FREE_MAIN_EFFECTS = 8  # more main effects than this share so many's variance, which bounds the noise added
 
 
 def linear_terms(columns: DesignColumns) -> list[Term]:

@@ -22,7 +22,7 @@ MAIN = 1
 Student's t, so that one strong confounder is not shrunk with many weak ones."""
 _PROBES = 16  # random vectors in Hutchinson's estimate of a diagonal, where more are slower and less noisy
 _HYPERPRIOR_WEIGHT = 1.0  # in tuning, a starting variance counts as this many coefficients
-_GROUP_WEIGHT = 1.0  # and so does the group's variance, in tuning a main effect's own
+_GROUP_WEIGHT = 3.0  # and the group's variance as this many, in tuning a main effect's own
 
 
 @dataclass(frozen=True)
