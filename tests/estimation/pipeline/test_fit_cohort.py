@@ -101,9 +101,9 @@ def test_a_cohort_that_the_wider_models_would_serve_ill_fits_its_own(changes):
 
 
 def test_a_cohort_too_small_for_the_wider_search_to_learn_fits_its_own():
-    def hospital(seed, rows=600):
+    def hospital(seed, rows=280):
         draw = np.random.default_rng(seed)
-        icu, measures = draw.random(rows) < 0.2, draw.normal(size=(8, rows))
+        icu, measures = draw.random(rows) < 0.3, draw.normal(size=(8, rows))
         acuity = icu * measures.sum(axis=0) / 3
         t = draw.random(rows) < 1 / (1 + np.exp(-acuity))
         columns = {"icu": 1.0 * icu, "t": t, "y": acuity + draw.normal(size=rows)}

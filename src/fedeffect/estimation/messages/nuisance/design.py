@@ -46,7 +46,6 @@ class DesignHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     sizes: tuple[int, ...]
     schedule: TrainingSchedule | None = msgspec.field(default=None, name="course")
     law: FrequencyLaw | None = None
-    pooled_reach: int = 0
 
     @classmethod
     def of(cls, request: Message) -> "DesignHeader":
@@ -64,7 +63,7 @@ class Design:
     the neural network, and `fourier` the Fourier features, in the few studies that have them.
 
     In a round of the pooled search, each row of `offers` has two places in `offerable`: a term, and the kept
-    term that it would replace or NO_RIVAL. `pooled_reach` is the rows behind that search, if there was one.
+    term that it would replace or NO_RIVAL.
     """
 
     task: Task
@@ -77,7 +76,6 @@ class Design:
     reach: int = 0
     deep: Deep | None = None
     fourier: FourierFeatures | None = None
-    pooled_reach: int = 0
     offers: NDArray[np.int16] = field(default_factory=lambda: np.zeros((0, 2), np.int16))
     own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
 
@@ -103,7 +101,6 @@ class Design:
             )
             if header.law
             else None,
-            header.pooled_reach,
             request.arrays.get("nuisance.offers", np.zeros((0, 2), np.int16)),
         )
 
@@ -119,17 +116,7 @@ class Design:
         law = self.fourier.law if self.fourier else None
         sizes, schedule = tuple(map(len, self.pooled)), self.deep.schedule if self.deep else None
         header = msgspec.to_builtins(
-            DesignHeader(
-                self.task,
-                self.plan,
-                self.width,
-                self.departures,
-                self.reach,
-                sizes,
-                schedule,
-                law,
-                self.pooled_reach,
-            )
+            DesignHeader(self.task, self.plan, self.width, self.departures, self.reach, sizes, schedule, law)
         )
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 

@@ -10,6 +10,9 @@ BIAS_TERMS = 1
 USUAL_REACH = 30_000
 """The search's effective rows at which the rules for bias need no scaling. A larger search misses fewer faint
 confounders, and a smaller one more. It is one of the constants fitted in journal/sharp-intervals.md."""
+SMALL_REACH = 20_000
+"""After a search of fewer effective rows, sites pool their evidence for terms, and test their residuals. A
+larger one finds what those could."""
 
 SAMPLE_ROWS = 8192  # the most rows on which a site gauges the bias: a judgement, which trades noise for time
 LEAST_REACH = 1000

@@ -36,7 +36,7 @@ STRIDE = 3 * CODE_UNIT // 8
 _CUTS = tuple(STRIDE * at for at in (2, -2, 0, 4, -4, 1, -1, 3, -3, 5, -5))  # the likeliest first
 _POINT = WEIGHT_UNIT // 4  # a sign's weight in a count, which then rises by FULL_SCALE for each
 _MOST_SIGNS, _MOST_PARTNERS = 7, 8
-_HINT = 8.0  # the chi-square from which a term is built on, or offered again
+HINT = 8.0  # the chi-square from which a term is built on, or offered again
 
 
 @dataclass(frozen=True)
@@ -82,7 +82,7 @@ def later_offers(
     partners = _partners(evidence, signs)
 
     def is_fresh(term: Term) -> bool:
-        if term in offers or is_main(columns, term) or (term in evidence.z and evidence.worth(term) <= _HINT):
+        if term in offers or is_main(columns, term) or (term in evidence.z and evidence.worth(term) <= HINT):
             return False
         return not any(is_near(columns, term, other) for other in kept)
 
@@ -126,7 +126,7 @@ def _signs(evidence: Evidence, kept: Sequence[Term]) -> list[Atom]:
         for term in evidence.z
         if len(term) == len(term[0].source) == 1
         and (_is_step(term[0]) or columns.is_indicator(term[0].source))
-        and evidence.worth(term) > _HINT
+        and evidence.worth(term) > HINT
     ]
     counted = [sign for term in kept for sign in _points(columns, term)]
     ranked = sorted(singles, key=lambda term: (term not in kept, -evidence.worth(term)))
@@ -203,7 +203,7 @@ def _along_risk(evidence: Evidence) -> Iterator[Term]:
     """Cuts and hinges along the numbers' main effects: the strongest two, and all that are clear."""
     columns = evidence.columns
     worth = np.array([evidence.worth((columns.linear(index),)) for index in range(columns.numbers)])
-    clear = np.argsort(-worth, kind="stable")[: np.count_nonzero(worth > _HINT)][:_MOST_SIGNS]
+    clear = np.argsort(-worth, kind="stable")[: np.count_nonzero(worth > HINT)][:_MOST_SIGNS]
     sources = []
     for some in (np.sort(clear[:2]), np.sort(clear)) if len(clear) > 1 else ():
         slopes = evidence.slopes[some]

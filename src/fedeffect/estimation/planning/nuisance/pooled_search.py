@@ -17,6 +17,7 @@ from fedeffect.estimation.messages.nuisance.design import NO_RIVAL, Design
 from fedeffect.estimation.messages.nuisance.terms import Atom, DesignColumns, Term, opposite, pack, unpack
 from fedeffect.estimation.planning.nuisance import pooled_offers
 from fedeffect.estimation.planning.nuisance.pooled_offers import (
+    HINT,
     STRIDE,
     Evidence,
     either_side,
@@ -74,8 +75,8 @@ def advance(design: Design, memo: Message, answers: Sequence[Arrays]) -> Turn | 
     evidence = replace(evidence, z={**evidence.z, **{term: evidence.z[old] for term, old in kept.items()}})
     is_settled = memo.meta["round"] > 1 and {*kept.values()} == {t for t in offers if offers[t] == t}
     if is_settled or memo.meta["round"] == _MOST_ROUNDS or not information.any():
-        found = {term: evidence.worth(term) for term in kept}
-        return _with_map(design, found, dict(zip(proposed, memo.arrays["worth"].tolist(), strict=True)))
+        worth = dict(zip(proposed, memo.arrays["worth"].tolist(), strict=True))
+        return _with_map(design, evidence, list(kept), worth)
     later = pooled_offers.later_offers(evidence, list(kept), proposed, memo.meta["room"])
     meta, arrays = (
         {**memo.meta, "round": memo.meta["round"] + 1, "sharpness": sharpness},
@@ -174,9 +175,19 @@ def _unlike(columns: DesignColumns, terms: Sequence[Term]) -> list[Term]:
     return list(found)
 
 
-def _with_map(design: Design, kept: Mapping[Term, float], proposed: Mapping[Term, int]) -> Design:
-    ladders = set(design.ladders)
-    found = {term: max(int(worth), 1).bit_length() for term, worth in kept.items() if term not in ladders}
-    found |= {term: worth for term, worth in proposed.items() if term not in found}
-    worth = np.array(list(found.values())[: design.plan.learned], np.uint8)
-    return replace(design, learned=list(found)[: design.plan.learned], worth=worth, offers=design.offers[:0])
+def _with_map(
+    design: Design, evidence: Evidence, kept: Sequence[Term], proposed: Mapping[Term, int]
+) -> Design:
+    """The kept terms, and then the sites' own, less their rough copies of those.
+
+    In the fit, small sites would send one term's sums for its near twin, which confuses the two coefficients.
+    """
+    columns, ladders = design.columns, set(design.ladders)
+    found = {term: max(int(evidence.worth(term)), 1).bit_length() for term in kept if term not in ladders}
+    subjects = [subject(columns, term) for term in found]
+    for term, worth in proposed.items():
+        is_spent = evidence.worth(term) <= HINT and any(subject(columns, term) <= each for each in subjects)
+        if not (is_spent or any(is_near(columns, term, other) for other in kept)):
+            found[term] = worth
+    worths = np.array(list(found.values())[: design.plan.learned], np.uint8)
+    return replace(design, learned=list(found)[: design.plan.learned], worth=worths, offers=design.offers[:0])

@@ -22,7 +22,6 @@ from numpy.typing import NDArray
 from fedeffect.estimation.disclosure.pooled_gradient import GradientNoise
 from fedeffect.estimation.messages.nuisance import packed_curvature
 from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.plan import POOLED_SEARCH_ROWS
 from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
 from fedeffect.estimation.messages.nuisance.quadratic import factorise
 from fedeffect.estimation.messages.nuisance.terms import unpack
@@ -142,7 +141,6 @@ def _after_offers(
     """The round after one of the pooled search. A site that sent nothing is not asked again."""
     sizes = memo.meta["sizes"]
     sent = {site: arrays for site, arrays in answers.items() if arrays["information"].any()}
-    design = replace(design, pooled_reach=sum(min(sizes.get(site, 0), POOLED_SEARCH_ROWS) for site in sent))
     then = pooled_search.advance(design, memo, list(sent.values()))
     if isinstance(then, Design):
         return _ask_for_curvature(then, sizes)

@@ -25,7 +25,7 @@ from fedeffect.estimation.messages.nuisance.plan import (
 from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
 from fedeffect.estimation.messages.nuisance.terms import DesignColumns
 from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.score.bias_evidence import USUAL_REACH
+from fedeffect.estimation.messages.score.bias_evidence import SMALL_REACH
 from fedeffect.exact.maths import coarse
 from fedeffect.exact.random import hash64
 
@@ -106,7 +106,7 @@ def pooled_searchers(design: Design, sizes: Mapping[str, int]) -> tuple[int, tup
     """
     ranked = ranked_sites(design.plan.problem, sizes, POOLED_SEARCH_ROWS, "search")[:_MOST_POOLED_SEARCHING]
     rows = [min(sizes[site], POOLED_SEARCH_ROWS) for site in ranked]
-    if not (design.plan.learned and design.reach < USUAL_REACH and sum(rows) > _POOLING_GAIN * max(rows)):
+    if not (design.plan.learned and design.reach < SMALL_REACH and sum(rows) > _POOLING_GAIN * max(rows)):
         return 0, ()
     middle = rows[sum(2 * running < sum(rows) for running in accumulate(rows))]
     room = min(int(IN_SUMS * middle / _USUAL.rows_per_entry), _MOST_OFFERS)

@@ -23,6 +23,7 @@ from fedeffect.estimation.messages.nuisance.terms import Map, Term
 from fedeffect.estimation.messages.score.bias_evidence import (
     LEAST_REACH,
     SAMPLE_ROWS,
+    SMALL_REACH,
     USUAL_REACH,
     BiasEvidence,
 )
@@ -46,8 +47,6 @@ _LATE, _LATE_FAINT, _LONG_MAP = 10.0, 100 * _FAINT, 30
 _LONG_MAP of them."""
 _OFFSET_SHARE = 0.18
 """Of the faint terms' sizes, the share that a large search allows for even if their signs cancel."""
-_TESTED_REACH = 20_000
-"""The residuals are tested if the search had fewer rows. A larger one finds what the test could."""
 _NOISE, _NOISE_PER_TERM = 300, 20
 """What chance adds to the variance of the log odds of treatment, times the rows fitted: in all, and for each
 learned term."""
@@ -60,7 +59,7 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
     design, rows = predictor.design, cohort.read(0, SAMPLE_ROWS)
     means = predictor.predict(rows).means
     index, linearised = selection(means), linearise(predictor.models, means, rows)
-    confounded, is_tested = _confounded(design, index), design.reach < _TESTED_REACH
+    confounded, is_tested = _confounded(design, index), design.reach < SMALL_REACH
     if not confounded and not is_tested:
         return BiasEvidence()
     linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
@@ -81,7 +80,7 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
         max(_mean(linearised.known.astype(np.float64)), _LEAST_KNOWN),
     )
     removed = confounded * coefficients[0] * coefficients[1]
-    products = max(reach, design.pooled_reach) * known * coefficients[0] * coefficients[1]
+    products = reach * known * coefficients[0] * coefficients[1]
     strengths = products * products * _mean(spread) / (linearised.noise + 1e-12)  # of chi-squares, multiplied
     missed, late = (
         _CROWD * removed / (1 + strengths / _FAINT),

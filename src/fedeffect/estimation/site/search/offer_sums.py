@@ -14,13 +14,14 @@ from fedeffect.estimation.messages.nuisance.design import NO_RIVAL, Design
 from fedeffect.estimation.messages.nuisance.linear import Index
 from fedeffect.estimation.messages.nuisance.plan import POOLED_SEARCH_ROWS
 from fedeffect.estimation.messages.nuisance.quadratic import factorise
-from fedeffect.estimation.messages.nuisance.terms import Term
+from fedeffect.estimation.messages.nuisance.terms import REACH, Term
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.nuisance.fit_sample import FitSample
 from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.nuisance.small_cells import WITHHELD, view, without_rare_levels
 from fedeffect.estimation.site.search.state import State
 from fedeffect.exact import linalg
+from fedeffect.exact.features import Shape
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 
@@ -56,28 +57,41 @@ def answer(design: Design, cohort: Cohort, limits: Limits) -> Draft:
     start = np.zeros((len(models), len(given)))
     state = State(columns, sample, models, [terms[at] for at in given], [], start, np.ones(len(models)))
     places = np.where(is_new, NO_RIVAL, np.searchsorted(given, stand_in[rivals]))
-    sums[:, :, sent] = _evidence(state.fitted(), [terms[at] for at in stand_in[offered[sent]]], places[sent])
+    asked = [terms[at] for at in stand_in[offered[sent]]]
+    sums[:, :, sent] = _evidence(state.fitted(), asked, places[sent], limits.min_cell)
     parts = (PartSize(f"{model.name} {name}", len(sent), rows) for model in models for name in arrays)
     return Draft(Message(arrays=arrays), {"terms": allowed.cells}, tuple(parts))
 
 
-def _evidence(state: State, offered: Sequence[Term], rivals: Index) -> Floats:
-    """(score or information, models, offers), at unit dispersion. `rivals` index the state's terms."""
-    likelihood, given = state.likelihood(offered), len(state.terms)
+def _evidence(state: State, offered: Sequence[Term], rivals: Index, least: int) -> Floats:
+    """(score or information, models, offers), at unit dispersion. `rivals` index the state's terms.
+
+    Allowing for several terms can leave a rule that stands for a few patients, as "either of two flags" does
+    for those with both. So a rule is withheld unless what is left of it weighs as much as `least` patients.
+    """
+    likelihood, given, count = state.likelihood(offered), len(state.terms), len(state.models)
     padded, scores = np.pad(state.coefficients, ((0, 0), (0, len(offered)))), state.score(likelihood)
-    grams = likelihood.grams(padded, [(slice(None), itemgetter(m)) for m in range(len(state.models))])
-    found, swaps = np.zeros((2, len(state.models), len(offered))), np.flatnonzero(rivals != NO_RIVAL)
+    weights = [*map(itemgetter, range(count)), lambda each: 1.0 * each.all(axis=0)]
+    *grams, plain = (g.matrix(1.0, 1) for g in likelihood.grams(padded, [(slice(None), w) for w in weights]))
+    found = np.zeros((2, count, len(offered)))
     for m, (used, gram) in enumerate(zip(state.used, grams, strict=True)):
-        matrix = gram.matrix(1.0, 1)
-        factor = factorise(matrix[np.ix_(used, used)], np.full(len(used), _RIDGE))
-        inverse = linalg.solve_factored(factor, np.eye(len(used)))
-        slopes = linalg.matmul(inverse, cross := matrix[used, given:])
-        score = scores[m, given:] - linalg.matvec(slopes.T, scores[m, used])
-        information = linalg.diagonal(matrix)[given:] - total(slopes * cross, axis=0)
-        rival = np.searchsorted(used, rivals[swaps])
-        coefficient = (state.coefficients[m, used] + linalg.matvec(inverse, scores[m, used]))[rival]
-        slope, variance = slopes[rival, swaps], inverse[rival, rival]
-        score[swaps] += slope * coefficient / variance
-        information[swaps] += slope * slope / variance
-        found[:, m] = np.array([score, np.maximum(information, 0.0)]) / state.dispersion[m]
-    return found
+        found[:, m] = _adjusted(gram, scores[m], state.coefficients[m], used, rivals) / state.dispersion[m]
+    _, left = _adjusted(plain, np.zeros(len(plain)), np.zeros(given), np.arange(given), rivals)
+    is_rule = [all(a.shape == Shape.RAMP and abs(a.width) < REACH for a in term) for term in offered]
+    return found * ((left >= least) | ~np.array(is_rule))
+
+
+def _adjusted(gram: Floats, scores: Floats, coefficients: Floats, used: Index, rivals: Index) -> Floats:
+    """The offers' scores and information, less their regression on the terms used, each but for its rival."""
+    given, swaps = len(coefficients), np.flatnonzero(rivals != NO_RIVAL)
+    factor = factorise(gram[np.ix_(used, used)], np.full(len(used), _RIDGE))
+    inverse = linalg.solve_factored(factor, np.eye(len(used)))
+    slopes = linalg.matmul(inverse, cross := gram[used, given:])
+    score = scores[given:] - linalg.matvec(slopes.T, scores[used])
+    information = linalg.diagonal(gram)[given:] - total(slopes * cross, axis=0)
+    rival = np.searchsorted(used, rivals[swaps])
+    coefficient = (coefficients[used] + linalg.matvec(inverse, scores[used]))[rival]
+    slope, variance = slopes[rival, swaps], inverse[rival, rival]
+    score[swaps] += slope * coefficient / variance
+    information[swaps] += slope * slope / variance
+    return np.array([score, np.maximum(information, 0.0)])
