@@ -186,7 +186,7 @@ def _with_map(
     found = {term: max(int(evidence.worth(term)), 1).bit_length() for term in kept if term not in ladders}
     subjects = [subject(columns, term) for term in found]
     for term, worth in proposed.items():
-        is_spent = evidence.worth(term) <= HINT and any(subject(columns, term) <= each for each in subjects)
+        is_spent = evidence.worth(term) <= HINT and subject(columns, term) in subjects
         if not (is_spent or any(is_near(columns, term, other) for other in kept)):
             found[term] = worth
     worths = np.array(list(found.values())[: design.plan.learned], np.uint8)

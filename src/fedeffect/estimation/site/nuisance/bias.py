@@ -17,6 +17,7 @@ import numpy as np
 
 from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.fixed_terms import SPARSE, linear_terms, prior_of
+from fedeffect.estimation.messages.nuisance.linear import Linear
 from fedeffect.estimation.messages.nuisance.neural_features import DeepColumns
 from fedeffect.estimation.messages.nuisance.quadratic import factorise
 from fedeffect.estimation.messages.nuisance.terms import Map, Term
@@ -59,7 +60,7 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
     design, rows = predictor.design, cohort.read(0, SAMPLE_ROWS)
     means = predictor.predict(rows).means
     index, linearised = selection(means), linearise(predictor.models, means, rows)
-    confounded, is_tested = _confounded(design, index), design.reach < SMALL_REACH
+    confounded, is_tested = _confounded(design, rows, means, cohort.rows), design.reach < SMALL_REACH
     if not confounded and not is_tested:
         return BiasEvidence()
     linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
@@ -117,11 +118,23 @@ def _decompose(fmap: Map, rows: ModelRows, predictors: Floats, weight: Floats) -
     return linalg.solve_lower(factor, sums.T).T * math.sqrt(top / count)
 
 
-def _confounded(design: Design, index: Floats) -> float:
-    """A weight: 0 if the propensity varies no more than noise explains, as in a trial; 1 from twice that."""
-    variance = _mean(np.square(index - total(index) / len(index)))
-    excess = variance * design.plan.rows / (_NOISE + _NOISE_PER_TERM * len(design.learned)) - 1
-    return min(max(excess, 0.0), 1.0)
+def _confounded(design: Design, rows: ModelRows, means: Mapping[str, Floats], own_rows: int) -> float:
+    """A weight: 0 if the propensity varies no more than noise explains, as in a trial; 1 from twice that.
+
+    The shared propensity has the noise of all sites' rows, and the site's correction that of its own.
+    """
+    index = shared = selection(means)
+    if len(design.candidates):
+        codes = with_arm(rows, np.arange(len(rows.lots)), True)
+        treatment = Linear(design.spread(design.candidates[0, 0])[:1])
+        shared = index - log_odds(means["treatment"])
+        shared += treatment.of_codes(design.columns.compile(design.terms), codes)[0]
+    signal = max(_variance(shared) * design.plan.rows, _variance(index) * min(own_rows, design.plan.rows))
+    return min(max(signal / (_NOISE + _NOISE_PER_TERM * len(design.learned)) - 1, 0.0), 1.0)
+
+
+def _variance(values: Floats) -> float:
+    return _mean(np.square(values - total(values) / len(values)))
 
 
 def _mean(positive: Floats) -> float:
