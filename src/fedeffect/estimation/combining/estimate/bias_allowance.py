@@ -44,7 +44,7 @@ def bias_allowance(request: ScoreRequest, sites: Sequence[SiteSums]) -> float:
         _LEARNED * learned * math.sqrt(math.sqrt(max(USUAL_REACH / reach, 1.0))),
         _FIXED * fixed,
         least,
-        error * unfound(rows, *signs[SIZES:], CHANCE if confounded > 0.5 else _CHANCE_IN_TRIAL),
+        error * unfound(rows, signs[SIZES:], CHANCE if confounded > 0.5 else _CHANCE_IN_TRIAL),
         error * confounded * _unseen(header, reach, float(total(rows))),
     ]
     if signs[SIZES - 1].any():
@@ -62,8 +62,9 @@ def _unseen(header: DesignHeader, reach: int, rows: float) -> float:
     return min(needed * math.sqrt(rows) / reach, _MOST_UNSEEN) * bool(header.plan.learned)
 
 
-def unfound(rows: Floats, misfits: Floats, noises: Floats, chance: float) -> float:
+def unfound(rows: Floats, tests: Floats, chance: float) -> float:
     """The allowance for the confounding that the sites' residuals still show, in standard errors."""
+    misfits, noises = tests
     if not (tested := np.minimum(rows, SAMPLE_ROWS) * (misfits != 0)).any():
         return 0.0
     weights = tested / (1 + np.maximum(noises, 0.0))
@@ -74,8 +75,8 @@ def unfound(rows: Floats, misfits: Floats, noises: Floats, chance: float) -> flo
 
 def probed(sites: Sequence[SiteSums], rows: Floats, measured: Floats) -> tuple[float, float]:
     """The probes' precision-weighted mean, shrunk to zero as far as chance explains it, and its error."""
-    read, variance = np.minimum(rows, MOST_PROBE_ROWS), rows * [site.everyone.variance for site in sites]
-    measures, variances = measured[measured != 0], (PROBE_FEATURES * variance / read / read)[measured != 0]
+    read, spread = np.minimum(rows, MOST_PROBE_ROWS), rows * [site.everyone.variance for site in sites]
+    measures, variances = measured[measured != 0], (PROBE_FEATURES * spread / read / read)[measured != 0]
     shares = 1 / variances / total(1 / variances)
     mean = float(dot(shares, measures))
     variance = float(max(dot(shares * shares, variances), total(np.square(shares * (measures - mean)))))

@@ -59,7 +59,7 @@ def model_bias(request: ScoreRequest, sites: Sequence[SiteSums]) -> Floats:
     slight = _SLIGHT * size * error
     sure = means[0] * means[0] / (means[0] * means[0] + slight * slight + 1e-300)
     # Every site has the same part of the misfit's allowance, which adds to the network's in quadrature.
-    mean, missed = float(means[largest]), error * unfound(rows, *signs[SIZES:], CHANCE)
+    mean, missed = float(means[largest]), error * unfound(rows, signs[SIZES:], CHANCE)
     further = math.copysign(math.sqrt(mean * mean + missed * missed) - abs(mean), mean)
     return np.column_stack([sure * learned + _FIXED_SHARE * alone * fixed, doubts[largest] + further])
 

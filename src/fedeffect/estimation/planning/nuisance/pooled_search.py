@@ -53,7 +53,7 @@ def begin(design: Design, room: int) -> Turn:
     """`design` holds the terms that the sites proposed, and `room` is the most offers in a round."""
     first = islice(pooled_offers.first_offers(design.columns), room)
     offers = [(term, term if is_main(design.columns, term) else None) for term in first]
-    arrays = {"worth": design.worth, **pack(design.learned, design.columns)}
+    arrays: Arrays = {"worth": design.worth, **pack(design.learned, design.columns)}
     return Turn(_offering(replace(design, learned=[]), offers), Message({"room": room, "round": 1}, arrays))
 
 
@@ -74,10 +74,10 @@ def advance(design: Design, memo: Message, answers: Sequence[Arrays]) -> Turn | 
     kept, proposed = _chosen(evidence, offers, sharpness), unpack(memo.arrays, columns)
     evidence = replace(evidence, z={**evidence.z, **{term: evidence.z[old] for term, old in kept.items()}})
     is_settled = memo.meta["round"] > 1 and {*kept.values()} == {t for t in offers if offers[t] == t}
-    if is_settled or memo.meta["round"] == _MOST_ROUNDS or not information.any():
+    later = pooled_offers.later_offers(evidence, list(kept), proposed, memo.meta["room"])
+    if is_settled or memo.meta["round"] == _MOST_ROUNDS or not (later and information.any()):
         worth = dict(zip(proposed, memo.arrays["worth"].tolist(), strict=True))
         return _with_map(design, evidence, list(kept), worth)
-    later = pooled_offers.later_offers(evidence, list(kept), proposed, memo.meta["room"])
     meta, arrays = (
         {**memo.meta, "round": memo.meta["round"] + 1, "sharpness": sharpness},
         {**memo.arrays, "z": z, "slopes": slopes},
@@ -155,7 +155,7 @@ def _moves(
                 lower, higher = (worth[side] for side in sides)
                 fall = max(worth[term] - min(lower, higher), 0.0)
                 peaks[min(cut, opposite(cut))].append((fall, min(max((higher - lower) / 2, -fall), fall)))
-    moves = {}
+    moves: dict[Atom, Atom] = {}
     for cut, found in peaks.items():
         fall, pull = total(np.array(found).T).tolist()
         fall += sharpness.get(repr(cut), _LEAST_FALL)

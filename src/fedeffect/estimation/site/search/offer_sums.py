@@ -4,7 +4,7 @@ That is the term's score and its information in each model, both after allowing 
 those that the search has kept. An offer to replace a kept term is judged as if that term were absent.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from operator import itemgetter
 
 import numpy as np
@@ -71,7 +71,10 @@ def _evidence(state: State, offered: Sequence[Term], rivals: Index, least: int) 
     """
     likelihood, given, count = state.likelihood(offered), len(state.terms), len(state.models)
     padded, scores = np.pad(state.coefficients, ((0, 0), (0, len(offered)))), state.score(likelihood)
-    weights = [*map(itemgetter, range(count)), lambda each: 1.0 * each.all(axis=0)]
+    weights: list[Callable[[Floats], Floats]] = [
+        *map(itemgetter, range(count)),
+        lambda each: 1.0 * each.all(axis=0),
+    ]
     *grams, plain = (g.matrix(1.0, 1) for g in likelihood.grams(padded, [(slice(None), w) for w in weights]))
     found = np.zeros((2, count, len(offered)))
     for m, (used, gram) in enumerate(zip(state.used, grams, strict=True)):
