@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.estimation.messages.nuisance import fit_summary
+from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.terms import REACH, Atom, DesignColumns, column, opposite, product
 from fedeffect.estimation.messages.protocol import BadSummary, Limits
 from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, advance
@@ -24,7 +25,9 @@ COLUMNS = DesignColumns(COVARIATES)
 
 @pytest.fixture(scope="module")
 def requests():
-    return [step.request for step in list(rounds(problem(), make_sites([3000, 3000])))[:-1]]
+    """By task. Of the pooled search's rounds, the first."""
+    steps = list(rounds(problem(), make_sites([3000, 3000])))[:-1]
+    return {Design.of(step.request).task: step.request for step in reversed(steps)}
 
 
 def stand_ins(site, *terms):
@@ -77,14 +80,15 @@ def test_a_rare_level_leaves_no_trace_in_a_summary(requests):
     codes[8] = np.arange(3000) % 10 // 8 + 1
     rare = codes.copy()
     rare[8, :3] = 3
-    for request in requests[1:]:
-        summaries = [checked_answer(request, "a", site.changed(codes=version)) for version in (codes, rare)]
+    for task in ("offers", "curvature", "gradient"):
+        summaries = [checked_answer(requests[task], "a", site.changed(codes=each)) for each in (codes, rare)]
         assert summaries[0].encode() == summaries[1].encode()
-        assert summaries[0].arrays["weight"].all()
+        arrays = summaries[0].arrays
+        assert arrays["information"].any() if task == "offers" else arrays["weight"].all()
 
 
 def test_a_site_too_small_or_too_strict_sends_padding_of_the_same_size(requests):
-    for request in requests:
+    for request in requests.values():
         full = checked_answer(request, "a", make_site(3000, 0))
         for site, limits in ((make_site(40, 0), Limits()), (make_site(3000, 0), Limits(rows_per_entry=500))):
             padded = checked_answer(request, "a", site, limits)
@@ -93,21 +97,22 @@ def test_a_site_too_small_or_too_strict_sends_padding_of_the_same_size(requests)
 
 
 @pytest.mark.parametrize(
-    ("number", "name", "value"),
+    ("task", "name", "value"),
     [
-        (0, "terms", 999),
-        (0, "terms", -1),
-        (1, "steps", 1e9),
-        (1, "dispersion", 0),
-        (2, "weight", -1),
-        (2, "score", 1e99),
+        ("search", "terms", 999),
+        ("search", "terms", -1),
+        ("offers", "information", -1),
+        ("curvature", "steps", 1e9),
+        ("curvature", "dispersion", 0),
+        ("gradient", "weight", -1),
+        ("gradient", "score", 1e99),
     ],
 )
-def test_values_out_of_range_are_refused(requests, number, name, value):
-    summary = checked_answer(requests[number], "a", make_site(40, 0))
+def test_values_out_of_range_are_refused(requests, task, name, value):
+    summary = checked_answer(requests[task], "a", make_site(40, 0))
     bad = replace(summary, arrays={**summary.arrays, name: np.full_like(summary.arrays[name], value)})
     with pytest.raises(BadSummary):
-        fit_summary.check(requests[number], "a", bad)
+        fit_summary.check(requests[task], "a", bad)
 
 
 def test_wild_values_within_range_cannot_stop_the_rounds():

@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.estimation.combining.bundle import audit, write_bundle
-from fedeffect.estimation.combining.estimate import model_bias
+from fedeffect.estimation.combining.estimate import bias_allowance
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.wards import BINARY, check, covers, entry, run
 
@@ -66,7 +66,9 @@ def test_a_column_of_blanks_or_nearly_so_is_lacking_too():
 @pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])
 @pytest.mark.parametrize("law", [{}, {"dies_by": "sodium", "strength": 0.3}], ids=["noise", "prognostic"])
 def test_a_lab_that_confounds_nothing_costs_nothing(law, late, monkeypatch):
-    monkeypatch.setattr(model_bias, "_MISFIT_DOUBT", 0.0)  # which is chance here, and differs between studies
+    monkeypatch.setattr(
+        bias_allowance, "_MISFIT_DOUBT", 0.0
+    )  # which is chance here, and differs between studies
     whole = study(network([], **law)).estimate
     estimate = study(network([["sodium"]] * 4, **law), ["site_0", "site_1"] if late else ()).estimate
     assert not set_aside(estimate) and not estimate.warnings

@@ -25,6 +25,7 @@ from fedeffect.exact.maths import Floats, log, total
 
 _LEARNED, _FIXED, _MEASURED = 1.5, 0.8, 5.0
 """Multiples of the bias that faint learned terms imply, that fixed ones do, and that the probes see."""
+_FIXED_ALONE = 2.5  # where no site has the rows to search, and so few can send the sums of a rule either
 _MISFIT_DOUBT, CHANCE, _CHANCE_IN_TRIAL = 0.65, 1.5, 2.5
 """The allowance, in standard errors, for each unit of the residual test's z score, after the second has been
 taken from that score in quadrature. The third is taken where nothing else suggests any confounding."""
@@ -42,7 +43,7 @@ def bias_allowance(request: ScoreRequest, sites: Sequence[SiteSums]) -> float:
     reach = max(header.reach, LEAST_REACH)
     doubts = [
         _LEARNED * learned * math.sqrt(math.sqrt(max(USUAL_REACH / reach, 1.0))),
-        _FIXED * fixed,
+        (_FIXED_ALONE if header.plan.learned and not header.reach else _FIXED) * fixed,
         least,
         error * unfound(rows, signs[SIZES:], CHANCE if confounded > 0.5 else _CHANCE_IN_TRIAL),
         error * confounded * _unseen(header, reach, float(total(rows))),

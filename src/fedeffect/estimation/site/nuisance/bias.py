@@ -71,6 +71,9 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
     terms = [*linear, *design.ladders, *heads, *design.learned, *design.own][:_MOST_TERMS]
     predictors = np.array([index, linearised.prognosis])
     coefficients = _decompose(design.columns.compile(terms), rows, predictors, linearised.slope)
+    coefficients[1, coefficients[1] == 0] = (
+        1e-12  # a size of zero gets no noise, which would tell of outcomes
+    )
 
     spread, found = means["treatment"] * (1 - means["treatment"]), 0.0
     if is_tested:

@@ -44,7 +44,8 @@ def answer(design: Design, cohort: Cohort, limits: Limits) -> Draft:
     is_new, is_own = rivals == NO_RIVAL, stand_in[offered] == _FIRST + offered
     may_replace = (stand_in[rivals] >= _FIRST) & (is_own | (offered == rivals))
     sent = np.flatnonzero(np.where(is_new, stand_in[offered] >= _FIRST, may_replace))
-    sent = sent[: int(rows / max(limits.rows_per_entry, 1.0))]
+    room = int(rows / max(limits.rows_per_entry, 1.0))
+    sent = sent[: room * (room > columns.treatment)]
     sums = np.zeros((2, len(problem.guides), len(offered)))
     arrays = {"score": sums[0], "information": sums[1]}
     if not (len(sent) and allowed.own[:_FIRST].all()):
