@@ -1,21 +1,32 @@
 """Public data, split into sites, against the answers on the pooled rows. docs/accuracy.md has the credits."""
 
+from dataclasses import replace
+
 import pytest
 
 from benchmarks.accuracy import real
 from fedeffect.estimation.messages.protocol import Limits
 from tests.machine import PUBLIC_DATA, needs_public_data
 
+BOOSTED = {"rhc": -0.79}
+"""By AIPW on the pooled rows, with LightGBM and five folds: journal/bugs/small-study-ward-rule.md."""
+
 
 @needs_public_data
 @pytest.mark.parametrize("name", ["rhc", "nhefs"])
 def test_the_estimate_is_within_one_standard_error_of_the_reference(name):
-    """That is without noise, whose draw moves the models as well as the sums."""
+    """That is without noise, whose draw moves the models as well as the sums.
+
+    The published figures come from linear models, so they are set beside linear ones here.
+    """
     reference = real.REFERENCES[name]
-    exact, noisy = (
-        real.estimate_of(reference, PUBLIC_DATA, Limits(mu=mu)).effect for mu in (float("inf"), 1.0)
+    linear = replace(reference, study=reference.study | {"features": 1})
+    plain, exact = (
+        real.estimate_of(each, PUBLIC_DATA, Limits(mu=float("inf"))).effect for each in (linear, reference)
     )
-    assert exact.estimate == pytest.approx(reference.effect, abs=reference.standard_error)
+    noisy = real.estimate_of(reference, PUBLIC_DATA).effect
+    assert plain.estimate == pytest.approx(reference.effect, abs=reference.standard_error)
+    assert exact.estimate == pytest.approx(BOOSTED.get(name, reference.effect), abs=reference.standard_error)
     assert (
         noisy.low < min(reference.effect, exact.estimate) < max(reference.effect, exact.estimate) < noisy.high
     )

@@ -28,10 +28,11 @@ from fedeffect.exact.maths import Floats
 
 _MOST_ARM_SLOPES = 96  # linear terms that also interact with the arm, which bounds the cost of a wide study
 _AHEAD = 16  # learned terms that are placed before any interaction with the arm
-_CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(MAIN + 1, MAIN + 8)
+_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(MAIN + 1, MAIN + 9)
 _SPREAD = {
     FREE: 3.0,
     MAIN: 0.2,
+    _LINEAR: 0.2,
     SPARSE: 0.2,
     _CURVED: 0.05,
     _LEARNED: 0.5,
@@ -42,7 +43,8 @@ _SPREAD = {
 """The prior standard deviation of a coefficient in each group. These are only starting values: empirical
 Bayes tunes all but FREE's in each fit."""
 _OWN_EFFECT = 0.15  # the prior standard deviation of a site's departure from the arm's pooled coefficient
-_FREE_MAIN_EFFECTS = 8  # more main effects than this share so many's variance, which bounds the noise added
+_FREE_MAIN_EFFECTS, _ROWS_PER_FREE = 8, 20
+"""More main effects than the first, or than the rows allow, share their variance, which bounds the noise."""
 
 
 def linear_terms(columns: DesignColumns) -> list[Term]:
@@ -106,7 +108,7 @@ def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
     return Prior(prior.group + _GROUPS * corrected, variance)
 
 
-def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats) -> Prior:
+def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats, rows: int) -> Prior:
     """The prior, widened so that a site's rows can set any main effect. `shares` are its indicators' means.
 
     The pooled fit may know nothing of a covariate as it is here: every site withheld so rare a flag, or only
@@ -114,7 +116,8 @@ def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats)
     deviation, as a number's is.
     """
     count, variance, group = columns.treatment, prior.variance.copy(), prior.group.copy()
-    main, usual = slice(2, 2 + count), _SPREAD[MAIN] * min(math.sqrt(_FREE_MAIN_EFFECTS / max(count, 1)), 1.0)
+    free = min(_FREE_MAIN_EFFECTS, count, rows // _ROWS_PER_FREE)
+    main, usual = slice(2, 2 + count), _SPREAD[MAIN] * math.sqrt(free / max(count, 1))
     numbers = [_scale(term) for term in linear_terms(columns)[: columns.numbers]]
     spread = np.r_[usual * np.array(numbers), usual / np.sqrt(shares * (1 - shares) + 1e-12)]
     variance[main], group[main] = np.maximum(variance[main], np.square(spread.clip(0, _SPREAD[FREE]))), MAIN
@@ -130,9 +133,9 @@ def _group(columns: DesignColumns, term: Term) -> int:
     linear = single and atoms[0] == columns.linear(atoms[0].source[0][0])
     if len(atoms) < len(term):
         return _ARM_LINEAR if linear else _ARM_OTHER
-    if linear and columns.treatment - columns.numbers >= MANY_FLAGS and columns.is_indicator(atoms[0].source):
-        return SPARSE
-    return MAIN if linear else _CURVED if single and atoms[0].shape == Shape.SINUSOID else _LEARNED
+    if linear and columns.is_indicator(atoms[0].source):
+        return SPARSE if columns.treatment - columns.numbers >= MANY_FLAGS else MAIN
+    return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.SINUSOID else _LEARNED
 
 
 @lru_cache(maxsize=8192)

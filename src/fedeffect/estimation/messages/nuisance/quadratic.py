@@ -18,8 +18,8 @@ from fedeffect.exact.random import Stream
 FREE = 0
 """The group of coefficients whose prior variances are fixed, and not tuned."""
 MAIN = 1
-"""The group of the covariates' main effects. Each has a variance of its own about the group's, as in
-Student's t, so that one strong confounder is not shrunk with many weak ones."""
+"""The group of main effects that each have a variance of their own about the group's, as in Student's t, so
+that one strong confounder is not shrunk with many weak ones."""
 _PROBES = 16  # random vectors in Hutchinson's estimate of a diagonal, where more are slower and less noisy
 _HYPERPRIOR_WEIGHT = 1.0  # in tuning, a starting variance counts as this many coefficients
 _GROUP_WEIGHT = 3.0  # and the group's variance as this many, in tuning a main effect's own

@@ -38,6 +38,7 @@ _MOST_ROUNDS, _MOST_KEPT = 6, 24  # judgements, which bound a study's time and t
 _TO_ENTER, _TO_STAY, _TO_REPLACE = 20.0, 12.0, 4.0
 """Chi-squares, summed over the models. The best of a round's null offers reaches the first once in 100."""
 _LEAST_FALL = 2.0  # in that chi-square over a stride: what a cut's present place counts for
+_SURE_WORTH = 7  # a site that found a term with a chi-square of 64 has placed its cuts better than sums can
 _PENALTY = 0.25  # on a coefficient, so that a term of which the sites know next to nothing is not chosen
 
 
@@ -182,12 +183,18 @@ def _with_map(
 
     In the fit, small sites would send one term's sums for its near twin, which confuses the two coefficients.
     """
-    columns, ladders = design.columns, set(design.ladders)
-    found = {term: max(int(evidence.worth(term)), 1).bit_length() for term in kept if term not in ladders}
+    columns, sure = design.columns, [term for term, worth in proposed.items() if worth >= _SURE_WORTH]
+    found = {
+        next((own for own in sure if is_near(columns, term, own)), term): int(
+            evidence.worth(term) + 1
+        ).bit_length()
+        for term in kept
+        if term not in design.ladders
+    }
     subjects = [subject(columns, term) for term in found]
     for term, worth in proposed.items():
         is_spent = evidence.worth(term) <= HINT and subject(columns, term) in subjects
-        if not (is_spent or any(is_near(columns, term, other) for other in kept)):
-            found[term] = worth
+        if term in sure or not (is_spent or any(is_near(columns, term, other) for other in kept)):
+            found.setdefault(term, worth)
     worths = np.array(list(found.values())[: design.plan.learned], np.uint8)
     return replace(design, learned=list(found)[: design.plan.learned], worth=worths, offers=design.offers[:0])

@@ -110,7 +110,7 @@ def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[s
     given, proposals = set(design.terms), {}
     for site, arrays in answers.items():
         terms = unpack(arrays, design.columns)
-        if any(terms):
+        if any(terms) or arrays["worth"].any():
             pairs = zip(terms, arrays["worth"].tolist(), strict=True)
             proposals[site] = [(term, worth) for term, worth in pairs if term not in given]
     reach = sizing.reach_of(design.plan.problem, [sizes.get(site, 0) for site in proposals])

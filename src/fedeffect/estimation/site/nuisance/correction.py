@@ -82,6 +82,9 @@ def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Desce
         prior_of_correction(design.prior, design.width, design.departures[m]) if borrowing else design.prior
         for m, borrowing in enumerate(borrows)
     ]
-    priors = [with_free_main_effects(prior, design.columns, shares) for prior in priors]
+    priors = [
+        with_free_main_effects(prior, design.columns, shares, likelihood.sample.cohort.rows)
+        for prior in priors
+    ]
     refreshes = 2 if all(borrows) else 3
     return fit(likelihood, design.used, priors, start, borrowed=True, refreshes=refreshes, like=like)

@@ -117,6 +117,7 @@ def _search(design: Design, site: str, cohort: Cohort, limits: Limits, blank: Ar
     allowed = view([sample], columns, [(), *found], limits.min_cell)
     terms = [term for term, own in zip(found, allowed.own[1:], strict=True) if own]
     blank["worth"][: len(terms)] = [int(found[term]).bit_length() for term in terms]
+    blank["worth"][0] |= not terms  # which tells a search that found nothing from one that was not made
     return Draft(
         Message(arrays=blank | pack(terms, columns, plan.room)),
         {"terms": allowed.cells},
