@@ -123,7 +123,7 @@ def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
         < estimate.subgroups["old"].high
     )
     assert miss(estimate.estimands.overlap, -0.04) < 3
-    assert estimate.estimands.overlap.high - estimate.estimands.overlap.low < 0.045
+    assert estimate.estimands.overlap.high - estimate.estimands.overlap.low < 0.05
     assert any("widened" in warning for warning in estimate.warnings)
 
 

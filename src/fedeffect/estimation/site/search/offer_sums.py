@@ -74,7 +74,7 @@ def _evidence(state: State, offered: Sequence[Term], rivals: Index, least: int) 
     padded, scores = np.pad(state.coefficients, ((0, 0), (0, len(offered)))), state.score(likelihood)
     weights: list[Callable[[Floats], Floats]] = [
         *map(itemgetter, range(count)),
-        lambda each: 1.0 * each.all(axis=0),
+        lambda each: np.where(each.all(axis=0), 1.0, 0.0),
     ]
     *grams, plain = (g.matrix(1.0, 1) for g in likelihood.grams(padded, [(slice(None), w) for w in weights]))
     found = np.zeros((2, count, len(offered)))
