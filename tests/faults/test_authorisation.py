@@ -179,9 +179,9 @@ def test_a_revocation_cuts_open_connections_on_every_coordinator(tmp_path):
         connections = [connect(network, context, name) for name in network.coordinators]
         for connection in connections:
             eventually(lambda connection=connection: get(connection, "/v1/sites")[0] == 200)
-        operator.call(
-            api.REVOKE, Authority(network.home / "authority").revocation(Identity("analyst", "bob"))
-        )
+        authority = Authority(network.home / "authority")
+        operator.call(api.REVOKE, revocation := authority.revocation(Identity("analyst", "bob")))
+        authority.keep_revoked(revocation.members)  # as `network revoke` does
         for name, connection in zip(network.coordinators, connections, strict=True):
             with pytest.raises(OSError):
                 get(connection, "/v1/sites")

@@ -93,7 +93,7 @@ class NetworkService:
         everything = revocation_of(self._ledger_cache.roster.revoked)
         return api.Revoked(serials=everything.serials, members=everything.members)
 
-    async def note_certificate(self, site: str, serial: str, generation: int) -> None:
+    async def note_certificate(self, site: str, serial: str, generation: int = 0) -> None:
         key = f"{CERTIFICATES}{site}/{serial}" + f"/{generation}" * bool(generation)
         await self._components.ledger.create(key, b"")
 
