@@ -39,6 +39,11 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """The shared models that surely predict their labels, so that a site may be checked against them."""
     opposed: dict[str, int] = {}
     """The `site_mark` of each site whose own fit runs against the others', with the model that shows it."""
+    by_two: bool = False
+    """Only two sites shaped those models. Neither can outvote the other, but together they can a third."""
+    unplanned: tuple[str, ...] = ()
+    """The `site_mark` of each site that missed Profile or its part in the search, so that the models may know
+    nothing of what confounds there."""
     features: int = 0
     bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()
@@ -87,7 +92,10 @@ def core_of(request: Message) -> Message:
         question = replace(question, noise=msgspec.UNSET)
     question = without_unused(question)
     return with_header(
-        request, replace(header, question=question, basis=None, gaps=(), conventions=(), on_behalf_of=None)
+        request,
+        replace(
+            header, question=question, basis=None, gaps=(), conventions=(), unplanned=(), on_behalf_of=None
+        ),
     )
 
 

@@ -21,7 +21,7 @@ from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.estimation.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.estimation.planning.effect_basis import plan_basis
 from fedeffect.estimation.planning.nuisance import rounds
-from fedeffect.estimation.planning.nuisance.certainty import sure_models
+from fedeffect.estimation.planning.nuisance.certainty import are_two, sure_models
 from fedeffect.estimation.planning.nuisance.reversed_flags import opposed_sites
 from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
 from fedeffect.estimation.planning.step import Step
@@ -43,8 +43,8 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     registered = registered or RegisteredSites()
     chosen = registered.chosen_by(question)
     conventions, columns = agree_conventions(question, chosen), chosen.columns(question)
-    silent = (site for name, site in chosen.sites.items() if name in registered.unheard)
-    unheard = tuple(Unheard.of(question, site, bool(columns)) for site in silent)
+    silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
+    unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
     standing = _Standing(conventions, columns, unheard, converted)
     counts_only = dry_run or standing.columns is not None
@@ -60,7 +60,11 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     if header.step == "bridge":
         return _score(header, bridge_pooling.pooled(step.request, summaries))
     if header.encoding is not None:
-        header = replace(header, sure=header.sure or sure_models(step.request, step.memo))
+        if not header.sure and (sure := sure_models(step.request, step.memo)):
+            header = replace(header, sure=sure, by_two=are_two(step.memo))
+        if step.name == "map":
+            silent = {site_mark(site) for site in step.asked or () if site not in summaries}
+            header = replace(header, unplanned=tuple(sorted({*header.unplanned, *silent})))
         header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
         summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
         return _step(header, rounds.advance(step.request, step.memo, summaries))
@@ -82,6 +86,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     header = replace(
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )
+    header = replace(header, unplanned=tuple(sorted(site_mark(each.site) for each in standing.unheard)))
     header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return header, sizes

@@ -1,6 +1,7 @@
 """A site's answer to each round: the one entry point to its work on rows."""
 
 from fedeffect.estimation.disclosure.draft import Draft
+from fedeffect.estimation.messages.cohort.conventions import site_mark
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.messages.request import SHARED_STEPS, ScoreRequest, core_of, header_of
 from fedeffect.estimation.site.cohort.encoded import encoded_cohort
@@ -50,8 +51,10 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
             return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
-                direction.check(request, cohort, limits)
-                models = site_models(request, cohort, table, limits, workspace)
+                is_unplanned = site_mark(site) in header.unplanned
+                if is_unplanned or not header.by_two:
+                    direction.check(request, cohort, limits)
+                models = site_models(request, cohort, table, limits, workspace, is_unplanned)
                 draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
                 return with_excluded(draft, header.question, table, limits)
             if header.step == "bridge":

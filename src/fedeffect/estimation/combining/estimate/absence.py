@@ -8,9 +8,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedeffect.estimation.combining.estimate.attrition import unassigned
 from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.estimate.profiles import Profiles
 from fedeffect.estimation.combining.estimate.types import Interval, Range
+from fedeffect.estimation.messages.methods import UNASSIGNED
 from fedeffect.estimation.messages.protocol import NonContributor
 from fedeffect.exact.maths import t_quantile, total
 
@@ -23,6 +25,8 @@ def whole_network(
 ) -> tuple[Range, str]:
     """The range, and a sentence on what it assumes. No data can check that assumption."""
     missing = sum(site.rows for site in non_contributors)
+    if missing == 0 and UNASSIGNED.applies(network.request.method) and any(map(unassigned, network.sums)):
+        return Range(headline.low, headline.high), "It is for the patients whose treatment is recorded."
     if missing == 0:
         return Range(headline.low, headline.high), "No patients are left out, so it assumes nothing more."
     share = missing / (missing + network.everyone.rows)

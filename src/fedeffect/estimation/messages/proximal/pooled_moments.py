@@ -5,7 +5,7 @@ own moments plus 1 / spread^2 rows of the network's, where the spread is that of
 That rule never looks at an outcome. It aims to get the treatment bridge right, which alone is enough.
 """
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 
 import numpy as np
 
@@ -29,6 +29,15 @@ class PooledMoments:
     gap_spread: Floats
     even: Floats  # the linear terms' mean products over both arms, with no weights
     even_rows: float
+
+    def for_a_stranger(self) -> "PooledMoments":
+        """For a site that is not among them, of which their likeness says nothing.
+
+        Its moments may differ by as much as one row's do. So it borrows only what it must, and allows for it.
+        """
+        return replace(
+            self, gram_spread=np.ones_like(self.gram_spread), gap_spread=np.ones_like(self.gap_spread)
+        )
 
     def arrays(self) -> dict[str, Floats]:
         parts = {field.name: getattr(self.moments, field.name) for field in fields(BridgeMoments)}

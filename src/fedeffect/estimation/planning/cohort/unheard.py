@@ -20,18 +20,20 @@ from fedeffect.study.roles import formulas, uses
 
 
 class Unheard(Struct, frozen=True):
+    site: str
     rows: int
     may_lack_outcomes: bool
     described: tuple[Description, ...]
     """For each of the question's described columns, unless the standing encoding has them already."""
 
     @classmethod
-    def of(cls, question: Question, site: RegisteredSite, is_encoded: bool) -> "Unheard":
+    def of(cls, question: Question, name: str, site: RegisteredSite, is_encoded: bool) -> "Unheard":
         outcomes = (column for role, column in uses(question) if role == "outcome")
         return cls(
+            name,
             site.rows,
             any(_described(question, site, column).blanks for column in outcomes),
-            () if is_encoded else tuple(_described(question, site, name) for name in question.described),
+            () if is_encoded else tuple(_described(question, site, column) for column in question.described),
         )
 
 

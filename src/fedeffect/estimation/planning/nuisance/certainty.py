@@ -8,7 +8,12 @@ from fedeffect.estimation.messages.nuisance.design import Design, DesignHeader
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.message import Message
 
-_LEAST_SITES = 3  # so that a miscoded site is outvoted (journal/coding.md)
+_LEAST_SITES = 2  # so that a miscoded site is outvoted, if it is a third (journal/coding.md)
+
+
+def are_two(memo: Message) -> bool:
+    """Whether the `sure_models` rest on two sites, so that only a third can be checked against them."""
+    return len(memo.meta["expanded"]) == _LEAST_SITES
 
 
 def sure_models(request: Message, memo: Message) -> tuple[int, ...]:

@@ -28,10 +28,14 @@ from fedeffect.exact.message import Message
 _MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
 
 
-def correct(request: Message, cohort: Cohort) -> Predictor:
+def correct(request: Message, cohort: Cohort, is_unplanned: bool = False) -> Predictor:
+    """The network's search says nothing of a site that `is_unplanned`. If its own finds no term, the reach
+    is that of its own rows, so that a small site's residuals are tested for what is left."""
     design = Design.of(request)
-    predictor = _corrected(design, cohort)
-    if own := local.own_terms(predictor, cohort):
+    predictor = _corrected(
+        replace(design, reach=min(design.reach, cohort.rows)) if is_unplanned else design, cohort
+    )
+    if own := local.own_terms(predictor, cohort, is_unplanned):
         predictor = _corrected(replace(design, own=own), cohort)
     return with_merged(predictor, cohort)
 

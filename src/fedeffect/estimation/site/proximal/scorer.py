@@ -31,11 +31,18 @@ class ProximalScorer:
     """Raises NotEstimable if the proxies are too weak."""
 
     def __init__(
-        self, request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor, limits: Limits
+        self,
+        request: ScoreRequest,
+        cohort: EncodedCohort,
+        predictor: Predictor,
+        limits: Limits,
+        is_unplanned: bool = False,
     ) -> None:
         self._layout = layout_of(request.message)
         self._expansion = TermExpansion(self._layout, predictor, cohort)
-        self._fit = fit_bridges(self._expansion, cohort, PooledMoments.of(request.message), limits)
+        if (network := PooledMoments.of(request.message)) and is_unplanned:
+            network = network.for_a_stranger()
+        self._fit = fit_bridges(self._expansion, cohort, network, limits)
         self.evidence = self._fit.evidence
 
     def __call__(self, block: Block, means: Means) -> Scores:

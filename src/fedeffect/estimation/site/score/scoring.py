@@ -52,7 +52,11 @@ def answer(
 
     if request.question.proxies:  # the bridges are fitted to the folds' own errors
         predictor = replace(predictor, merged=())
-    proximal = ProximalScorer(request, cohort, predictor, limits) if request.question.proxies else None
+    proximal = (
+        ProximalScorer(request, cohort, predictor, limits, models.is_unplanned)
+        if request.question.proxies
+        else None
+    )
     scorer = proximal or plain_scorer(cohort, survey)
     if request.times:
         scorer = survival_scorer(cohort, recall("hazards", lambda: fit_hazards(predictor, cohort)), survey)

@@ -21,10 +21,17 @@ class SiteModels(NamedTuple):
     predictor: Predictor
     key: str
     """Names all that the predictor was fitted from, apart from the table."""
+    is_unplanned: bool
+    """The shared models were made without this site."""
 
 
 def site_models(
-    request: Message, cohort: EncodedCohort, table: Table, limits: Limits, workspace: Workspace
+    request: Message,
+    cohort: EncodedCohort,
+    table: Table,
+    limits: Limits,
+    workspace: Workspace,
+    is_unplanned: bool,
 ) -> SiteModels:
     """The wider cohort's models if the study names one, and otherwise this cohort's own.
 
@@ -33,24 +40,30 @@ def site_models(
     core = core_of(request)
     header = header_of(core)
     if header.fit_encoding is None or cohort.is_rescaled:
-        return _fitted(core, cohort, limits, workspace)
+        return _fitted(core, cohort, limits, workspace, is_unplanned)
     header = replace(header, question=wider(header.question), encoding=header.fit_encoding, fit_encoding=None)
     asked = with_header(core, header)
 
     def fit_wider() -> SiteModels | None:
         with suppress(NotEstimable), encoded_cohort(header, table, limits, workspace) as rows:
             if not rows.is_rescaled:
-                return _fitted(asked, rows, limits, workspace)
+                return _fitted(asked, rows, limits, workspace, is_unplanned)
         return None
 
-    if shared := workspace.memo.recall(("wider models", _key(asked, limits)), fit_wider):
-        return SiteModels(for_rows(shared.predictor, cohort.rows), shared.key)
-    return _fitted(core, cohort, limits, workspace)
+    if shared := workspace.memo.recall(("wider models", _key(asked, limits, is_unplanned)), fit_wider):
+        return shared._replace(predictor=for_rows(shared.predictor, cohort.rows))
+    return _fitted(core, cohort, limits, workspace, is_unplanned)
 
 
-def _fitted(core: Message, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> SiteModels:
-    key = _key(core, limits, cohort.coding)
-    return SiteModels(workspace.memo.recall(("models", key), lambda: correction.correct(core, cohort)), key)
+def _fitted(
+    core: Message, cohort: EncodedCohort, limits: Limits, workspace: Workspace, is_unplanned: bool
+) -> SiteModels:
+    key = _key(core, limits, cohort.coding, is_unplanned)
+    return SiteModels(
+        workspace.memo.recall(("models", key), lambda: correction.correct(core, cohort, is_unplanned)),
+        key,
+        is_unplanned,
+    )
 
 
 def _key(core: Message, *others: object) -> str:

@@ -35,6 +35,7 @@ from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 
 LEAST_ROWS = 20_000  # a judgement: a smaller site would find little, at the same cost
+_LEAST_UNPLANNED = 1000  # the same, where no other search has covered the site
 
 _TRIAL_ROWS = 131_072  # 40,000 were too few to find a site's own rules: journal/term-search.md
 _LEAST_SEEN = 8.5  # in the screen; sites with terms to find showed over 10: journal/fast-fits.md
@@ -52,20 +53,27 @@ def _extended(predictors: Callable[[ModelRows], Floats], centres: Floats, rows: 
     return np.vstack([rows.codes, codes.astype(np.int16)])
 
 
-def own_terms(predictor: Predictor, cohort: Cohort) -> tuple[Term, ...]:
-    """Empty at a small site, and at a network's only site, on whose rows the map was made."""
+def own_terms(predictor: Predictor, cohort: Cohort, is_unplanned: bool = False) -> tuple[Term, ...]:
+    """Empty at a small site, and at a network's only site, on whose rows the map was made.
+
+    A site that `is_unplanned` had no part in the map, so it searches in full, as it might have for that.
+    """
     design, predictors = predictor.design, predictor.guiding
     plan, problem = design.plan, design.plan.problem
-    if cohort.rows < LEAST_ROWS or not plan.learned or plan.rows <= min(cohort.rows, fit_rows(problem)):
+    least_rows = _LEAST_UNPLANNED if is_unplanned else LEAST_ROWS
+    if cohort.rows < least_rows or not plan.learned:
         return ()
-    if screen_residuals(predictor, cohort, min(cohort.rows, _TRIAL_ROWS)) < _LEAST_SEEN:
+    if not is_unplanned and (
+        plan.rows <= min(cohort.rows, fit_rows(problem))
+        or screen_residuals(predictor, cohort, min(cohort.rows, _TRIAL_ROWS)) < _LEAST_SEEN
+    ):
         return ()
     guides = problem.guides
     leading = predictors(cohort.read(0, BLOCK_ROWS))
     extended = Recoded(cohort, partial(_extended, predictors, total(leading) / leading.shape[1]))
     sample = FitSample(extended, guides, min(cohort.rows, search_rows(problem)))
     trial = sample.first(_TRIAL_ROWS)
-    if trial.known.min() < LEAST_ROWS // 4:
+    if trial.known.min() < least_rows // 4:
         return ()
     columns = DesignColumns([*problem.covariates, *[Covariate()] * len(guides)])
     added = range(columns.numbers - len(guides), columns.numbers)
@@ -76,7 +84,7 @@ def own_terms(predictor: Predictor, cohort: Cohort) -> tuple[Term, ...]:
         return ()
     scope = Scope.of(start, relevant, int(trial.known.max()), LONGEST_RULE)
     found = renew(*scope.offers(start, [], mixed=False), _ROOM.terms)
-    if not found.worth or abs(_removed(start, found.state)) < _LEAST_REMOVED:
+    if not found.worth or (not is_unplanned and abs(_removed(start, found.state)) < _LEAST_REMOVED):
         return ()
     found = stages(found.state, sample, scope, _ROOM, Stream(problem.seed), guesses=0)
     original = {column(index): column(index - len(added)) for index in scope.flags}
