@@ -6,6 +6,7 @@ import pytest
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteMembership
 from fedeffect.exact.message import canonical_json
@@ -256,3 +257,21 @@ def test_late_sites_that_return_a_moment_apart_share_a_version(simulated):
         await asyncio.sleep(3)
         net.sites["s4"].start()
         assert (await net.analyst.until(study, lambda status: status.closed)).versions == 2
+
+
+@pytest.mark.xfail(strict=True, reason="No write is conditional on the register being as it was last read")
+def test_a_removal_while_a_version_is_being_written_keeps_the_site_out_of_it(simulated, monkeypatch):
+    async def slowly(self, study, after, stage, summaries=None, write=Stages.write):
+        await asyncio.sleep(5 * bool(stage.version))
+        return await write(self, study, after, stage, summaries)
+
+    monkeypatch.setattr(Stages, "write", slowly)
+
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(FIVE)
+        await waiting_in_score(net, study := await net.analyst.submit("k"))
+        await asyncio.sleep(1)
+        await withdraw(net, "s1")
+        await net.analyst.until(study)
+        assert statuses(await net.analyst.result(study)) == {"s1": "declined"}

@@ -287,7 +287,8 @@ class SiteService:
         planned = records.decode_stage(opened).round if opened else None
         if planned is None or (planned.number, planned.request) != (round.number, round.request):
             return None
-        number = self._ledger_cache.lines[round.study].number if planned.final else round.number + 1
+        line = self._ledger_cache.lines[round.study]
+        number = line.number if planned.final and line.round == round.number else round.number + 1
         closed = view.get(records.stage_key(round.study, number))
         stage = records.decode_stage(closed) if closed and number > round.number else None
         if stage is None or stage.state in ("failed", "cancelled"):

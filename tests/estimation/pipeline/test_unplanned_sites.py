@@ -1,0 +1,78 @@
+"""The models and checks were made without a late site. Its version must still hold the truth."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.test_late_sites import EFFECT, errors
+from tests.estimation.pipeline.wards import entry, run
+
+COVARIATES = {"covariates": ["a", "b", "c"], "features": None}
+
+
+def site(rows, seed, ruled=False):
+    """Where it is `ruled`, a three-part rule confounds."""
+    random = np.random.default_rng(seed)
+    a, b, c = random.normal(0, 1, (3, rows))
+    rule = ruled & (a > 0.3) & (b > 0) & (c < 0.5)
+    treated = random.random(rows) < expit(0.8 * a + 2 * rule - 0.3)
+    days = a + 1.5 * rule + EFFECT * treated + random.normal(0, 1, rows)
+    return {"a": a, "b": b, "c": c, "treated": treated * 1.0, "days": days}
+
+
+def early(count=3):
+    return {f"site_{at}": site(20_000, at) for at in range(count)}
+
+
+@pytest.mark.parametrize("rows", [8000, 70_000])
+def test_a_late_site_finds_its_own_confounding(rows):
+    found = run(early() | {"late": site(rows, 9, ruled=True)}, {"late": ["late"]}, **COVARIATES).estimate
+    assert abs(entry(found, "late").own.estimate - EFFECT) < 3 * 2.3 / np.sqrt(rows)
+
+
+def test_a_late_site_finds_its_own_pattern_of_missing_outcomes():
+    late = site(20_000, 9)
+    frail = (late["a"] > 0.5) & (late["b"] > 0.2)
+    late["days"] += frail * (2 + 2 * late["treated"])
+    late["days"][np.random.default_rng(1).random(20_000) < 0.05 + 0.75 * frail] = np.nan
+    found = entry(run(early() | {"late": late}, {"late": ["late"]}, **COVARIATES).estimate, "late").own
+    on_time = entry(run(early() | {"late": late}, **COVARIATES).estimate, "late").own
+    assert errors(found, EFFECT + 2 * frail.mean()) < 3
+    assert errors(found, on_time.estimate) < 0.6
+
+
+def test_late_sites_do_not_borrow_the_bridges_of_sites_unlike_them():
+    def with_proxies(rows, seed, sway):
+        random = np.random.default_rng(seed)
+        a, frailty = random.normal(0, 1, (2, rows))
+        treated = random.random(rows) < expit(0.3 * a + (0.15 + 0.55 * sway) * frailty)
+        days = a + (0.2 + 2.8 * sway) * frailty + EFFECT * treated + random.normal(0, 1, rows)
+        z, w = frailty + random.normal(0, 0.7, (2, rows))
+        return {"a": a, "z": z, "w": w, "treated": treated * 1.0, "days": days}
+
+    late = {f"late_{at}": with_proxies(1300, [1, at], 1) for at in range(14)}
+    sites = {f"site_{at}": with_proxies(7000, at, 0) for at in range(3)} | late
+    found = run(sites, {"late": [*late]}, covariates=["a"], proxies={"treatment": ["z"], "outcome": ["w"]})
+    assert errors(found.estimate.effect) < 3
+
+
+@pytest.mark.parametrize(
+    "late",
+    [
+        "reversed",
+        pytest.param(
+            "site_1",
+            marks=pytest.mark.xfail(
+                strict=True, reason="Of the two that were planned from, neither is checked"
+            ),
+        ),
+    ],
+)
+def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
+    sites = early(2) | {"reversed": site(8000, 9)}
+    for name, columns in sites.items():
+        columns["died"] = ((columns["days"] > 1) ^ (name == "reversed")) * 1.0
+    found = run(
+        sites, {"late": [late]}, covariates=["a", "b"], outcome="died", outcome_type="binary"
+    ).estimate
+    assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
