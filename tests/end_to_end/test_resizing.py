@@ -3,6 +3,7 @@
 import re
 import shlex
 import shutil
+import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -92,6 +93,41 @@ def test_shrink_does_not_succeed_while_the_coordinator_still_votes(tmp_path, mon
         machines.follow("fedeffect network grow c4=c4.example.org --authority authority --home operator")
         with pytest.raises(Failure, match=r"not over\. Start c4 first"):
             shrink.callback(["c3"], Path("authority"), Path("operator"))
+
+
+def test_a_growth_is_refused_while_a_port_is_taken_and_can_be_called_off_twice(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    grow = "fedeffect network grow c2=c2.example.org --authority authority --home operator"
+    with ExitStack() as stack:
+        machines = Machines(stack, ["c1"])
+        for offset in (1, 2):
+            with socket.create_server(("127.0.0.1", machines.port + offset)):
+                assert "free that port" in machines.follow(grow, expect=2)
+        machines.follow(grow)
+        before = Path("authority/network.toml").read_bytes()
+        for _ in range(2):
+            Path("authority/network.toml").write_bytes(before)
+            machines.follow("fedeffect network shrink c2 --authority authority --home operator")
+        assert "c2" not in Path("authority/network.toml").read_text()
+
+
+def test_a_restore_waits_for_nobody_who_has_lost_its_vote(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with ExitStack() as stack:
+        machines = Machines(stack, ["c1", "c2", "c3"])
+        machines.await_coordinators("c1", "c2", "c3")
+        machines.follow("fedeffect coordinator backup --home c1 --out backup")
+        machines.follow("fedeffect network shrink c2 c3 --authority authority --home operator")
+        for name in ("c1", "c2", "c3"):
+            machines.kill(name)
+        for lost in ("c1/data", "c1"):
+            shutil.rmtree(lost)
+            if lost == "c1":
+                enrol(Path(), "coordinator", "c1")
+            machines.follow("fedeffect coordinator restore backup --home c1")
+            machines.start("c1")
+            machines.await_coordinators("c1")
+            machines.kill("c1")
 
 
 def documented(heading):

@@ -216,6 +216,13 @@ async def test_a_backup_of_a_running_ledger_restores_and_a_damaged_one_is_refuse
     assert not any((tmp_path / "newer").iterdir())
 
 
+async def test_a_backup_goes_through_a_link_to_an_empty_folder(ledger, config, tmp_path):
+    (tmp_path / "elsewhere").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "elsewhere")
+    back_up(config.folder, tmp_path / "link")
+    assert (tmp_path / "elsewhere" / "records.db").exists()
+
+
 async def test_a_backup_waits_for_a_file_that_its_replica_is_still_fetching(ledger, config, tmp_path):
     await ledger.create("key", b"", [digest := await ledger.put_file(b"summary")])
     path = await ledger.file_path(digest)

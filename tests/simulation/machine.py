@@ -35,7 +35,7 @@ class Machine:
         self.rolled_back, self.rotted = False, set()
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
         self.arbiter_broken = self.hung = False
-        self.wanted, self.veterans = (), ()
+        self.wanted, self.veterans, self.leaving = (), (), ()
 
     def image(self):
         kept = {d: c for d, c in self.files.items() if self.has_file(d)}
@@ -100,6 +100,7 @@ class Run:
         self.db = machine.db
         store = Store(machine.db, machine.db, mesh.token())
         self.ledger = Replica(mesh, store, self, self.files, Mortal(self.world.arbiter(self), self))
+        self.ledger.want(mesh.wanted, leaving=machine.leaving)
         mesh.tasks.spawn(self.ledger.start())
         self.world.on_boot(self)
 

@@ -225,6 +225,44 @@ def test_a_home_of_one_voter_that_nobody_can_reach_denies_nothing():
     simulate(scenario, 0, sizes=(3,))
 
 
+@pytest.mark.parametrize("disk", ["backup", "empty"])
+def test_newcomers_that_were_given_a_backup_wait_for_the_voters_that_they_replace(disk):
+    async def scenario(world):
+        clients, (a, _, _, d, e) = await serving(world, THREE), world.machines.values()
+        backup = relabelled(a.image(), restored=True)
+        world.majority = 2
+        await eventually(world, a, lambda run: clients.create(run, "since"), 5)
+        for machine in world.machines.values():
+            machine.crash()
+            machine.wanted, machine.leaving = ("a", "d", "e"), ("b", "c")
+            machine.veterans = THREE if machine.name in THREE else ()
+        for machine in (a, d, e):
+            swap(machine, None if machine is a and disk == "empty" else backup)
+        await asyncio.sleep(40)
+        assert all("b, c" in machine.run.ledger.status().waiting_for for machine in (a, d, e))
+        world.boot_all()
+        await until_voting(world, a.wanted, 30)
+        await eventually(world, e, clients.audit, 5)
+
+    simulate(scenario, 0, sizes=(5,))
+
+
+def test_an_old_folder_of_one_voter_waits_for_those_who_are_still_leaving():
+    async def scenario(world):
+        clients, alone = await grown(world)
+        for machine in world.machines.values():
+            machine.crash()
+            machine.wanted, machine.leaving, machine.veterans = ONE, ("b", "c"), THREE
+        swap(a := world.machines["a"], alone)
+        await asyncio.sleep(40)
+        assert "waiting for b, c" in a.run.ledger.status().waiting_for
+        world.boot_all()
+        await until_voting(world, ONE, 30)
+        await eventually(world, a, clients.read, 5)
+
+    simulate(scenario, 0, sizes=(3,))
+
+
 def test_a_backup_is_restored_among_those_who_have_voted():
     async def scenario(world):
         clients = await serving(world, THREE)

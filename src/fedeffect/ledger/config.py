@@ -37,6 +37,8 @@ class LedgerConfig(Struct, frozen=True, kw_only=True):
     peers: tuple[Peer, ...] = ()
     leaving: tuple[str, ...] = ()
     """The peers that should stop voting. The ledger removes them one epoch at a time."""
+    listed_in: str = ""
+    """The key of the record that holds this list. A store that lacks it cannot say if those still vote."""
     veterans: tuple[str, ...] = ()
     """Peers that are known to have voted, whatever this replica's disk says."""
     credentials: Credentials | None = None

@@ -118,7 +118,11 @@ class Membership:
         """Those who must witness an epoch that has no trusted majority, whatever the stores say."""
         is_early = self._clock() < self._started_at + NEWCOMERS_S
         is_a_restore = self._store.origin.restored and len(self._mesh.voters) > 1
-        return [*self._mesh.wanted] if is_early and not is_a_restore else self._mesh.veterans
+        return (
+            [*self._mesh.wanted, *self._mesh.leaving]
+            if is_early and not is_a_restore
+            else self._mesh.veterans
+        )
 
     async def _greet(self, _: Greet) -> Heartbeat:
         self._store.check_sound()

@@ -30,6 +30,8 @@ class Mesh:
         self.name, self.transport, self.random = name, transport, random
         self.wanted = self.voters = tuple(sorted(wanted))
         """The replicas that should vote, and those that do in the installed epoch."""
+        self.leaving: tuple[str, ...] = ()
+        """Those that are no longer wanted, and may still vote whatever the store says."""
         self._veterans, self._changed = {*veterans}, asyncio.Event()
         self.certificate = b""
         """The one that this replica's arbiter shows to the others'."""
@@ -45,12 +47,13 @@ class Mesh:
 
     @property
     def known(self) -> list[str]:
-        return sorted({self.name, *self.voters, *self.wanted})
+        return sorted({self.name, *self.voters, *self.wanted, *self.leaving})
 
     @property
     def veterans(self) -> list[str]:
-        """The replicas that have voted, and are still wanted. If none is known, any may have."""
-        return [name for name in self.wanted if name in self._veterans] or [*self.wanted]
+        """The replicas that have voted, and may still. If none is known, any may have."""
+        staying = [name for name in self.wanted if name in self._veterans]
+        return sorted({*(staying if self._veterans else self.wanted), *self.leaving}) or [*self.wanted]
 
     def change(
         self, *, voters: Collection[str] = (), wanted: Collection[str] = (), veterans: Collection[str] = ()

@@ -1,6 +1,7 @@
 """Puts a replica together with real disks and sockets."""
 
 import asyncio
+import socket
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 from random import SystemRandom
@@ -66,6 +67,7 @@ class LedgerNode(Replica):
         super().__init__(mesh, store, disk, files, _arbiter(transport, mesh))
         self._stack, self._transport, self._files = stack, transport, files
         self._is_listening = False
+        self.want(config.wanted, config.veterans, config.leaving, config.listed_in)
 
     async def redirect(self, config: LedgerConfig) -> None:
         """Takes new peers and addresses. Its own address is fixed; it listens there once it has a peer."""
@@ -73,7 +75,23 @@ class LedgerNode(Replica):
             await self._stack.enter_async_context(listen(config, own, self.mesh, self._files))
             self._is_listening = True
         self._transport.redirect(config)
-        self.want(config.wanted, config.veterans)
+        self.want(config.wanted, config.veterans, config.leaving, config.listed_in)
+
+    def check_ports(self, own: Peer) -> None:
+        """Raises unless a replica that has been alone can take the ports that peers need."""
+        config = self._transport.config
+        ports = [own.port] * (not self._is_listening)
+        ports += [own.arbiter_port] * (config.arbiter == "etcd" and len(self.mesh.voters) == 1)
+        for port in ports:
+            host = config.listen_host or own.host
+            try:
+                socket.create_server(
+                    (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
+                ).close()
+            except OSError as error:
+                raise LedgerError(
+                    f"{own.name} cannot listen on {host}:{port}; free that port first"
+                ) from error
 
 
 @asynccontextmanager

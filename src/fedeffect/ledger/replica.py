@@ -79,12 +79,23 @@ class Replica:
         ):
             self.mesh.tasks.spawn(work)
 
-    def want(self, wanted: Collection[str], veterans: Collection[str] = ()) -> None:
-        """Takes a new list of who should vote. A backup is restored among those of them that have voted."""
-        self.mesh.change(wanted=wanted, veterans=veterans)
-        self.store.presumed = (*self.mesh.veterans,) if self.store.origin.restored else self.mesh.wanted
-        if not self.store.trusted:
-            self.mesh.change(voters=self.store.standing().voters)
+    def want(
+        self,
+        wanted: Collection[str],
+        veterans: Collection[str] = (),
+        leaving: Collection[str] = (),
+        listed_in: str = "",
+    ) -> None:
+        """Takes a new list, as `LedgerConfig` has it. A backup is restored among those who have voted."""
+        mesh, store = self.mesh, self.store
+        is_informed = store.trusted or store.rows.position_of(listed_in) is not None
+        mesh.leaving = tuple(name for name in leaving if not is_informed or name in store.origin.voters)
+        mesh.change(wanted=wanted, veterans=veterans)
+        store.presumed = tuple(
+            mesh.veterans if store.origin.restored else sorted({*mesh.wanted, *mesh.leaving})
+        )
+        if not store.trusted:
+            mesh.change(voters=store.standing().voters)
 
     # Epochs
 
@@ -99,6 +110,7 @@ class Replica:
         while not await self._catch_up(epoch):
             await asyncio.sleep(RETRY_S if self.membership.able else BEAT_S)
         self.copies.note_install()
+        self.mesh.leaving = ()
         self.mesh.change(voters=epoch.voters, veterans=epoch.voters)
         self._look_for_rivals()
         if self.mesh.name not in epoch.voters:

@@ -28,8 +28,8 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state import records
 from fedeffect.identity import pki
-from fedeffect.identity.addresses import HomeError, Network
-from fedeffect.identity.home import Home, write_file
+from fedeffect.identity.addresses import HomeError, Network, Replica
+from fedeffect.identity.home import Home, write_file, write_toml
 from fedeffect.ledger.epoch import majority
 from fedeffect.ledger.membership import SILENCE_S, Greet
 from fedeffect.wire import api
@@ -47,6 +47,14 @@ def _names(network: Network) -> set[str]:
     return {replica.name for replica in (*network.coordinators, *network.leaving)}
 
 
+def _key(home: Home, network: Network) -> str:
+    return f"{list_prefix(home)}{network.revision:06d}"
+
+
+def _peer(replica: Replica) -> ledger.Peer:
+    return ledger.Peer(replica.name, replica.host, replica.peer_port, replica.arbiter_port)
+
+
 def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
     network = home.network()
     peers = (*network.coordinators, *network.leaving)
@@ -54,8 +62,9 @@ def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
         folder=ledger_folder(home),
         name=home.credential().identity.name,
         network=network_name(home),
-        peers=tuple(ledger.Peer(r.name, r.host, r.peer_port, r.arbiter_port) for r in peers),
+        peers=tuple(map(_peer, peers)),
         leaving=tuple(replica.name for replica in network.leaving),
+        listed_in=_key(home, network),
         veterans=tuple(path.name for path in _voters(home).glob("*")),
         credentials=ledger.Credentials(
             *(home.keys / name for name in ("certificate.pem", "key.pem", "coordinators.pem"))
@@ -88,8 +97,12 @@ class AddressBook:
         """The ledger learns whom to wait for before anything is written, since it may be about to start."""
         if tidings.network.revision < self.network.revision:
             return
-        veterans = tidings.network.by_name.keys() & {*tidings.veterans}
-        self._ledger.want(tidings.network.by_name, veterans)
+        network = max(self.network, tidings.network, key=lambda each: each.revision)
+        veterans, leaving = (
+            _names(network) & {*tidings.veterans},
+            [replica.name for replica in network.leaving],
+        )
+        self._ledger.want(network.by_name, veterans, leaving, _key(self._home, network))
         try:
             if tidings.network.revision > self.network.revision:
                 await self._adopt(tidings.network)
@@ -102,7 +115,7 @@ class AddressBook:
 
         A certificate that is newer than this home's list shows that the name has been admitted again.
         """
-        if held.identity.name in self.network.by_name or held.identity.name not in self._named:
+        if held.identity.name in self._ledger.mesh.known or held.identity.name not in self._named:
             return False
         return held.issued < (self._home.path / "network.toml").stat().st_mtime
 
@@ -123,11 +136,14 @@ class AddressBook:
             await self.latest()
 
     async def latest(self) -> Network:
+        voters = self._ledger.mesh.voters
         stored = stored_list(self._prefix, view := await self._ledger.view_of(self._prefix))
         if stored and stored.revision > self.network.revision:
             await self._adopt(stored)
         elif (stored.revision if stored else 0) < self.network.revision:  # a restored ledger has lost it
             await self._store(self.network)
+        elif voters == self._ledger.mesh.voters:
+            await self._retire(voters)
         if self._recalled != self.network.revision:
             for _, value in view.scan(self._prefix):
                 self._named |= _names(msgspec.json.decode(value, type=Network))
@@ -158,6 +174,8 @@ class AddressBook:
         staying = revised.by_name.keys() & {*status.replicas}
         if len(staying & {*status.serving}) < majority(len(staying)):
             raise HomeError("most of those who would remain are not serving")
+        if len(revised.coordinators) > 1 and status.name in revised.by_name:
+            await asyncio.to_thread(self._ledger.check_ports, _peer(revised.by_name[status.name]))
         if len(revised.coordinators) > 1 and self._settings.arbiter == "etcd":
             await asyncio.to_thread(ledger.checked_etcd)
 
@@ -171,7 +189,7 @@ class AddressBook:
         return True
 
     async def _store(self, network: Network) -> Network:
-        value = await self._ledger.create(f"{self._prefix}{network.revision:06d}", records.encode(network))
+        value = await self._ledger.create(_key(self._home, network), records.encode(network))
         return msgspec.json.decode(value, type=Network)
 
     async def _adopt(self, later: Network) -> None:
@@ -181,6 +199,18 @@ class AddressBook:
             await self._ledger.redirect(ledger_config(self._home, self._settings))
             self.network = network
             self._named |= _names(network)
+
+    async def _retire(self, voters: Collection[str]) -> None:
+        """Forgets those who lost their votes in an epoch that has served. A restore waits for the rest."""
+        async with self._turn:
+            if (
+                leaving := tuple(r for r in self.network.leaving if r.name in voters)
+            ) != self.network.leaving:
+                with suppress(OSError):  # the next look tries again
+                    network = msgspec.structs.replace(self.network, leaving=leaving)
+                    await asyncio.to_thread(write_toml, self._home.path / "network.toml", network)
+                    await self._ledger.redirect(ledger_config(self._home, self._settings))
+                    self.network = network
 
     async def _note_voters(self, voters: Collection[str]) -> None:
         def write(names: set[str]) -> None:
