@@ -10,6 +10,6 @@
 - A study or stage that the coordinator has seen, and that its store now lacks, is damage. That covers an entry that has vanished.
 - Every store is inspected before it serves, whatever its size.
 
-**The cost:** two more look-ups for a miss or a scan, and a start that takes about a second longer for each 150,000 records.
+**The cost:** two more look-ups for a miss or a scan, and a longer start: 1.4 s for 150,000 records, on a busy machine.
 
 **Tests:** `test_a_changed_key_in_an_index_hides_no_record` (15 cases), `test_a_store_that_loses_a_study_while_it_runs_does_not_deny_it` and `test_a_large_store_is_inspected_before_it_serves`.

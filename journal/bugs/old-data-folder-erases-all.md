@@ -29,6 +29,7 @@ Stores keep their format: the seals are a new field of the origin, and a fork's 
 
 **Tests.** `tests/simulation/test_wrong_disks.py` forces each race by holding back one replica's seals. Of its first 17 cases, 15 fail on 0.3.0. The simulator has a new scenario, `grown`, which 0.3.0 fails in 18 of 30 schedules,
 and `tests/ledger/voters_model.py` searches every order of growth with the production rules. `tests/end_to_end/test_old_homes.py` has the real processes.
+The promise check has four new faults. Under `lone-folder`, 0.3.0 gave 7,248 reports of loss; six episodes of the four kinds now gave none. Neither it nor the simulator has failed syncs.
 
 ## What went wrong on the way
 

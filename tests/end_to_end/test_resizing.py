@@ -104,6 +104,7 @@ def test_a_growth_is_refused_while_a_port_is_taken_and_can_be_called_off_twice(t
             with socket.create_server(("127.0.0.1", machines.port + offset)):
                 assert "free that port" in machines.follow(grow, expect=2)
         machines.follow(grow)
+        assert "c2" in Home(Path("operator")).network().by_name
         before = Path("authority/network.toml").read_bytes()
         for _ in range(2):
             Path("authority/network.toml").write_bytes(before)

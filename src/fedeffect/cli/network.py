@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 from urllib.parse import urlsplit
@@ -170,6 +171,8 @@ def _change(authority: Path, home: Path, revise: Callable[[Network], dict[str, R
         change = api.Change(revision=before.revision, coordinators=tuple(revise(before).values()))
         after: Network = client.call(api.CHANGE, change)
     Authority(authority).keep_network(after)
+    with suppress(OSError):  # a home that cannot be written learns the list in each run
+        Home(home).learn(after)
     if (count := len(after.coordinators)) % 2 == 0:
         note(f"{count} coordinators survive no more failures than {count - 1}.")
     return after
@@ -202,7 +205,7 @@ def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
     """Take coordinators, running or not, out of a running network, and wait until they have no vote."""
 
     def revise(before: Network) -> dict[str, Replica]:
-        for name in names:
+        for name in {*names} - Authority(authority).network().by_name.keys():  # a try may have been cut short
             before.coordinator(name)
         return {name: replica for name, replica in before.by_name.items() if name not in names}
 
