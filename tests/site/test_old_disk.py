@@ -84,3 +84,16 @@ def test_a_site_that_has_lost_its_record_hands_out_no_new_budget(network, tmp_pa
     network.restart("county")
     submit(2)
     eventually(lambda: [each.over_budget for each in operator.held_studies(home)] == [True])
+
+
+def test_a_withdrawal_spends_a_rejoining_that_the_network_never_saw(network, tmp_path):
+    home = network.home_of("county")
+    network.kill("county")
+    operator.withdraw(home)
+    operator.rejoin(home)
+    shutil.copytree(home, tmp_path / "image")
+    operator.withdraw(home)
+    shutil.rmtree(home)
+    shutil.copytree(tmp_path / "image", home)
+    network.restart("county")
+    eventually((home / "withdrawn").exists)

@@ -112,7 +112,14 @@ class SiteHome(Home):
     def withdraw(self) -> None:
         for answer in (self.copies_gone_file, self.network_told_file):
             answer.unlink(missing_ok=True)
-        write_file(self.withdrawn_file, b"This site has withdrawn. `fedeffect site rejoin` undoes that.\n")
+        note = f"This site has withdrawn. `fedeffect site rejoin` undoes that.\n{self.last_rejoin() or ''}"
+        write_file(self.withdrawn_file, note.encode())
+
+    def ended_rejoin(self) -> str | None:
+        """The rejoining that the withdrawal ended. `last_rejoin` may already be the next."""
+        with suppress(FileNotFoundError):
+            return self.withdrawn_file.read_text(errors="replace").partition("\n")[2][:32] or None
+        return None
 
     def rejoin(self) -> None:
         write_file(self.rejoin_file, secrets.token_hex(16).encode())

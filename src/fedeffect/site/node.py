@@ -286,7 +286,7 @@ class SiteNode:
         if not self._home.copies_gone_file.exists():
             self._must_tidy.set()
         if self._told != Withdrawal() or time.monotonic() >= self._withdraw_at or not told.exists():
-            await self._tell(Withdrawal())
+            await self._tell(Withdrawal(self._home.ended_rejoin()))
             told.touch()
             self._withdraw_at = time.monotonic() + WITHDRAW_EVERY_S
         if self._told != Withdrawal():

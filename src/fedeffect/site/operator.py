@@ -94,7 +94,9 @@ def withdraw(home: Path) -> bool:
         with open_gate(site) as (gate, _):
             drop_copies(site)
             async with Dialler(site) as dialler:
-                await Link(site, gate, dialler, Events()).send(gate.release(Withdrawal(), Policy()))
+                await Link(site, gate, dialler, Events()).send(
+                    gate.release(Withdrawal(site.ended_rejoin()), Policy())
+                )
 
     began = time.monotonic()
     while True:

@@ -516,7 +516,7 @@ REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with
                Refusal, Receipt, ("pin", "table", "extract_date"))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
                  "Take a site out of the network: itself, until it chooses to rejoin; or any for an "
-                 "operator, until it next registers.")
+                 "operator, until it next registers.", query=("rejoin",))
 
 SUBMIT = Route("submit", "POST", "/v1/studies", ("analyst",),
                "Queue a study. The same key with another study gets 409.", Submission, Status)
@@ -567,6 +567,10 @@ ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value,
 
 QUERY: dict[str, tuple[Any, str]] = {
     "pin": (Annotated[str, Meta(max_length=64)], "Stands for the version of the table behind this answer."),
+    "rejoin": (
+        Annotated[str, Meta(max_length=64)],
+        "The site's last `rejoin`, which can then bring it back no more.",
+    ),
     "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
     "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
     "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),

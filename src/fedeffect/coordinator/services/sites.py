@@ -75,14 +75,15 @@ class SiteService:
         )
         return api.Registered(withdrawn=site in roster.withdrawn, entry=roster.entry(site))
 
-    async def withdraw(self, site: str, *, by_operator: bool = False) -> None:
+    async def withdraw(self, site: str, rejoin: str | None = None, *, by_operator: bool = False) -> None:
         await self._ledger_cache.sync()
         if site not in (roster := self._ledger_cache.roster).sites:
             raise Denied(404, f"No site named {site!r} has registered.")
 
         def withdrawn() -> SiteMembership:
             is_operators = by_operator and not roster.keeps_out(site, None)
-            return replace(roster.sites[site], withdrawn=True, by_operator=is_operators)
+            member = roster.sites[site]
+            return replace(member, withdrawn=True, by_operator=is_operators, rejoin=rejoin or member.rejoin)
 
         await self._record(site, withdrawn)
         self.work_changed.wake(site)

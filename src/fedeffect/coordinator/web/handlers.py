@@ -151,7 +151,7 @@ class Handlers:
         site = call.request.match_info["site"]
         if call.caller.role == "site" and call.caller.name != site:
             raise Denied(403, f"{call.caller.name} can withdraw only itself.")
-        await self._sites.withdraw(site, by_operator=call.caller.role == "operator")
+        await self._sites.withdraw(site, call.query("rejoin"), by_operator=call.caller.role == "operator")
 
     async def _submit(self, call: Call) -> web.Response:
         return await self._shown(

@@ -79,7 +79,8 @@ class ProposedRefusal:
 
 @dataclass(frozen=True)
 class Withdrawal:
-    pass
+    rejoin: str | None = None
+    """The last choice to rejoin, which this ends even if the network never heard of it."""
 
 
 @dataclass(frozen=True)
@@ -202,8 +203,8 @@ class Gate:
             case api.Enquiry():
                 note = "asked what the network holds from this site"
                 return Envelope("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)
-            case Withdrawal():
-                return Envelope("withdrawal", api.WITHDRAW, b"", "left the network")
+            case Withdrawal(rejoin=rejoin):
+                return Envelope("withdrawal", api.WITHDRAW, b"", "left the network", query={"rejoin": rejoin})
 
 
 def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:
