@@ -1,0 +1,81 @@
+"""Biases and widths that are known and not mended. docs/accuracy.md and docs/nuisance-models.md list them."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.estimation.messages.nuisance.design import Design
+from tests.estimation.pipeline import test_small_worlds as small
+from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
+from tests.estimation.pipeline.wards import covers, joined, run
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def errors(run):
+    return abs(run.estimate.effect.estimate) / run.estimate.standard_error
+
+
+@known("a site of 150 rows has too few patients to send the sums of a rule")
+def test_a_bedside_rule_leaves_the_estimate_centred_at_tiny_sites():
+    assert errors(studied(network(0, two_signs, (150,) * 30))) < 2
+
+
+@known("the search has no term for a quick wave along several covariates")
+def test_a_shape_beyond_the_search_is_covered():
+    def wave(c):
+        return 1.5 * np.sin(c["age"] / 3 + 1.5 * c["urea"] + c["pressure"] / 3 + c["oxygen"] + c["pulse"] / 4)
+
+    assert covers(studied(network(0, wave, (3000,) * 2)).estimate.effect, 0)
+
+
+@known("no site may send its sums, and none can learn from one patient")
+def test_flags_that_one_patient_a_site_has_are_adjusted_for():
+    flags = {f"rare_{at}": 0.002 for at in range(20)}
+    sites = network(0, lambda c: 4 * sum(c[flag] for flag in flags), (200,) * 40, -1.5, -3.2, **flags)
+    assert errors(studied(sites, features=4)) < 2
+
+
+@known("a site of 100 rows seldom has the patients to show the bar")
+def test_a_bar_is_found_at_sites_of_a_hundred_rows():
+    for seed in range(4):
+        sites = small.network((100,) * 10, small.barring("band", 0), seed)
+        assert covers(run(sites, **small.STUDY).estimate.effect, joined(sites)["effect"].mean())
+
+
+@known("codes end near four standard deviations, and a log-normal value does not")
+def test_skewed_confounders_that_act_linearly_leave_little_bias():
+    def bias(seed):
+        random = np.random.default_rng(seed)
+        labs = random.lognormal(0, 1, (4, 1200))
+        chance = expit(0.3 * (labs.sum(axis=0) - 6.6))
+        treated, noise = random.random(1200) < chance, random.normal(size=1200)
+        columns = dict(zip("abcd", labs, strict=True)) | {"treated": 1.0 * treated}
+        columns["days"] = labs.sum(axis=0) + noise
+        sites = {f"site_{at}": {name: each[at::3] for name, each in columns.items()} for at in range(3)}
+        scores = noise / (chance - 1 + treated)
+        found = run(sites, covariates=[*"abcd"], features=None).estimate.effect.estimate
+        return (found - scores.mean()) / (scores.std() / np.sqrt(1200))
+
+    assert abs(np.mean([bias(seed) for seed in range(4)])) < 0.5
+
+
+@known("the seed deals the folds and keys the noise, both of which matter in a small study")
+def test_another_seed_hardly_moves_a_small_study():
+    sites = network(0, linear, (150,) * 6)
+    estimates = [studied(sites, seed=seed, features=4).estimate for seed in range(6)]
+    assert np.ptp([each.effect.estimate for each in estimates]) < 0.3 * estimates[0].standard_error
+
+
+@known("each site's floor on the variance, and its noise, allow for one more event")
+def test_a_rare_outcome_has_an_interval_near_the_oracles():
+    sites = network(0, lambda c: 0 * c["age"], (500,) * 12, harms=-6.5)
+    effect = studied(sites, features=4).estimate.effect
+    assert effect.high - effect.low < 1.3 * 3.92 * np.sqrt(4 * expit(-6.5) / 6000)
+
+
+@known("they cost up to five more rounds, and remove only part of the bias")
+def test_fourier_features_adjust_for_confounding_by_default():
+    assert Design.of(studied(network(0, linear, (2000,) * 2)).request).fourier
