@@ -59,6 +59,8 @@ def test_a_series_is_compared_and_each_of_its_studies_stands_alone(network, stud
     assert older["digest"] in report.read_text() and "county" not in report.read_text()
     live = asyncio.run(page(network.home, f"series?id={id}"))
     assert "&lt;b&gt;lean" in live and f"study?id={members['older']['study']}" in live
+    assert "&lt;b&gt;lean" in asyncio.run(page(network.home, f"study?id={id}"))
+    assert members["older"]["study"] in asyncio.run(page(network.home, f"?q={id}"))
     assert f"series?id={id}" in asyncio.run(page(network.home, f"study?id={members['older']['study']}"))
 
     counted = network.json("dry-run", file)["members"]

@@ -70,7 +70,7 @@ def _comparison(members: Sequence[Member], heading: str) -> Table:
         counts = wording.count(member.figures.rows if member.figures else None), compare.sites(member)
         name = text(member.name, "" if member.state in ("published", "pending") else "bold red")
         rows.append([name, *counts, compare.outcome(member, places), _whisker(effect, min(ends), max(ends))])
-        rows[-1] += [wording.interval(ratio, 2) if ratio else ""] * has_ratios
+        rows[-1] += [wording.ratio(ratio) if ratio else ""] * has_ratios
     headings = ["Study", ">Rows", ">Sites", f">{heading}", "<" + "| is no effect" * any(effects)]
     return table(headings + [">Risk ratio"] * has_ratios, rows)
 

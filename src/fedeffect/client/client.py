@@ -180,7 +180,8 @@ class Client:
         from fedeffect.console.pages import report_page
 
         result = self.show(study, version=_version(study, version))
-        page = report_page(result, self.definition(study), hide_names=hide_names)
+        others = [site.site for site in self.sites()] if hide_names else []
+        page = report_page(result, self.definition(study), hide_names=hide_names, others=others)
         Path(out).expanduser().write_text(page, encoding="utf-8")
 
     def predict(

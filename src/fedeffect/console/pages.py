@@ -5,6 +5,7 @@ They sit side by side under `ROOT` and link to each other relatively, so they wo
 
 import base64
 import hashlib
+import time
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from importlib.resources import files
@@ -58,7 +59,8 @@ _templates.globals.update(
 
 def queue_page(listing: api.Listing, filters: Mapping[str, str], lacking: Mapping[str, Sequence[str]]) -> str:
     """`filters` may hold `state`, `owner` and a search, `q`. `lacking` has each result's missing sites."""
-    return _render("queue", listing=listing, filters=filters, lacking=lacking, states=get_args(api.State))
+    states, now = get_args(api.State), time.time()
+    return _render("queue", listing=listing, filters=filters, lacking=lacking, states=states, now=now)
 
 
 def sites_page(sites: api.Sites, health: api.Health) -> str:
@@ -80,11 +82,14 @@ def study_page(shown: bytes, definition: Mapping[str, Any]) -> str:
     return _study(Shown(shown), msgspec.convert(definition, Study), live=True)
 
 
-def report_page(shown: Shown, study: Study, *, hide_names: bool = False) -> str:
-    """The result page as a file that stands alone. Raises `NotPublished` if there is no estimate."""
+def report_page(shown: Shown, study: Study, *, hide_names: bool = False, others: Sequence[str] = ()) -> str:
+    """The result page as a file that stands alone. Raises `NotPublished` if there is no estimate.
+
+    `others` are the network's sites, whose names are hidden even if they are not in the study.
+    """
     parts = (shown.status, study, shown.estimate, shown.publication)
     if hide_names:
-        parts = Pseudonyms(shown.estimate).apply(parts)
+        parts = Pseudonyms(shown.estimate, others=others).apply(parts)
     return _result(*parts, live=False, names_hidden=hide_names)
 
 

@@ -1,5 +1,6 @@
 """Hides hospitals' names in a report: in tables and plots, in warnings, and in the analyst's own words."""
 
+import random
 import re
 from collections.abc import Iterable
 from functools import cache
@@ -16,7 +17,11 @@ _NAME_FIELDS = {"site", "sites", "omitted", "required", "waiting_for", "missed_p
 _NAME_FIELDS |= {"only", "exclude"}
 _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
+_CODE_FIELDS |= {"series"}
 _NUMBER_FIELDS = {"in_full", "factors"}
+_SITE_LISTS = ("sites", "coverage")  # how a series' changes begin if they list sites
+_LONG_NUMBER = 5  # digits; by judgement, a name with so many is no count, year or threshold
+_COMPOUND = re.compile(r"\w+_\w+")
 _QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
 
 
@@ -32,13 +37,22 @@ class Pseudonyms:
         by_size = sorted(sites.values(), key=lambda site: -(site.rows or site.expected_rows or 0))
         self._aliases = {site.site: f"Site {rank}" for rank, site in enumerate(by_size, start=1)}
         choices = (each.site_choice for each in estimates if each.site_choice is not msgspec.UNSET)
-        for name in (*others, *(name for choice in choices for name in choice.exclude)):
-            self._aliases.setdefault(name, "another site")
+        rest = {*others, *(name for choice in choices for name in choice.exclude)} - self._aliases.keys()
+        shuffled = random.SystemRandom().sample(sorted(rest), len(rest))
+        self._aliases |= {name: f"other site {number}" for number, name in enumerate(shuffled, start=1)}
         # An estimate's sentences quote each name. Unquoted, "7" or "a" is likelier a count or an article.
         self._spellings = Spellings(
-            [name for name in self._aliases if len(letters(name)) > 1 and not letters(name).isdigit()]
+            [
+                name
+                for name in self._aliases
+                if len(letters(name)) >= (_LONG_NUMBER if letters(name).isdigit() else 2)
+            ]
         )
-        self._quoted = re.compile("'({})'".format("|".join(map(re.escape, self._aliases))))
+        names = "|".join(map(re.escape, sorted(self._aliases, key=len, reverse=True)))
+        self._quoted = re.compile(f"'({names})'")
+        self._listed = re.compile(rf"(?:^|(?<=[,.:] )|(?<=requires ))({names})(?=[,:;]|\.(?!\d)| and \d|$)")
+        self._originals: dict[str, list[str]] = {}
+        self._hidden_words: dict[str, str] = {}
         self._text = cache(self._text)  # type: ignore[method-assign]
 
     def apply(self, value: T, field: str = "") -> T:
@@ -60,10 +74,23 @@ class Pseudonyms:
     def _text(self, text: str, field: str) -> str:
         if field in _NAME_FIELDS:
             return self._aliases.get(text, "another site")
-        parts = self._quoted.split(text)
+        lists_sites = field == "reason" or (field == "changes" and text.startswith(_SITE_LISTS))
+        parts = self._quoted.split(self._listed.sub(r"'\1'", text) if lists_sites else text)
         parts[1::2] = [self._aliases[name] for name in parts[1::2]]
         parts[::2] = [self._bare(part, field in _SENTENCE_FIELDS) for part in parts[::2]]
-        return "".join(parts)
+        if (hidden := "".join(parts)) == text or field in _SENTENCE_FIELDS:
+            return hidden
+        # Two labels that differ only in how they spell a name must stay two.
+        if text not in (originals := self._originals.setdefault(hidden, [])):
+            originals.append(text)
+        return f"{hidden} ({place + 1})" if (place := originals.index(text)) else hidden
+
+    def _compound(self, match: re.Match[str]) -> str:
+        """Hides all of a word that holds a short name, as "Site 1_line" would give "central" away."""
+        word, found = match[0], [*self._spellings.find(match[0])]
+        if all(is_distinctive(name) or stop - start == len(word) for start, stop, name in found):
+            return word
+        return self._hidden_words.setdefault(word, f"(hidden {len(self._hidden_words) + 1})")
 
     def _bare(self, text: str, is_sentence: bool) -> str:
         """Hides the unquoted names in a text.
@@ -72,6 +99,7 @@ class Pseudonyms:
         as "it" for IT. That is not so within quotation marks, which hold the analyst's words, or in "country
         = it".
         """
+        text = _COMPOUND.sub(self._compound, text)
         quotations = [match.span() for match in _QUOTATION.finditer(text)]
         for start, stop, name in reversed(list(self._spellings.find(text))):
             is_theirs = text.endswith("= ", 0, start) or any(low < start < high for low, high in quotations)

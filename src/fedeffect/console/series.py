@@ -31,13 +31,27 @@ def sites(member: Member) -> str:
     )
 
 
+def _with_figures(warning: str, member: Member) -> str:
+    """A warning, with the figures that it cites, since a comparison does not show them."""
+    assert member.figures is not None
+    cited = {"whole_network": member.figures.whole_network, "face_value": member.figures.face_value}
+    ranges = [
+        f" That range is {wording.span(span)}."
+        for field, span in cited.items()
+        if span and f" {field}" in warning
+    ]
+    return wording.without_field_names(warning) + "".join(ranges)
+
+
 def alerts(series: Series) -> list[tuple[str, list[str]]]:
     """Each failure and warning once, with the studies that have it."""
     found: dict[str, list[str]] = {}
     unfinished = f"It was never queued. Submit the file again with the key {series.key!r}."
     for member in series.members:
         sentences = [unfinished if member.state == "unsubmitted" else member.reason]
-        sentences += map(wording.without_field_names, member.figures.warnings if member.figures else ())
+        sentences += [
+            _with_figures(each, member) for each in (member.figures.warnings if member.figures else ())
+        ]
         for sentence in filter(None, sentences):
             found.setdefault(sentence, []).append(member.name)
     return list(found.items())

@@ -9,7 +9,17 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import astuple
 
-from fedeffect.console.wording import NOTHING, count, decimals, interval, label, number, percent, plural
+from fedeffect.console.wording import (
+    NOTHING,
+    count,
+    decimals,
+    interval,
+    label,
+    number,
+    percent,
+    plural,
+    ratio,
+)
 from fedeffect.study.spelling import some_of
 
 if TYPE_CHECKING:
@@ -92,14 +102,14 @@ def subgroups(estimate: "t.Estimate") -> TextTable | None:
     if not groups:
         return None
     is_risk, lines = estimate.outcome_type != "continuous", []
-    for name, (arms, ratio) in [
+    for name, (arms, risk_ratio) in [
         ("Everyone", (estimate.arms, estimate.estimands.risk_ratio)),
         *groups.items(),
     ]:
         assert arms
         both, places = (arms.treated, arms.control), decimals(arms.treated.outcome, arms.control.outcome)
         cells = [f"{count(arm.events)} / " * is_risk + count(arm.rows) for arm in both]
-        cells += [interval(arm.outcome, places) for arm in both] + [interval(ratio or None)] * is_risk
+        cells += [interval(arm.outcome, places) for arm in both] + [ratio(risk_ratio or None)] * is_risk
         lines.append(Line(name, cells))
     size, outcome = ("events / rows", "risk") if is_risk else ("rows", "mean")
     headings = ["Subgroup", *(f"{arm} {what}" for what in (size, outcome) for arm in ("Treated", "Control"))]
@@ -122,7 +132,7 @@ def rates(estimate: "t.Estimate") -> TextTable | None:
         lines.append(
             Line(name, [count(arm.events), number(arm.person_time), interval(rate, decimals(*scaled))])
         )
-    lines.append(Line("Rate ratio", ["", "", interval(found.ratio)]))
+    lines.append(Line("Rate ratio", ["", "", ratio(found.ratio)]))
     note = (
         "These are not adjusted for confounding. Time is in the units of the study's time column, "
         "from the start of follow-up, or the landmark, up to the horizon."

@@ -106,6 +106,18 @@ def interval(value: Estimated | None, places: int | None = None) -> str:
     return f"{number(value.estimate, places)} ({span(value, places)})"
 
 
+def ratio(value: Estimated | None) -> str:
+    """Each end has two digits of its own at least, since a wide ratio's ends are of unlike sizes."""
+    if value is None or value.estimate is None:
+        return interval(value)
+
+    def end(size: float | None) -> str:
+        own = 1 - math.floor(math.log10(size)) if size else 0
+        return number(size, max(decimals(value), min(own, 12)))
+
+    return f"{end(value.estimate)} ({end(value.low)} to {end(value.high)})"
+
+
 def in_words(estimate: "Estimate") -> str:
     """The headline for someone who does not read intervals."""
     effect = estimate.effect
@@ -218,7 +230,7 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     yield "Without treatment", interval(estimate.arms.control.outcome, places)
     yield "Patient records", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
     if estimate.estimands.risk_ratio:
-        yield "Risk ratio", interval(estimate.estimands.risk_ratio)
+        yield "Risk ratio", ratio(estimate.estimands.risk_ratio)
     if estimate.survival:
         yield "Time free of any event, difference", interval(estimate.survival.restricted_mean)
     if any(site.status == "discordant" for site in estimate.sites):
@@ -240,7 +252,9 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
         "Odds ratio": others.odds_ratio,
         "Time lost to the outcome, difference": estimate.survival.time_lost if estimate.survival else None,
     }
-    yield from ((name, interval(value)) for name, value in intervals.items() if value)
+    for name, value in intervals.items():
+        if value:
+            yield name, (ratio if name.endswith("ratio") else interval)(value)
     if needed := others.number_needed_to_treat:
         most = "no effect" if needed.high is None else number(needed.high)
         name = f"Patients to treat for one event {needed.events}"

@@ -258,11 +258,12 @@ class StudyService:
 
 
 async def _search(view: View, lines: list[ArchiveEntry], words: list[str], most: int) -> list[ArchiveEntry]:
-    """The first studies whose id, owner and title hold every word. It yields between pages of titles."""
+    """The first studies whose id, series, owner and title hold every word. It yields between pages."""
     found: list[ArchiveEntry] = []
     for count, line in enumerate(lines, 1):
         if (value := view.get(records.STUDIES + line.id)) is not None:
-            text = f"{line.id} {line.owner} {records.decode_submitted(value).title}".casefold()
+            submitted = records.decode_submitted(value)
+            text = f"{line.id} {submitted.series or ''} {line.owner} {submitted.title}".casefold()
             if all(word in text for word in words):
                 found.append(line)
         if len(found) == most:

@@ -98,6 +98,8 @@ class Pages:
 
     async def _study(self, call: Call) -> web.Response:
         """A result's page is slow to draw, so a worker draws it, once."""
+        if call.request.query.get("id", "").startswith(api.SERIES_PREFIX):
+            return await self._series(call)
         found = await self._find(call)
         pieces, definition = await self._results.shown(found), msgspec.json.decode(found.submitted.study)
         if not found.shown.version:

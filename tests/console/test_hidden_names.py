@@ -1,0 +1,65 @@
+"""`--hide-names` with sites outside the study, short names, and a series' own words."""
+
+import re
+
+from msgspec.structs import replace
+
+from fedeffect.console import pages
+from fedeffect.estimation.combining.estimate import types as t
+from fedeffect.study.model import SiteChoice
+from fedeffect.wire import api
+from fedeffect.wire.shown import Shown
+from tests.console.results import STUDY, estimate, shown
+
+
+def report(result, study=STUDY, title="A study", **options):
+    return pages.report_page(Shown(shown(result, title=title)), study, hide_names=True, **options)
+
+
+def series(*members, id="series-1"):
+    facts = {"title": "", "owner": "ada", "key": "k", "submitted": 0.0, "dry_run": False}
+    return api.Series(series=id, state="published", members=members, **facts)
+
+
+def member(name="main", state="published", changes=(), **more):
+    return api.Member(
+        name=name, study="0123", state=state, changes=changes, measure="Risk difference", **more
+    )
+
+
+def test_a_site_that_the_study_does_not_list_is_hidden_too():
+    html = report(estimate(), title="The largest, without Mercy General", others=["mercy_general", "county"])
+    assert "mercy" not in html.lower() and "without other site 1" in html
+
+
+def test_subgroups_that_differ_only_in_a_name_all_keep_their_results():
+    names = ["from hillside", "from mercy_general", "from Mercy General"]
+    subgroups = {name: t.Subgroup(-0.0111 * at, -0.05, -0.04, 9, ()) for at, name in enumerate(names, 1)}
+    html = report(
+        estimate(subgroups=subgroups, site_choice=SiteChoice(exclude=("hillside", "mercy_general")))
+    )
+    assert all(figure in html for figure in ("-0.0111", "-0.0222", "-0.0333"))
+    assert not re.search("mercy|hillside", html, re.IGNORECASE)
+
+
+def test_a_word_that_holds_a_short_name_does_not_give_it_away():
+    html = report(estimate(["central", "county", "west"]), replace(STUDY, covariates=("central_line", "age")))
+    assert "_line" not in html and "central" not in html
+
+
+def test_numbered_and_one_letter_names_are_hidden_in_a_series_changes_and_reasons():
+    reason = "The coverage rule cannot be met: no site can contribute. 450, K, north: It has 11 patients."
+    listed = series(
+        member(changes=("sites.exclude: 450", "coverage.required: K, 450", "restricted to age > 450")),
+        member("failed", "failed", reason=reason),
+        id="series-a1bac2",
+    )
+    studies = {"main": (Shown(shown(estimate(["450", "K", "north", "a1"]))), STUDY)}
+    html = pages.series_report(listed, studies, ["450", "K", "north", "a1"])
+    assert "sites.exclude: Site 1" in html and "coverage.required: Site 2, Site 1" in html
+    assert "contribute. Site 1, Site 2, Site 3: It has 11 patients." in html
+    assert "age &gt; 450" in html and "series-a1bac2" in html
+
+
+def test_a_long_number_is_hidden_in_the_analysts_own_words():
+    assert "450102" not in report(estimate(["450102", "b", "c"]), title="Is 450102 different?")

@@ -1,0 +1,64 @@
+"""A series' page stays true, and ratios keep their digits."""
+
+import pytest
+
+from fedeffect.console import pages
+from fedeffect.estimation.combining.estimate import types as t
+from fedeffect.wire import api
+from fedeffect.wire.shown import Shown
+from tests.console.results import STUDY, estimate, shown
+from tests.console.test_hidden_names import member, series
+
+EFFECT = api.Span(estimate=-0.02, low=-0.03, high=-0.01)
+
+
+def figures(**more):
+    return api.Figures(rows=900, contributed=7, sites=8, effect=EFFECT, **more)
+
+
+@pytest.mark.parametrize(
+    ("ends", "text"),
+    [
+        ((0.109, 0.0000033, 3579.0), "0.11 (0.0000033 to 3,579)"),
+        ((2.94, 0.38, 22.6), "2.9 (0.38 to 23)"),
+        ((1.003, 1.0012, 1.0047), "1.0030 (1.0012 to 1.0047)"),
+    ],
+)
+def test_a_ratio_has_two_digits_at_least_and_reads_alike_on_both_pages(ends, text):
+    result = estimate(estimands=t.Estimands(t.Interval(*ends), t.Interval(*ends)))
+    assert pages.report_page(Shown(shown(result)), STUDY).count(text) == 3
+    ratio = api.Span(**dict(zip(("estimate", "low", "high"), ends, strict=True)))
+    html = pages.series_page(series(member(figures=figures(risk_ratio=ratio))))
+    assert text in html.replace("\N{NO-BREAK SPACE}", " ")
+
+
+def test_the_page_refreshes_and_says_so_while_late_sites_may_add_a_version():
+    html = pages.series_page(series(member(figures=figures(), version=1, is_open=True)))
+    assert 'http-equiv="refresh"' in html and "Version 1; late sites may add another" in html
+    closed = pages.series_page(series(member(figures=figures(), version=2)))
+    assert 'http-equiv="refresh"' not in closed and "Version 2" in closed
+
+
+def test_a_warning_comes_with_the_range_that_it_cites():
+    warning = "1 of 8 sites did not contribute; whole_network allows for the rest."
+    cited = figures(warnings=(warning,), whole_network=api.Bounds(low=-0.05, high=0.01))
+    assert "covers the rest. That range is -0.050 to 0.010." in pages.series_page(
+        series(member(figures=cited))
+    )
+
+
+def test_the_axis_has_labels_though_the_first_study_failed():
+    assert 'class="ticks"' in pages.series_page(
+        series(member(state="failed"), member("b", figures=figures()))
+    )
+
+
+def test_search_results_say_when_they_were_found():
+    html = pages.queue_page(api.Listing(studies=()), {"q": "heparin"}, {})
+    assert "As of" in html and "does not refresh" in html
+
+
+def test_every_site_that_a_subgroup_leaves_out_is_named():
+    names = [f"hospital_{number}" for number in range(30)]
+    result = estimate(names, subgroups={"rare": t.Subgroup(1, 0, 2, 9, tuple(names[:21]))})
+    assert f"leaves out {', '.join(names[:21])}," in pages.report_page(Shown(shown(result)), STUDY)
