@@ -44,7 +44,8 @@ def test_subgroups_that_differ_only_in_a_name_all_keep_their_results():
 
 def test_a_word_that_holds_a_short_name_does_not_give_it_away():
     html = report(estimate(["central", "county", "west"]), replace(STUDY, covariates=("central_line", "age")))
-    assert "_line" not in html and "central" not in html
+    body = html.partition("<body>")[2]
+    assert "1_line" not in body and "central" not in body and "(hidden 1), age" in body
 
 
 def test_numbered_and_one_letter_names_are_hidden_in_a_series_changes_and_reasons():

@@ -2,10 +2,14 @@
 
 import shutil
 import socket
+import time
+from types import SimpleNamespace
 
 import pytest
 
 from fedeffect.client import Client, Unreachable
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.web.authorisation import Authoriser
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import Network as Addresses
 from fedeffect.identity.addresses import Replica
@@ -125,3 +129,11 @@ def test_a_coordinator_that_missed_a_revocation_serves_nobody_revoked_after_a_re
                 network.restart(name)
             assert eventually(lambda home=home: {status(network, home, last)} - {0, 503}) == {403}
             network.until_whole()
+
+
+def test_expiry_goes_by_the_coordinators_median_and_not_by_this_clock():
+    held, authoriser = pki.Credential(ANN, "a1", time.time() + 3600, 0.0), Authoriser.__new__(Authoriser)
+    authoriser._ledger_cache = SimpleNamespace(roster=SimpleNamespace(revoked=set()))
+    authoriser._gossip = SimpleNamespace(health_monitor=SimpleNamespace(calendar=lambda: held.expires + 1))
+    with pytest.raises(Denied, match="expired"):
+        authoriser._require_standing(held)

@@ -328,6 +328,13 @@ class Span(Wire, frozen=True):
     high: float
 
 
+class Bounds(Wire, frozen=True):
+    """A range with no estimate."""
+
+    low: float
+    high: float
+
+
 class Figures(Wire, frozen=True):
     """A study's row in a comparison. A dry run has only the counts."""
 
@@ -338,6 +345,8 @@ class Figures(Wire, frozen=True):
     risk_ratio: Span | None = None
     warnings: tuple[str, ...] = ()
     digest: str | None = None
+    face_value: Span | None = None
+    whole_network: Bounds | None = None
 
 
 class Member(Wire, frozen=True):
@@ -351,6 +360,8 @@ class Member(Wire, frozen=True):
     reason: str | None = None
     version: int = 0
     figures: Figures | None = None
+    is_open: bool = False
+    """It has published, and late sites may add a version."""
 
 
 class Series(Wire, frozen=True):

@@ -56,6 +56,8 @@ class _Headline(msgspec.Struct):
 
     rows: int
     effect: api.Span
+    face_value: api.Span
+    whole_network: api.Bounds
     estimands: _Estimands
     warnings: tuple[str, ...]
     sites: tuple[_Site, ...]
@@ -122,7 +124,12 @@ class SeriesService:
                 stage = found.latest
                 figures = await self._read(stage.result, listed.dry_run) if stage.result else None
                 member = msgspec.structs.replace(
-                    member, state=stage.state, reason=stage.reason, version=stage.version, figures=figures
+                    member,
+                    state=stage.state,
+                    reason=stage.reason,
+                    version=stage.version,
+                    figures=figures,
+                    is_open=bool(stage.version) and not stage.closed,
                 )
             members.append(member)
         return api.Series(
@@ -179,4 +186,6 @@ def _estimated(content: bytes, digest: str) -> api.Figures:
         risk_ratio=headline.estimands.risk_ratio,
         warnings=headline.warnings,
         digest=digest,
+        face_value=headline.face_value,
+        whole_network=headline.whole_network,
     )
