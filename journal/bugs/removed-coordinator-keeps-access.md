@@ -18,3 +18,5 @@
 **What remains.** The rule goes by name, so growing by a removed name admits its old keys again. A member or an old home that has not heard of the removal still trusts them.
 
 **Tests:** `test_a_removed_coordinators_key_opens_nothing`, and `test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call`.
+
+Once the simulator's replicas refused unknown callers too, 2 of 200 `resize` schedules stalled: its lists did not name the voters who were leaving, as real ones do, so blank newcomers refused them. With that added, 300 passed, those two among them.

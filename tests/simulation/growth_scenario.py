@@ -95,7 +95,7 @@ async def grown(world):
         for machine in machines:
             machine.crash()
         for machine in victims:  # the operator moves away a folder that is still refused
-            if machine.rolled_back and "elsewhere" in "".join(machine.timeline()):
+            if machine.rolled_back and "elsewhere" in "".join(machine.origin().timeline):
                 machine.load()
         world.boot_all()
         await until_voting(world, everyone, 30)

@@ -62,8 +62,8 @@ class Machine:
         record = Queries(self.db).record(key)
         return record and record.value
 
-    def timeline(self):
-        return Store(self.db, self.db, "").origin.timeline
+    def origin(self):
+        return Store(self.db, self.db, "").origin
 
     @property
     def damaged(self):

@@ -17,9 +17,11 @@ def found(world, founders):
 
 
 def tell(machine, wanted):
-    machine.wanted = wanted
+    """As a real list does, it names those who vote and are no longer wanted."""
+    voters = {name for each in machine.world.machines.values() for name in each.origin().voters}
+    machine.wanted, machine.leaving = wanted, tuple(sorted(voters - {*wanted}))
     if machine.run:
-        machine.run.ledger.want(wanted)
+        machine.run.ledger.want(wanted, leaving=machine.leaving)
 
 
 async def until_voting(world, wanted, within_s):
