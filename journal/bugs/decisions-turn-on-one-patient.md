@@ -7,7 +7,7 @@ one patient moves the chance by a sixth at most. The key is the table's secret, 
 It now makes these decisions: the cohort's and the arms' size; subgroups, controls, levels and balance terms; which parts have enough rows; every count of rows; a Profile's levels, blanks and kind;
 filled, constant and oddly coded covariates; and the refusals for left joins, codes for unknown, odd flags and follow-up.
 
-A refusal costs a quarter of a study. A subgroup near a threshold costs 0.12, once for each threshold, which is the most that the dice let through. The budget is also checked before Profile, whose counts a held analyst used to get free.
+A refusal costs a quarter of a study. Each of a subgroup's counts that is near its threshold costs 0.12, once, which is the most that the dice let through. A study's `noise` widens those dice and divides that cost. The budget is also checked before Profile, whose counts a held analyst used to get free.
 
 **What was rejected.** One secret threshold for a table can be found with known patients. One for a study can be found by its other subgroups. Noise keyed by the set of patients
 makes "the same answer as without her" an exact test.
@@ -15,6 +15,7 @@ makes "the same answer as without her" an exact test.
 **What failed.** Withholding every subgroup with nobody outside it would drop a women's hospital from "female". So at a site of over about 530 patients, a subgroup with too few outside is given as the whole cohort, which is wrong by 4% of the contrast at most.
 Requiring "too few patients for whom it is false" in the check for left joins would have refused sound sites with few deaths; the suspects are now a matter of whole columns.
 Allowing ten impure patients in the check for a leaked outcome would refuse strong predictors at small sites, so its noise is capped at a tenth of the group, and is weaker there.
+Charging such a count to the whole cohort and treatment held the worst series of 30 after 19 to 25 variants. Charging only its own patients, by the study's `noise`, holds none.
 Comparing every array of 60 summaries, with and without one event, found one more exact bit: the residual test was 0 for no event. It is fixed. The same comparison found none for five other aimed studies.
 
 **The cost.** An arm or a side of 11 to 20 patients is sometimes left out: one of the stroke trial's 32 countries, in 5 of 12 draws. An empty subgroup lists its site as omitted. A fault that touches under 11 to 21 patients is no longer refused;

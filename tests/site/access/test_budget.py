@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
-from fedeffect.estimation.disclosure.protect import Protected, protect
+from fedeffect.estimation.disclosure.protect import Cell, Protected, protect
 from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED, term_units
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
@@ -349,6 +349,20 @@ def test_subgroups_at_the_edge_of_release_are_each_charged(tmp_path):
         return {f"g{k}": text for k, text in enumerate(spellings("n < 30 OR (n = 99 AND diabetes", 16, seed))}
 
     assert real_campaign(tmp_path, 20_000, Policy(), subgroups=subgroups) <= 3
+
+
+def test_a_series_with_small_subgroups_is_not_held():
+    study = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["age", "n"]}
+    study["subgroups"] = {"old": "age >= 90", "young": "age < 22", "costly": "cost > 6", "few": "n < 50"}
+    variants = {str(k): {"restrict": f"n <> {-1 if k % 2 else 17} AND age < {100 + k}"} for k in range(29)}
+    table, ledger = hospital(), Budget(Database(":memory:"))
+    for member in parse_series(study | {"variants": variants}):
+        asked = member.study.question()
+        assert not ledger.would_overspend(repr(asked), "ann", asked, table, Policy(), lambda: None)
+        cells = (Cell(text, arm, True) for text in asked.subgroups.values() for arm in (False, True))
+        close = {repr((asked.cohort, cell)): cell for cell in cells}
+        sent = Protected(Message(), *[1 / asked.noise_factor] * 2, close_cells=close)
+        ledger.charge(repr(asked), "ann", asked, sent, Policy())
 
 
 def test_a_stricter_mu_does_not_turn_the_budget_off():

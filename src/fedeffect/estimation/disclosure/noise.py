@@ -11,11 +11,13 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats, cos, exp, floats, log, total
 from fedeffect.exact.random import Shape
+from fedeffect.study.model import Question
 
 SAMPLING_SHARE = 0.04
 """Every sum gets this share of its sampling variance as further noise. It widens an interval by 2%, and makes
@@ -42,6 +44,11 @@ class Noisy:
         believed = np.maximum(np.square(floats(doubt)), 1e-300)
         trust = believed / (believed + self.variance)
         return Noisy(trust * self.values + (1 - trust) * floats(prior), trust * trust * self.variance)
+
+
+def for_study(limits: Limits, question: Question) -> Limits:
+    """The limits with the further noise that a study asks for."""
+    return replace(limits, mu=limits.mu / math.sqrt(question.noise_factor))
 
 
 class Noise:

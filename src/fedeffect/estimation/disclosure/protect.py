@@ -1,19 +1,27 @@
 """The one function between a site's exact sums and the summary that leaves it."""
 
-import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from msgspec.structs import replace
+import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import counted_by
 from fedeffect.estimation.disclosure.effects import CONTROLS, free_subgroups
-from fedeffect.estimation.disclosure.noise import Noise
+from fedeffect.estimation.disclosure.noise import Noise, for_study
 from fedeffect.estimation.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.estimation.disclosure.score import noisy_summary
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest, essence, header_of
 from fedeffect.exact.message import Message, canonical_json, sha256
+
+
+class Cell(NamedTuple):
+    """The cohort's patients in one arm, on one side of a subgroup."""
+
+    subgroup: str  # its condition
+    is_treated: bool
+    is_inside: bool
 
 
 @dataclass(frozen=True)
@@ -28,15 +36,15 @@ class Protected:
     """Those on which nothing was spent, so that each of the others has more spent on it."""
     spent_on_a_control: float = 0.0
     """Each negative control costs this, beside all the others."""
-    close_subgroups: Mapping[str, str] = field(default_factory=dict)
-    """Those whose release one patient might have decided, each with a name for that decision's noise."""
+    close_cells: Mapping[str, Cell] = field(default_factory=dict)
+    """The counts by which one patient might have decided a subgroup's release, by a name for their noise."""
 
 
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
     """A pure function, so that asking again gives the same bytes and teaches nothing new."""
     header = header_of(request)
     if header.step == "score" or header.dry_run:
-        limits = replace(limits, mu=limits.mu / math.sqrt(header.question.noise_factor))
+        limits = for_study(limits, header.question)
     if (step := header.step) == "profile":
         noise = Noise(limits, site.encode(), (essence(request) or "").encode(), exact.encode())
         if header.dry_run:
@@ -50,10 +58,8 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
     summary = noisy_summary(noise, asked := ScoreRequest.read(request), exact, limits)
     question, free = asked.question, free_subgroups(asked, exact)
     control = noise.allowed(CONTROLS) if question.negative_controls and not noise.is_off else 0.0
-    about = limits.secret, counted_by(question), question.derived or {}
-    close = {
-        name: sha256(canonical_json([about, question.subgroups[name]]))
-        for name, is_close in zip(sorted(question.subgroups), exact.arrays["close"], strict=True)
-        if is_close
-    }
+    about = repr(limits), counted_by(question), question.derived or {}
+    texts = [question.subgroups[name] for name in sorted(question.subgroups)]
+    cells = (Cell(texts[at], bool(arm), not side) for at, arm, side in np.argwhere(exact.arrays["close"]))
+    close = {sha256(canonical_json([about, cell])): cell for cell in cells}
     return Protected(summary, noise.spent, noise.spent_on_outcome, False, free, control, close)

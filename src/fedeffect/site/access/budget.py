@@ -65,9 +65,11 @@ class Budget:
             entries[key] = replace(question, subgroups=kept), cost
         if sent.spent_on_a_control:
             entries[f"{key} controls"] = Counts(question, question.negative_controls), sent.spent_on_a_control
-        for name, decision in sent.close_subgroups.items():
-            texts = question.subgroups[name], question.treatment, *filter(None, [question.cohort])
-            entries[decision] = Counts(question, texts), DECISION_COST * squared
+        for decision, cell in sent.close_cells.items():
+            entries[decision] = (
+                Counts(question, cells=(cell,)),
+                DECISION_COST * squared / question.noise_factor,
+            )
         self._enter(analyst, entries)
 
     def charge_refusal(self, key: str, analyst: str, question: Question, policy: Policy) -> None:

@@ -12,9 +12,10 @@ from msgspec import UNSET, Struct
 
 from fedeffect.estimation.disclosure.counts import CRITERIA, SUBGROUP_EVENTS
 from fedeffect.estimation.disclosure.effects import OTHER_SQUARES, SUBGROUPS
+from fedeffect.estimation.disclosure.protect import Cell
 from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED
 from fedeffect.estimation.messages.cohort.criteria import criteria
-from fedeffect.study.conditions import Condition, Not, conjuncts
+from fedeffect.study.conditions import All, Condition, Not, conjuncts
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import ColumnReference, Formula, names
 from fedeffect.study.model import Question
@@ -41,8 +42,9 @@ class Counts(Struct, frozen=True):
     """Counts of a study's patients that each cost the same, such as those behind its decisions."""
 
     question: Question
-    conditions: tuple[str, ...]
+    conditions: tuple[str, ...] = ()
     columns: tuple[str, ...] = ()
+    cells: tuple[Cell, ...] = ()
 
     @classmethod
     def behind_a_refusal(cls, question: Question) -> "Counts":
@@ -122,6 +124,10 @@ def _counted(counts: Counts) -> dict[Group, float]:
         formulas(question),
     )
     readers: list[Reader] = [condition_of(question, text) for text in counts.conditions]
+    for cell in counts.cells:
+        sides = (question.treatment, cell.is_treated), (cell.subgroup, cell.is_inside)
+        parts = ((condition_of(question, text), holds) for text, holds in sides)
+        readers.append(All((*cohort, *(part if holds else Not(part) for part, holds in parts))))
     for reader in (*readers, *map(ColumnReference, counts.columns)):
         is_plain = len({*names(reader)}) == 1 and derived.keys().isdisjoint(names(reader))
         found[Group(reader, cohort if is_plain and reader not in cohort else ())] += 1

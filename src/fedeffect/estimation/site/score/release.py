@@ -172,7 +172,7 @@ def draft(
         **({"residuals": residuals} if continuous else {"squared error": checks.squared_error(sums, census)}),
         **({"fence": np.array([reach, least_residual])} if cohort.fence.bulk is not None else {}),
         "clustering": baseline.clustering(cohort, limits),
-        "close": np.array(survey.close, np.uint8),
+        "close": survey.close.astype(np.uint8),
         "released": np.array([name in released for name in summary.parts(request)], np.uint8),
         "levelled": levelled,
         "odd": odd,

@@ -14,6 +14,7 @@ from fedeffect.estimation.disclosure.decisions import (
     patients_among,
     raised,
 )
+from fedeffect.estimation.disclosure.noise import for_study
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.site import blocks
@@ -34,7 +35,7 @@ _LARGE = 25
 class Survey:
     subgroups: tuple[bool, ...]  # whether each may be released
     whole: tuple[bool, ...]  # whether each is given as the whole cohort, since so few are outside it
-    close: tuple[bool, ...]  # whether one patient might have changed either answer
+    close: Mask  # (subgroups, arms, inside and outside): the counts in which one patient might have mattered
     controls: tuple[bool, ...]
     controls_known: NDArray[np.float64]  # (2, controls): the share of each arm with the control recorded
     levelled: dict[int, float]  # basis columns to replace with a constant
@@ -43,6 +44,7 @@ class Survey:
 
 def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, workspace: Workspace) -> Survey:
     """Stops at the first block after which no count is small, unless controls need every row counted."""
+    limits = for_study(limits, request.question)
     basis, question, plenty = request.basis, request.question, always_enough(limits)
     groups, flags = len(question.subgroups), len(basis.flag_columns)
     sources = sorted({term.source for term in basis.terms if term.kind in ("level", "blank")})
@@ -71,18 +73,18 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         workspace = replace(workspace, threads=1)
     for counts, more in blocks.each_block(count, spans, workspace):
         tally, outside = tally + counts, outside + more
-        if not question.negative_controls and (tally[0] >= 3 * plenty).all():
+        if not question.negative_controls and (tally[0] >= 2 * plenty).all():
             break
     (patients, rows), about = tally, (counted_by(question), question.derived or {})
     texts = [question.subgroups[name] for name in sorted(question.subgroups)]
     names = [*texts, *(basis.names[column] for column in basis.flag_columns[groups:])]
     is_large = is_enough(cohort.census.eligible_patients, limits, "large", about, least=_LARGE * plenty)
-    subgroups, whole, close = np.zeros((3, groups), bool)
+    (subgroups, whole), close = np.zeros((2, groups), bool), np.zeros((groups, 2, 2), bool)
     for at, text in enumerate(texts):
         if _can_form(text, cohort):
             whole[at] = is_large and not is_enough(outside[at], limits, "outside", text, about)
             subgroups[at] = whole[at] or are_enough(patients[:, at], limits, "subgroup", text, about).all()
-            close[at] = not is_enough(patients[:, at].min(), limits, "close", text, about, least=2 * plenty)
+            close[at] = ~are_enough(patients[:, at], limits, "close", text, about, least=plenty + 1)
     varies, sides = np.zeros(flags, bool), patients[:, :flags].sum(0)
     varies[:groups], levelled = subgroups & ~whole, {}
     for at, (column, name) in enumerate(zip(basis.flag_columns, names, strict=True)):
@@ -100,8 +102,8 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         "negative controls": patients[:, flags:, 0][:, controls].ravel().tolist(),
     }
     known = np.maximum(rows[:, flags:, 0], 1) / np.array(cohort.census.rows)[:, None]
-    released, as_whole, near, shown = (tuple(each.tolist()) for each in (subgroups, whole, close, controls))
-    return Survey(released, as_whole, near, shown, known, levelled, cells)
+    released, as_whole, shown = (tuple(each.tolist()) for each in (subgroups, whole, controls))
+    return Survey(released, as_whole, close, shown, known, levelled, cells)
 
 
 def _can_form(condition: str, cohort: EncodedCohort) -> bool:
