@@ -2,8 +2,11 @@
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.pooled_gradient import GradientNoise
 from fedeffect.estimation.messages.nuisance import packed_curvature
 from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.estimation.messages.nuisance.quadratic import MAIN, Prior
+from fedeffect.estimation.planning.nuisance import pooling
 from fedeffect.estimation.site.nuisance import map_and_fit
 from tests.estimation.nuisance.network import make_sites, problem, rule, share
 
@@ -30,3 +33,15 @@ def test_the_step_makes_up_for_the_rows_that_the_first_fit_left_out(monkeypatch)
     assert (len(whole.candidates), len(rough.candidates)) == (2, 1)
     mended, between_folds = rough.candidates[0] - whole.candidates[0], np.diff(whole.candidates[0], axis=0)
     assert np.std(mended) < np.std(between_folds) / 4
+
+
+def test_a_pull_along_terms_that_the_curvature_cannot_tell_apart_does_not_run_away():
+    """Two flags and a rule are the same in the curvature's rows, but not quite in the score's."""
+    random = np.random.default_rng(0)
+    terms = random.normal(size=(60, 2000))
+    terms[1] = terms[2] = terms[0]
+    curvature, truth = 100 * terms @ terms.T, 0.1 * random.normal(size=60)
+    target = curvature @ truth + np.r_[30, -15, -15, np.zeros(57)]
+    prior = Prior(np.r_[MAIN + 1, MAIN, MAIN, [MAIN + 1] * 57], np.r_[0.25, 0.04, 0.04, [0.25] * 57])
+    pool, noise = pooling.Expansion(curvature, target[None], 2e5), GradientNoise("", 0.0, 2, 1.0)
+    assert np.abs(pooling.minimise(pool, prior, 10**6, noise)).max() < 100  # it was 150,000

@@ -22,6 +22,9 @@ MAIN = 1
 that one strong confounder is not shrunk with many weak ones."""
 _PROBES = 16  # random vectors in Hutchinson's estimate of a diagonal, where more are slower and less noisy
 _HYPERPRIOR_WEIGHT = 1.0  # in tuning, a starting variance counts as this many coefficients
+_LARGEST = 3.0
+"""A coefficient counts for no more in tuning. A larger one is as often a step that overshoots, or a pull
+along terms that the curvature cannot tell apart, and would loosen the very penalty that holds it."""
 _GROUP_WEIGHT = 3.0  # and the group's variance as this many, in tuning a main effect's own
 
 
@@ -68,7 +71,6 @@ class Quadratic:
     score: Floats
     curvature: Floats
     rows: int | None
-    trusted: float = np.inf  # how far from `at` each coordinate may be taken in tuning the penalties
 
     def posterior(
         self, prior: Prior, variance: Floats, dispersion: float, tunings: int, known: Floats | None = None
@@ -87,7 +89,7 @@ class Quadratic:
             probes = signs * np.sqrt(penalty)[:, None]
             solved = linalg.solve_factored(factor, np.column_stack([target, probes]))
             mode, determined = solved[:, 0], 1 - total(probes * solved[:, 1:])
-            variance = _tuned(prior, mode.clip(self.at - self.trusted, self.at + self.trusted), determined)
+            variance = _tuned(prior, mode.clip(-_LARGEST, _LARGEST), determined)
             if self.rows is not None:
                 step = mode - self.at
                 loss = self.loss - dot(step, self.score - matvec(self.curvature, step) / 2)

@@ -38,8 +38,8 @@ _STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less
 _LEAST_ROWS, _LEAST_EVENTS = 8192, 200  # in the subsample for the curvature
 _MOST_STEPS = 100
 _TRUSTED_LOGITS = 3.0
-"""How far a logistic model's coefficient may go on one quadratic's word. From a small chance, Newton's step
-overshoots by the odds ratio itself, and penalties that are tuned to such a step vanish."""
+"""How far a logistic model's coefficient may go in one step. From a small chance, Newton's step overshoots by
+the odds ratio itself."""
 _LEAST_STRIDE = 2.0**-12  # if so short a step gains nothing, the loss is least to within its rounding
 
 
@@ -184,7 +184,7 @@ class Descent:
             along = matvec(curvature, self._centre)
             self._joint = np.block([[curvature, along[:, None]], [along, dot(along, self._centre)]])
             self.curvature = self._joint[:-1, :-1]  # so that one copy is held
-        quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows, self._trusted)
+        quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows)
         if not self._given:
             tunings, known = 1 if len(self._joint) > 400 else 3, None if len(curvature) else self._factor
             posterior = quadratic.posterior(self._prior, self._variance, self.dispersion, tunings, known)
