@@ -25,15 +25,15 @@ Late versions in one process, four draws each. Errors are in the standard errors
 
 | Late sites | Before | After | Half-width over 1.96: after, and on time |
 |---|---|---|---|
-| 6 of 5,000 rows, with a rule | +2.4 to +8.9 | within 0.4 | 0.028 to 0.040, and 0.008 |
-| The same, with a product | +3.8 to +5.7 | within 0.3 | 0.017 to 0.060, and 0.008 |
-| 14 of 1,300 rows, with proxies | +6.8 to +8.9 | -1.0 to +0.8 | 0.024, and 0.021 |
+| 6 of 5,000 rows, with a rule | +2.4 to +8.9 | within 0.4 | 0.020 to 0.039, and 0.008 |
+| The same, with a product | +3.8 to +5.7 | within 0.3 | 0.022 to 0.045, and 0.008 |
+| 14 of 1,300 rows, with proxies | +6.8 to +8.9 | -1.1 to +1.1 | 0.020 to 0.026, and 0.021 |
 
 **Test.** `tests/estimation/pipeline/test_unplanned_sites.py`, and
 `test_changing_sites.py::test_a_study_is_planned_again_for_a_site_that_matters_and_is_back_in_time`.
 
 **Cost.** A study that is planned again takes twice the work, and twice the privacy budget for Score. A late site with confounding
-of its own makes the interval two to eight times as wide, nearly all of it allowance: the estimates were within 0.012. Submitting the
+of its own makes the interval 2.5 to 6 times as wide, nearly all of it allowance: the estimates were within 0.012. Submitting the
 study again, with every site up, gives the narrow one.
 
 **What failed.** A model of missing outcomes alone left the late site 1.2 to 4.5 standard errors out in six draws, since it lacked the

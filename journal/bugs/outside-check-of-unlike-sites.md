@@ -9,4 +9,4 @@ With `--episodes 12 --seed 1`, which is 48 studies:
 | Code | Violations |
 |---|---|
 | 0.3.0 | 56: wrong effects, wrong extract dates and other digests |
-| After the fixes to planning, coverage and reuse | None, in 73 versions and 24 compared digests |
+| After the fixes to planning, coverage, reuse and late sites | None, in 72 versions and 24 compared digests |
