@@ -1,13 +1,14 @@
 """Which sites' cohorts a coordinator bounds. All times here are virtual."""
 
-from fedeffect.coordinator.state import active_study, roster
+from fedeffect.coordinator.scheduling import bounds
+from fedeffect.coordinator.state import roster
 from fedeffect.wire import api
 
 
 def test_only_sites_that_do_not_tell_their_cohorts_count_at_a_bound(simulated, monkeypatch):
     tables = set()
     monkeypatch.setattr(roster, "most_rows", lambda question, profile, rows, pairs: tables.add(rows) or 7)
-    monkeypatch.setattr(active_study, "BOUNDS_AT_ONCE", 1)
+    monkeypatch.setattr(bounds, "BOUNDS_AT_ONCE", 1)
 
     @simulated
     async def _(net):

@@ -35,12 +35,17 @@ def summary_of(site, request, rows):
 class ToyCompute:
     """An estimate lists what it was given. Only the largest site is asked in the map round."""
 
+    fault = None
+
     def __init__(self, ledger, took_s=0.05):
         self._ledger, self.took_s = ledger, took_s
 
     async def _read(self, summaries):
         await asyncio.sleep(self.took_s)
         return {site: json.loads(await self._ledger.read_file(d)) for site, d in summaries.items()}
+
+    async def aside(self, analyst, work):
+        return work()
 
     async def first(self, question, registered=None, dry_run=False):
         return EncodedStep("profile", canonical_json([question]), b"memo", None, False)

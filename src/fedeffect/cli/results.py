@@ -82,6 +82,8 @@ def _unpublished(result: Shown) -> Iterator[RenderableType]:
     if status.state == "pending" and (progress := status.progress):
         answers = f": {progress.answered:,} of {progress.asked:,} sites have answered" * bool(progress.asked)
         yield f"{wording.step_name(progress.step)}{answers}."
+        if progress.stuck:
+            yield f"It is stuck, and is being tried again. {progress.stuck}"
     if status.state == "pending" and status.waiting_for:
         yield f"Waiting for {some_of(wording.awaited(status), 20)}."
 

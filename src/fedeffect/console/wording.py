@@ -290,6 +290,8 @@ def standing(status: "Status") -> str:
     """What a list of studies says beside a study's state."""
     if status.state == "pending":
         step = step_name(status.progress.step if status.progress else "queued")
+        if status.progress and status.progress.stuck:
+            return f"{step}; stuck at {status.progress.stuck}"
         return step + (f"; waiting for {some_of(awaited(status), 3)}" if status.waiting_for else "")
     if status.state != "published":
         return status.reason or ""

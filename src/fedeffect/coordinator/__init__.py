@@ -6,6 +6,7 @@ To follow a study: `services.studies` queues it, `scheduling.driver` decides whe
 Each worker process imports this package afresh while a study waits, so it must not load the server.
 """
 
+import os
 from pathlib import Path
 
 from fedeffect import importing
@@ -21,5 +22,9 @@ def found(home: Path) -> None:
 
 def serve(home: Path) -> None:
     """Run until SIGTERM or SIGINT. Raises `HomeError` or `LedgerError` if it cannot start."""
+    # Each new worker enters the working folder, and the one that we were started in may be closed or deleted.
+    home = home.absolute()
+    os.environ["PATH"] = os.pathsep.join(str(Path(each).absolute()) for each in os.get_exec_path())
+    os.chdir("/")
     importing.load("fedeffect.coordinator.compute.pool").fork_first_worker()
     importing.load("fedeffect.coordinator.node").serve(home)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state.answer_store import AnswerStore
@@ -26,5 +27,6 @@ class Components:
     presence: Presence
     gossip: Gossip
     stages: Stages
+    compute: Compute
     calendar: Callable[[], float]
     site_throttle: Throttle = field(default_factory=lambda: Throttle(SITES_A_PASS))

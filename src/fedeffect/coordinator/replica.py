@@ -40,7 +40,7 @@ class Coordinator:
         ledger_cache = LedgerCache(ledger, self._on_stage)
         presence = Presence(lambda: len(ledger_cache.roster.sites), now())
         answer_store = AnswerStore(answer_log, self._on_answer)
-        health_monitor = HealthMonitor(ledger, calendar)
+        health_monitor = HealthMonitor(ledger, calendar, lambda: compute.fault)
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
         stages = Stages(ledger, compute, ledger_cache.roster)
         self.components = Components(
@@ -51,6 +51,7 @@ class Coordinator:
             presence,
             self.gossip,
             stages,
+            compute,
             health_monitor.calendar,
         )
         self.sites = SiteService(self.components, compute)

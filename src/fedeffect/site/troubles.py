@@ -11,7 +11,12 @@ from fedeffect.wire import api
 from fedeffect.wire.dial import Unreachable
 from fedeffect.wire.endpoint import Rejected
 
-PASSING_FAULTS = (OSError, sqlite3.Error, TableError)
+
+class MachineFault(Exception):
+    """Stands for an unexpected error that another try may not meet. That one's text may quote a patient."""
+
+
+PASSING_FAULTS = (OSError, sqlite3.Error, TableError, MachineFault)
 """Faults that a site waits out and never turns into a refusal: a full disk, or a table that is out of reach
 or half copied."""
 
@@ -24,6 +29,8 @@ def trouble_of(error: BaseException) -> api.Trouble | None:
     also makes a table fail to load."""
     if _is_full(error):
         return "disk_full"
+    if isinstance(error, MachineFault):
+        return "machine"
     if isinstance(error, PolicyError):
         return "policy"
     if isinstance(error, TableError):

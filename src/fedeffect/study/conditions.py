@@ -4,6 +4,7 @@ A bare column is a flag, true at 1 and false at 0. Names and text compare withou
 case or outer spaces.
 """
 
+import bisect
 import fnmatch
 import operator
 import re
@@ -122,7 +123,13 @@ class Test(Condition):
 
     def _resembles(self, values: Values) -> Mask:
         if isinstance(values, Labels):
-            return np.array([*map(self.matches, values.levels), False])[values.codes]
+            # The levels are sorted, so those that begin as the pattern does lie together.
+            stem, levels = re.split(r"[*?[]", str(self.constants[0]))[0], values.levels
+            start = bisect.bisect_left(levels, stem)
+            stop = bisect.bisect_right(levels, stem, start, key=lambda level: level[: len(stem)])
+            holds = np.zeros(len(levels) + 1, bool)
+            holds[start:stop] = [*map(self.matches, levels[start:stop])]
+            return holds[values.codes]
         numbers, places = np.unique(to_precision(values), return_inverse=True)
         return np.array([self.matches(codes.as_text(number)) for number in numbers])[places]
 

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping
 
 from fedeffect.study.conditions import All, Condition, Not, Test
-from fedeffect.study.formulas import Computed, Formula, names, nodes
+from fedeffect.study.formulas import ColumnReference, Computed, Formula, is_nesting, names, nodes, parts
 from fedeffect.study.grammar import parse_formula
 from fedeffect.study.model import IDENTIFIER, StudyError
 
@@ -13,6 +13,8 @@ from fedeffect.study.model import IDENTIFIER, StudyError
 MAX_DERIVED = 100
 MAX_STEPS = 2000  # in one column, with those that it reads written out
 MAX_CHAIN = 8  # derived columns, each of which reads the next
+MAX_FULL_CHAIN = 32  # the same, with the formulas that are written in place
+MAX_WRITTEN_TESTS, MAX_WRITTEN_DEPTH = 20_000, 64  # of a condition, with those that it names written out
 
 Formulas = Mapping[str, Formula]
 """By the column's name. Each comes after those that it reads."""
@@ -46,15 +48,42 @@ def check_derived(named: Mapping[str, str], formulas: Formulas) -> None:
             )
     steps: dict[str, int] = {}
     chain: dict[str, int] = {}
+    full_chain: dict[str, int] = {}
     for name, formula in formulas.items():
         if not (read := names(formula)):
             raise StudyError(f"The derived column {name!r} reads no column.")
-        steps[name] = len([*nodes(formula)]) + sum(steps.get(each, 0) for each in read)
-        chain[name] = 1 + max(chain.get(each, 0) for each in read)
-        if steps[name] > MAX_STEPS or chain[name] > MAX_CHAIN:
+        inside = [*nodes(formula)]  # which holds the formulas that it writes in place
+        leaves = (names(node)[0] for node in inside if isinstance(node, Test | ColumnReference))
+        steps[name] = len(inside) + sum(steps[each] for each in leaves if each in named)
+        chain[name] = (name in named) + max(chain.get(each, 0) for each in read)
+        full_chain[name] = 1 + max(full_chain.get(each, 0) for each in read)
+        if steps[name] > MAX_STEPS or chain[name] > MAX_CHAIN or full_chain[name] > MAX_FULL_CHAIN:
             raise StudyError(
                 f"The derived column {name[:100]!r} is too long. With those that it reads, it may have "
-                f"{MAX_STEPS:,} steps, and they may build on each other {MAX_CHAIN} deep."
+                f"{MAX_STEPS:,} steps, and they may build on each other {MAX_CHAIN} deep, or "
+                f"{MAX_FULL_CHAIN} with the tests of formulas in them."
+            )
+
+
+def check_written_out(conditions: Iterable[Condition], formulas: Formulas) -> None:
+    """Measures each condition as `written_out` would give it, without building it."""
+    sizes: dict[str, tuple[int, int]] = {}
+
+    def size(condition: Formula) -> tuple[int, int]:
+        if isinstance(condition, Test):
+            return sizes.get(condition.column, (1, 0)) if _sign(condition) else (1, 0)
+        tests, depths = zip(*map(size, parts(condition)), strict=True)
+        return sum(tests), max(depths) + is_nesting(condition)
+
+    for name, formula in formulas.items():
+        if isinstance(formula, Condition):
+            sizes[name] = size(formula)
+    for tests, depth in map(size, conditions):
+        if tests > MAX_WRITTEN_TESTS or depth > MAX_WRITTEN_DEPTH:
+            raise StudyError(
+                f"With the derived columns that it names written out, a condition may hold at most "
+                f"{MAX_WRITTEN_TESTS:,} comparisons, nested {MAX_WRITTEN_DEPTH} deep. One has {tests:,}, "
+                f"nested {depth} deep."
             )
 
 
@@ -73,14 +102,24 @@ def sources(columns: Iterable[str], formulas: Formulas) -> set[str]:
 
 def written_out(condition: Condition, formulas: Formulas) -> Condition:
     """With each named condition in place of its name, so that bounds and checks see what it tests."""
-    match condition:
-        case Not(operand) if formulas:
-            return Not(written_out(operand, formulas))
-        case All(operands) if formulas:
-            return All(tuple(written_out(operand, formulas) for operand in operands))
-        case Test(column, operator, constants) if isinstance(named := formulas.get(column), Condition):
-            if operator == "flag" or (operator, constants) == ("=", (1,)):
-                return written_out(named, formulas)
-            if (operator, constants) == ("=", (0,)):
-                return Not(written_out(named, formulas))
-    return condition
+    done: dict[str, Condition] = {}
+
+    def write(part: Condition) -> Condition:
+        match part:
+            case Not(operand):
+                return Not(write(operand))
+            case All(operands):
+                return All(tuple(map(write, operands)))
+            case Test(column) if isinstance(named := formulas.get(column), Condition) and _sign(part):
+                done[column] = done.get(column) or write(named)
+                return done[column] if _sign(part) > 0 else Not(done[column])
+        return part
+
+    return write(condition) if formulas else condition
+
+
+def _sign(test: Test) -> int:
+    """1 if the test asks whether its column is true, -1 if whether it is false, and otherwise 0."""
+    if test.operator == "flag" or (test.operator, test.constants) == ("=", (1,)):
+        return 1
+    return -((test.operator, test.constants) == ("=", (0,)))

@@ -44,6 +44,14 @@ def parts(formula: Formula) -> tuple[Formula, ...]:
     return (formula.formula,) if isinstance(formula, Computed) else ()
 
 
+def is_nesting(formula: Formula) -> bool:
+    """Whether it counts as a level. The three negations that spell `a OR NOT (b OR c)` do not."""
+    match formula:
+        case All() | Computed() | Not(Not(Not(Not()))):
+            return True
+    return False
+
+
 def nodes(formula: Formula) -> Iterator[Formula]:
     yield formula
     for part in parts(formula):

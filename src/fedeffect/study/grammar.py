@@ -4,12 +4,22 @@ import functools
 import glob
 import math
 import operator
+from itertools import accumulate, takewhile
 from typing import Any
 
 from lark import Lark, Token, Transformer, UnexpectedInput, v_args
 
 from fedeffect.study.conditions import All, Condition, Constant, Not, Test
-from fedeffect.study.formulas import FUNCTIONS, ColumnReference, Computed, Formula, Operation, parts, spelt
+from fedeffect.study.formulas import (
+    FUNCTIONS,
+    ColumnReference,
+    Computed,
+    Formula,
+    Operation,
+    is_nesting,
+    parts,
+    spelt,
+)
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
@@ -19,6 +29,7 @@ MAX_CONDITION_LENGTH = 20_000
 MAX_CONDITION_DEPTH = 32
 MAX_CONDITION_TESTS = 500
 MAX_FORMULA_DEPTH = 64
+MAX_BRACKET_DEPTH = 200  # room for two pairs at each level and each operation
 
 _GRAMMAR = r"""
 ?any_of: all_of (_OR all_of)*
@@ -178,6 +189,8 @@ def parse_formula(text: str) -> Formula:
     except UnexpectedInput as error:
         raise StudyError(_explain(text, error)) from None
     _check_size(formula)
+    if text.count("(") > MAX_BRACKET_DEPTH and max(_depths(_tokens(text))) > MAX_BRACKET_DEPTH:
+        raise StudyError(f"A condition's brackets may nest at most {MAX_BRACKET_DEPTH} deep.")
     return formula
 
 
@@ -186,11 +199,12 @@ def parse_condition(text: str) -> Condition:
     return _condition(parse_formula(text))
 
 
+@functools.lru_cache(maxsize=1024)
 def folded_condition(text: str) -> str:
     """The same condition or formula, with words in capitals and its names and text as tables hold them."""
     parse_formula(text)
     pieces, end = [], 0
-    for token in _parser().parse_interactive(text).exhaust_lexer():
+    for token in _tokens(text):
         if token.type in ("TEXT", "QUOTED_NAME"):
             written = token[0] + fold(token[1:-1]) + token[0]
         else:
@@ -205,18 +219,27 @@ def and_terms(text: str) -> tuple[str, ...]:
     """The parts that a condition joins with AND at its top level, as they are written and in that order."""
     if not isinstance(parse_condition(text), All):
         return (text.strip(),)
-    cuts, depth, in_between, outermost = [0], 0, False, []
-    for token in _parser().parse_interactive(text).exhaust_lexer():
-        depth += (token == "(") - (token == ")")
-        outermost += [token] * (depth == 0)
-        if depth == 0 and token.type == "_AND" and not in_between:
+    depths = _depths(tokens := _tokens(text))
+    opening = len([*takewhile("(".__eq__, tokens)])
+    closing = len([*takewhile(")".__eq__, reversed(tokens))])
+    pairs = min(opening, *depths[opening : len(tokens) - closing])  # the brackets around all of it
+    cuts, in_between = [tokens[pairs].start_pos or 0], False
+    for token, depth in zip(tokens, depths, strict=True):
+        if depth == pairs and token.type == "_AND" and not in_between:
             cuts += [token.start_pos or 0, token.end_pos or 0]
         if token.type in ("_AND", "_BETWEEN"):
             in_between = token.type == "_BETWEEN"
-    if outermost == [")"]:  # all of it is in one pair of brackets
-        return and_terms(text.strip()[1:-1])
-    cuts.append(len(text))
+    cuts.append(tokens[-1 - pairs].end_pos or 0)
     return tuple(text[start:stop].strip() for start, stop in zip(cuts[::2], cuts[1::2], strict=True))
+
+
+def _tokens(text: str) -> list[Token]:
+    return _parser().parse_interactive(text).exhaust_lexer()
+
+
+def _depths(tokens: list[Token]) -> list[int]:
+    """The brackets that are open after each token."""
+    return [*accumulate((token == "(") - (token == ")") for token in tokens)]
 
 
 def _explain(text: str, error: UnexpectedInput) -> str:
@@ -240,6 +263,5 @@ def _check_size(formula: Formula) -> None:
             raise StudyError(f"A formula may chain at most {MAX_FORMULA_DEPTH} operations.")
         if (tests := tests + isinstance(node, Test)) > MAX_CONDITION_TESTS:
             raise StudyError(f"A condition may hold at most {MAX_CONDITION_TESTS} comparisons.")
-        # The negations that spell OR are not the analyst's nesting.
-        depth += isinstance(node, All | Computed) or (isinstance(node, Not) and isinstance(node.operand, Not))
+        depth += is_nesting(node)
         pending += [(part, depth, operations + isinstance(node, Operation)) for part in parts(node)]

@@ -11,7 +11,15 @@ from fedeffect.study.derived import check_derived, sources
 from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, SiteChoice, Study, StudyError
 from fedeffect.study.nesting import check_fit_cohort
-from fedeffect.study.roles import conditions, formulas, measures, named, uses, without_unused
+from fedeffect.study.roles import (
+    check_conditions,
+    conditions,
+    formulas,
+    measures,
+    named,
+    uses,
+    without_unused,
+)
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert, read_toml
 from fedeffect.study.table import fold
@@ -42,6 +50,7 @@ def parse_study(document: object) -> Study:
     _check_sizes(study)
     _check_follow_up(study)
     check_derived(study.derived or {}, formulas(study))
+    check_conditions(study)
     study = without_unused(study)
     _check_roles(study)
     _check_proxies(study)
@@ -113,7 +122,7 @@ def _check_sizes(study: Study) -> None:
         if not least <= len(names) <= most:
             raise StudyError(f"`{key}` has {len(names):,} entries, but must have {least} to {most:,}.")
         for name, count in Counter(names).items():
-            if not 0 < len(name) <= MAX_NAME_LENGTH:
+            if key != "negative_controls" and not 0 < len(name) <= MAX_NAME_LENGTH:
                 raise StudyError(f"Each name in `{key}` must have 1 to {MAX_NAME_LENGTH} characters.")
             if count > 1:
                 raise StudyError(f"`{key}` lists {name!r} twice.")

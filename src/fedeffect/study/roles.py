@@ -1,13 +1,15 @@
 """Which columns a study uses, and for what."""
 
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from typing import Literal, TypeVar
 
-from msgspec import UNSET
+from cachetools import LRUCache, cached
+from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from fedeffect.study.conditions import Condition, Test
-from fedeffect.study.derived import Formulas, behind, gather, written_out
+from fedeffect.study.derived import Formulas, behind, check_written_out, gather, written_out
 from fedeffect.study.formulas import ColumnReference, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -28,9 +30,22 @@ Role = Literal[
 ]
 
 
+_QUESTIONS_KEPT = 32  # a judgement
+
+
+def _remembered(work: Callable[[Question], T]) -> Callable[[Question], T]:
+    """Every check asks again, and walking long code lists each time would take a series minutes."""
+    return cached(LRUCache(_QUESTIONS_KEPT), key=json.encode, lock=threading.Lock())(work)
+
+
+@_remembered
 def formulas(question: Question) -> Formulas:
     """The formulas of its derived columns."""
     return gather(question.derived or {}, [condition for _, condition in _as_written(question)])
+
+
+def check_conditions(question: Question) -> None:
+    check_written_out((condition for _, condition in _as_written(question)), formulas(question))
 
 
 def condition_of(question: Question, text: str) -> Condition:
@@ -76,12 +91,12 @@ def named(question: Question) -> list[tuple[Role, str]]:
     return list(dict.fromkeys(found))
 
 
-def reads(question: Question) -> list[tuple[Role, str]]:
+@_remembered
+def reads(question: Question) -> tuple[tuple[Role, str], ...]:
     """The pairs of `named`, and each column behind a derived one, in that one's role."""
-    if not (derived := formulas(question)):
-        return named(question)
+    derived = formulas(question)
     found = ((role, name) for role, column in named(question) for name in behind(column, derived))
-    return list(dict.fromkeys(found))
+    return tuple(dict.fromkeys(found))
 
 
 def uses(question: Question) -> list[tuple[Role, str]]:

@@ -21,6 +21,8 @@ def read_toml(path: Path, error: type[Exception]) -> dict[str, Any]:
         raise error(f"{path} is not UTF-8 text. Save it as UTF-8.") from None
     except tomllib.TOMLDecodeError as cause:
         raise error(f"{path} is not valid TOML: {cause}.") from None
+    except (RecursionError, ValueError):
+        raise error(f"{path} is nested too deeply, or has a number that is too long.") from None
 
 
 def convert(document: object, model: type[T], error: type[Exception]) -> T:

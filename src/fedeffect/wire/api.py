@@ -15,7 +15,7 @@ Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
 MemberState = Literal[State, "unsubmitted"]
 Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
-Trouble = Literal["table", "disk_full", "disk", "policy"]
+Trouble = Literal["table", "disk_full", "disk", "policy", "machine"]
 
 PROTOCOL = 4
 """The version of the rounds' messages. A release raises it if the one before could refuse or misread them.
@@ -273,6 +273,7 @@ class Progress(Wire, frozen=True):
     """Where a pending study is. `step` is "queued" until its first round opens.
 
     `delays` says why each site has not answered the round, for the largest `MAX_DELAYS` that have not.
+    `stuck` gives the cause if coordinators keep failing to move it on. They go on trying.
     """
 
     step: str
@@ -280,6 +281,7 @@ class Progress(Wire, frozen=True):
     answered: int = 0
     asked: int = 0
     delays: dict[str, Delay] = {}
+    stuck: str | None = None
 
 
 class SiteCount(Wire, frozen=True):

@@ -1,7 +1,10 @@
+import asyncio
+import errno
 import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import closing
 from types import SimpleNamespace
@@ -26,7 +29,7 @@ async def test_workers_that_keep_dying_fail_a_study_only_if_nobody_can_take_over
         for expected in (Unavailable, ending):
             with pytest.raises(expected):
                 await run(os._exit, 1)
-        assert (await run(abs, -1), pool.deaths) == (1, 0)
+        assert await run(abs, -1) == 1
 
 
 def test_a_worker_starts_without_loading_the_server():
@@ -40,9 +43,9 @@ def test_a_worker_starts_without_loading_the_server():
 async def test_a_hung_worker_is_replaced_and_does_not_count_towards_failing_the_study(hang):
     with closing(pools.ProcessPool(1)) as pool:
         first = await pool.run(os.getpid)
-        with pytest.raises(Unavailable, match="hung"):
+        with pytest.raises(Unavailable, match="hung") as caught:
             await pool.run(*hang)
-        assert pool.deaths == 0
+        assert not isinstance(caught.value, pools.WorkerDied)
         assert await pool.run(os.getpid) != first
 
 
@@ -50,3 +53,66 @@ async def test_a_long_job_is_not_taken_for_a_hang(monkeypatch):
     monkeypatch.setattr(pools, "LOOK_S", 0.02)
     with closing(pools.ProcessPool(1)) as pool:
         assert await pool.run(sum, range(50_000_001)) == 25_000_000 * 50_000_001
+
+
+def alone(pool):
+    return workers.Workers(SimpleNamespace(status=lambda: SimpleNamespace(replicas="a")), pool)
+
+
+def throw(error):
+    raise error
+
+
+@pytest.mark.parametrize(
+    ("error", "ending"),
+    [
+        (ZeroDivisionError(), ComputeError),
+        (RuntimeError("can't start new thread"), Unavailable),
+        (ImportError("cannot map a library"), Unavailable),
+    ],
+)
+async def test_only_an_error_of_the_inputs_ends_a_study(error, ending):
+    with closing(pools.ProcessPool(1)) as pool, pytest.raises(ending):
+        await alone(pool)._run(throw, error)
+
+
+async def test_a_worker_that_cannot_start_ends_no_study_and_is_a_fault_until_one_can(monkeypatch):
+    monkeypatch.setattr(pools, "RESTART_S", 0.01)
+    with closing(pools.ProcessPool(1)) as pool:
+        compute = alone(pool)
+        with monkeypatch.context() as full:
+            full.setattr(pools, "ProcessPoolExecutor", lambda *_: throw(OSError(errno.ENOSPC, "No space")))
+            for _ in range(2 * workers.DEATHS_IN_A_ROW):
+                with pytest.raises(Unavailable, match="No space"):
+                    await compute._run(abs, -1)
+            assert "cannot start a worker" in compute.fault
+        async with asyncio.timeout(60):
+            while compute.fault:
+                await asyncio.sleep(0.01)
+        assert await compute._run(abs, -1) == 1
+
+
+async def test_workers_that_are_killed_once_fail_no_study(monkeypatch):
+    monkeypatch.setattr(pools, "AFTER_DEATH_S", 0)
+    monkeypatch.setattr(workers, "DEATHS_IN_A_ROW", 2)
+    with closing(pools.ProcessPool(2)) as pool:
+        run = alone(pool)._run
+        for pid in await asyncio.gather(run(os.getpid), run(os.getpid)):
+            os.kill(pid, signal.SIGKILL)
+        while any(worker.is_alive() for worker in pool._workers):
+            await asyncio.sleep(0.01)
+        assert await run(abs, -1) == 1
+        for code in (1, 2):  # two studies' jobs
+            with pytest.raises(Unavailable):
+                await run(os._exit, code)
+
+
+async def test_one_analysts_long_work_holds_neither_the_loop_nor_another_analyst():
+    compute, over = alone(None), threading.Event()
+    held = [asyncio.create_task(compute.aside("ada", over.wait)) for _ in range(20)]
+    try:
+        await asyncio.sleep(0)
+        assert await asyncio.wait_for(compute.aside("bob", lambda: 1), 30) == 1
+    finally:
+        over.set()
+    assert all(await asyncio.gather(*held))

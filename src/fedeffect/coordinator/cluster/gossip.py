@@ -29,6 +29,8 @@ GONE_S = 1.0
 NEWS_S, CLAIM_S = 4.0, 10.0
 """Timeouts of the two calls. A file that takes longer goes on copying, and the site's next try finds it."""
 CLAIMS_AT_ONCE, CLAIM_BYTES = 256, 2 << 20
+NEWS_BYTES = 512 << 10
+"""Of answers in one reply. A restarted peer is sent them all, and the ledger shares the connection."""
 RECOVERY_TRIES = 40
 """How often a claim from before a restart is put to the others, a beat apart, before it is let go."""
 GATHER_S = 0.01
@@ -161,7 +163,8 @@ class Gossip:
         return sorted(order, key=self.lagging().__contains__).index(self.name)
 
     def busy_elsewhere(self, study: str) -> bool:
-        return any(study in busy for at, busy in self._heard.values() if now() - at < GONE_S)
+        doing = {peer for peer, (at, busy) in self._heard.items() if study in busy and now() - at < GONE_S}
+        return bool(doing and doing - self.health_monitor.failing_at(study))
 
     async def news(self, ask: Ask) -> News:
         began = now()
@@ -170,12 +173,13 @@ class Gossip:
         await asyncio.sleep(GATHER_S)
         await (presence := self._presence).in_step()
         position, sighted = (ask.position, ask.sighted) if ask.run == self._run else (0, 0)
+        position, entries = self._answer_store.since(position, NEWS_BYTES)
         return News(
             self._run,
-            self._answer_store.position,
+            position,
             self.ready,
             tuple(self.busy),
-            self._answer_store.since(position),
+            entries,
             presence.sightings(sighted, now()) if ask.sightings else {},
             self.health_monitor.report(),
             presence.account(now()) if ask.sightings else None,

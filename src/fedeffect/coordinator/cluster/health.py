@@ -1,6 +1,7 @@
 """Each coordinator's health: its faults, its disk's speed, and its wall clock."""
 
 from collections.abc import Callable, Collection
+from itertools import islice
 from statistics import median_low
 
 import msgspec
@@ -13,6 +14,8 @@ SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
 """A disk is slow if a write takes this long, and this many times as long as on another coordinator. Both are
 judgements; journal/coordinator-scale.md measures the rule's gain."""
 FRESH_S = 2.0  # an older report means no answer; by judgement, several of gossip's beats
+STUCK_S, MOST_STUCK, CAUSE_LENGTH = 5.0, 50, 300
+"""A study is stuck once every try at it has failed for so long. A report names so many. Judgements."""
 
 
 class HealthReport(msgspec.Struct, frozen=True, array_like=True):
@@ -22,22 +25,58 @@ class HealthReport(msgspec.Struct, frozen=True, array_like=True):
     is_faulty: bool
     write_s: float
     calendar: float
+    stuck: dict[str, str] = {}
+    """The studies that it keeps failing to move on, each with the cause."""
 
 
 class HealthMonitor:
-    def __init__(self, ledger: Ledger, calendar: Callable[[], float]) -> None:
+    def __init__(
+        self, ledger: Ledger, calendar: Callable[[], float], workers_fault: Callable[[], str | None]
+    ) -> None:
+        self._workers_fault = workers_fault
+        self._failing: dict[str, tuple[float, float, str]] = {}
+        """For each study, the times of the first and last of its failures in a row, and the last cause."""
         self._ledger, self._calendar, self._name = ledger, calendar, ledger.status().name
         self._reports: dict[str, tuple[float, HealthReport]] = {}
         self._failures: dict[str, str] = {}
 
     def report(self) -> HealthReport:
         status, own = self._ledger.status(), self._calendar()
-        trouble = status.waiting_for or status.fault
+        fault, stuck = status.fault or self._workers_fault(), self._stuck()
+        trouble = status.waiting_for or fault
+        if trouble is None and stuck:
+            trouble = "it cannot move study {} on: {}".format(*min(stuck.items()))
         if trouble is None and abs(skew_s := own - self.calendar()) > BACKDATE.total_seconds():
             way = "ahead of" if skew_s > 0 else "behind"
             trouble = f"its clock is {abs(skew_s) / 86_400:,.0f} days {way} the others'"
-        self.hear(self._name, report := HealthReport(trouble, status.fault is not None, status.write_s, own))
+        self.hear(self._name, report := HealthReport(trouble, fault is not None, status.write_s, own, stuck))
         return report
+
+    def failed(self, study: str, cause: str) -> None:
+        first_at = self._failing.get(study, (now(),))[0]
+        self._failing[study] = first_at, now(), cause[:CAUSE_LENGTH]
+
+    def got_through(self, study: str) -> None:
+        self._failing.pop(study, None)
+
+    def keep_only(self, studies: Collection[str]) -> None:
+        """The others no longer wait for a coordinator."""
+        self._failing = {study: each for study, each in self._failing.items() if study in studies}
+
+    def failing_at(self, study: str) -> set[str]:
+        """The coordinators whose work on the study is not worth waiting for."""
+        return {name for name, (_, r) in self._reports.items() if r.is_faulty or study in r.stuck}
+
+    def why_stuck(self, study: str) -> str | None:
+        """The cause, if some coordinator keeps failing to move the study on."""
+        causes = {name: r.stuck.get(study) for name, (at, r) in self._reports.items() if now() - at < FRESH_S}
+        causes[self._name] = self._stuck().get(study)
+        return "; ".join(f"{name}: {cause}" for name, cause in sorted(causes.items()) if cause) or None
+
+    def _stuck(self) -> dict[str, str]:
+        failing = self._failing.items()
+        stuck = ((study, cause) for study, (first, last, cause) in failing if last - first >= STUCK_S)
+        return dict(islice(stuck, MOST_STUCK))
 
     def hear(self, name: str, report: HealthReport) -> None:
         self._reports[name] = now(), report
@@ -58,7 +97,7 @@ class HealthMonitor:
         return {name: reason for name, reason in reasons.items() if reason}
 
     def lagging(self, alive: Collection[str]) -> set[str]:
-        """The coordinators with a faulty or slow disk, which should shed work. It is never all of them."""
+        """The coordinators with a fault or a slow disk, which should shed work. It is never all of them."""
         reports = {name: report for name, (_, report) in self._reports.items() if name in alive}
         if not (sound := {name: report.write_s for name, report in reports.items() if not report.is_faulty}):
             return set()

@@ -1,13 +1,15 @@
 """The statistics as a coordinator uses them: files in, files out, and never on the event loop."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from fedeffect.coordinator.state.records import Round
 from fedeffect.estimation.messages.protocol import NonContributor
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -25,8 +27,19 @@ class ComputeError(Exception):
     """The statistics cannot be worked out from these summaries, here or on any other coordinator."""
 
 
+class WorkersKeepDying(ComputeError):
+    """One job has killed worker after worker, and there is no other coordinator to try it."""
+
+
 class Compute(Protocol):
     """`summaries` maps sites to files in the ledger. Any call may raise `MissingFile` or `Unavailable`."""
+
+    @property
+    def fault(self) -> str | None:
+        """Why this coordinator cannot start a worker, for as long as it cannot."""
+
+    async def aside(self, analyst: str, work: Callable[[], T]) -> T:
+        """Does work whose length an analyst's study decides. It waits for no other analyst's."""
 
     async def first(
         self, question: Question, registered: RegisteredSites | None = None, dry_run: bool = False

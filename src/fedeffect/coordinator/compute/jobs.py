@@ -4,23 +4,26 @@ import multiprocessing
 import os
 import signal
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import threadpoolctl
 
-from fedeffect.coordinator.compute.interface import EncodedStep
+from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
 from fedeffect.coordinator.state.records import Round
 from fedeffect.estimation.combining.bundle import write_bundle
 from fedeffect.estimation.combining.estimate import dry_run as combining_dry_run
 from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.messages.protocol import NonContributor
+from fedeffect.estimation.messages.protocol import NonContributor, NotEstimable
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.estimation.planning.fit_cohort import first_step, next_step
 from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message, sha256
-from fedeffect.study.model import Question
+from fedeffect.faults import is_inherent
+from fedeffect.study.model import Question, StudyError
+
+T = TypeVar("T")
 
 NICENESS = 5  # by judgement: the event loop comes first, but workers are not starved
 Paths = Mapping[str, Path]
@@ -49,6 +52,18 @@ def begin() -> None:
     os.nice(NICENESS)
     threadpoolctl.threadpool_limits(1)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def judged(job: Callable[..., T], *arguments: Any) -> T:
+    """The source of every `ComputeError` of a job, so that none comes from starting or calling a worker."""
+    try:
+        return job(*arguments)
+    except StudyError:
+        raise
+    except Exception as error:
+        if is_inherent(error) or isinstance(error, NotEstimable):
+            raise ComputeError(str(error) or type(error).__name__) from error
+        raise
 
 
 def first(

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import suppress
+from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -25,6 +26,11 @@ LOOK_S, IDLE_LOOKS = 0.25, 8
 Looks are counted, and not seconds, so that a pause of the whole machine is not taken for a hang.
 See journal/restores-and-sickness.md.
 """
+RESTART_S = 1.0  # between tries at starting a worker, while none will start; a judgement
+
+
+class WorkerDied(Unavailable):
+    """It died in the middle of a job."""
 
 
 class _Hung(Exception):
@@ -37,9 +43,18 @@ class _Worker:
     def __init__(self, start_method: str = "spawn") -> None:
         others = set(multiprocessing.active_children())
         self._executor = ProcessPoolExecutor(1, multiprocessing.get_context(start_method), jobs.begin)
-        self._executor.submit(os.getpid)
-        (self._process,) = set(multiprocessing.active_children()) - others
+        try:
+            self._executor.submit(os.getpid)
+            (self._process,) = set(multiprocessing.active_children()) - others
+        except BaseException:
+            for process in set(multiprocessing.active_children()) - others:
+                process.kill()
+            self._executor.shutdown(wait=False)
+            raise
         self._ticks = 0
+
+    def is_alive(self) -> bool:
+        return not wait([self._process.sentinel], 0)
 
     async def run(self, job: Callable[..., T], *arguments: Any) -> T:
         result = asyncio.wrap_future(self._executor.submit(job, *arguments))
@@ -86,11 +101,16 @@ class ProcessPool:
         self._idle: list[_Worker] = []
         self._jobs: set[asyncio.Task[Any]] = set()
         self._workers: set[_Worker] = set()
-        self.deaths = 0
-        """The workers that have died since a job last succeeded."""
+        self._warming: asyncio.Task[None] | None = None
+        self.fault: str | None = None
+        """Why the last try at starting a worker failed. Until one starts, the tries go on."""
 
     def warm(self) -> None:
-        self._idle.append(self._start(_forked.pop() if _forked else None))
+        if _forked:
+            self._workers.add(worker := _forked.pop())
+            self._idle.append(worker)
+        elif self._warming is None or self._warming.done():
+            self._warming = asyncio.create_task(self._keep_trying())
 
     async def run(self, job: Callable[..., T], *arguments: Any) -> T:
         """A caller that gives up leaves its job running, since the worker is busy until it ends."""
@@ -100,7 +120,7 @@ class ProcessPool:
         return await asyncio.shield(task)
 
     def close(self) -> None:
-        for task in self._jobs:
+        for task in filter(None, (*self._jobs, self._warming)):
             task.cancel()
         while self._workers:
             self._workers.pop().end()
@@ -111,14 +131,33 @@ class ProcessPool:
         if not task.cancelled():
             task.exception()
 
-    def _start(self, forked: _Worker | None = None) -> _Worker:
-        self._workers.add(worker := forked or _Worker())
+    async def _keep_trying(self) -> None:
+        while self.fault or not self._workers:
+            await asyncio.sleep(RESTART_S if self.fault else 0)
+            with suppress(Unavailable):
+                self._idle.append(await self._start())
+
+    async def _start(self) -> _Worker:
+        worker = None
+        try:
+            self._workers.add(worker := _Worker())
+            await worker.run(os.getpid)
+        except Exception as error:
+            self._drop(*filter(None, [worker]))
+            cause = "it died or hung" if isinstance(error, _Hung | BrokenProcessPool) else error
+            if self.fault != (fault := f"it cannot start a worker process: {cause}"):
+                log.error(fault)
+            self.fault = fault
+            self.warm()
+            raise Unavailable(fault) from error
+        self.fault = None
         return worker
 
     async def _attempt(self, job: Callable[..., T], *arguments: Any) -> T:
-        worker = self._idle.pop() if self._idle else self._start()
+        self._drop(*(worker for worker in self._idle if not worker.is_alive()))
+        worker = self._idle.pop() if self._idle else await self._start()
         try:
-            result = await worker.run(job, *arguments)
+            return await worker.run(job, *arguments)
         except _Hung:
             log.error("a worker process hung, and is replaced")
             self._drop(worker, *self._idle)  # whatever stopped one has probably stopped them all
@@ -126,16 +165,13 @@ class ProcessPool:
         except BrokenProcessPool as error:
             log.error("a worker process died; is this machine short of memory?")
             self._drop(worker)
-            self.deaths += 1
             await asyncio.sleep(AFTER_DEATH_S)
-            raise Unavailable("a worker process died") from error
+            raise WorkerDied("a worker process died") from error
         except (OSError, MemoryError) as error:
             raise Unavailable(f"a worker could not finish: {error!r}") from error
         finally:
             if worker in self._workers:
                 self._idle.append(worker)
-        self.deaths = 0
-        return result
 
     def _drop(self, *workers: _Worker) -> None:
         for worker in workers:

@@ -5,18 +5,23 @@ The caches' sizes and the other limits are judgements, which trade memory agains
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
+
+from cachetools import TTLCache
 
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.compute import jobs
-from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
-from fedeffect.coordinator.compute.pool import ProcessPool
+from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, WorkersKeepDying
+from fedeffect.coordinator.compute.pool import ProcessPool, WorkerDied
 from fedeffect.coordinator.state.records import Round
 from fedeffect.estimation.messages.protocol import BadSummary, NonContributor
 from fedeffect.estimation.messages.summaries import check_summary, cohort_rows, summary_bytes
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.faults import is_inherent
 from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.study.model import Question, StudyError
 
@@ -27,8 +32,9 @@ REQUEST_CACHE_BYTES = 16 << 20
 PLAN_CACHE_BYTES = 16 << 20
 ESTIMATE_CACHE_BYTES = 8 << 20
 SIZES_CACHED = 10_000
-DEATHS_IN_A_ROW = 5
-"""After this many workers' deaths, a lone coordinator fails the study, rather than try for ever."""
+DEATHS_IN_A_ROW, DEATHS_REMEMBERED_S = 5, 3600.0
+"""Once so many workers have died at one job, a lone coordinator fails the study, rather than try for ever."""
+ANALYSTS_AT_ONCE = 4
 QUICK_CHECK_BYTES = 64 << 10
 """A summary this small is checked in about a millisecond, and a trip to a thread would cost as much."""
 
@@ -46,6 +52,24 @@ class Workers:
             PLAN_CACHE_BYTES, lambda plan: len(plan.request) + len(plan.memo)
         )
         self._estimates: AsyncCache[bytes] = AsyncCache(ESTIMATE_CACHE_BYTES, len)
+        self._deaths: TTLCache[str, int] = TTLCache(SIZES_CACHED, DEATHS_REMEMBERED_S)
+        self._threads = ThreadPoolExecutor(ANALYSTS_AT_ONCE, "aside")
+        self._lanes: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    @property
+    def fault(self) -> str | None:
+        return self._pool.fault
+
+    async def aside(self, analyst: str, work: Callable[[], T]) -> T:
+        """Each analyst has at most one thread, and keeps it until the work ends, even if nobody waits."""
+        await (lane := self._lanes[analyst]).acquire()
+        try:
+            result = asyncio.wrap_future(self._threads.submit(work))
+        except RuntimeError as error:
+            lane.release()
+            raise Unavailable(f"a coordinator cannot start a thread: {error}") from error
+        result.add_done_callback(lambda _: lane.release())
+        return await asyncio.shield(result)
 
     async def first(
         self, question: Question, registered: RegisteredSites | None = None, dry_run: bool = False
@@ -107,16 +131,22 @@ class Workers:
 
     async def _run(self, job: Callable[..., T], *arguments: Any) -> T:
         try:
-            return await self._pool.run(job, *arguments)
-        except Unavailable as error:
-            if self._pool.deaths >= DEATHS_IN_A_ROW and len(self._ledger.status().replicas) == 1:
-                raise ComputeError("the coordinator's workers keep dying; is it short of memory?") from error
+            return await self._pool.run(jobs.judged, job, *arguments)
+        except WorkerDied as error:
+            deaths = self._deaths.pop(key := sha256(repr((job, arguments)).encode()), 0) + 1
+            if deaths >= DEATHS_IN_A_ROW and len(self._ledger.status().replicas) == 1:
+                raise WorkersKeepDying(
+                    "the coordinator's workers keep dying; is it short of memory?"
+                ) from error
+            self._deaths[key] = deaths
             raise
-        except StudyError:
+        except ComputeError:
+            log.exception("the statistics failed")
+            raise
+        except (StudyError, Unavailable):
             raise
         except Exception as error:
-            log.exception("the statistics failed")
-            raise ComputeError(str(error) or type(error).__name__) from error
+            raise Unavailable(f"a worker could not finish: {error!r}") from error
 
 
 def _inspect(round: Round, request: Message, site: str, content: bytes) -> int | None:
@@ -124,7 +154,7 @@ def _inspect(round: Round, request: Message, site: str, content: bytes) -> int |
         summary = Message.decode(content)
         check_summary(request, site, summary)
         return cohort_rows(summary) if round.counts_cohorts else None
-    except (BadSummary, MemoryError):
-        raise
     except Exception as error:  # the bytes are untrusted, so any error that they cause is a bad summary
+        if not is_inherent(error):
+            raise
         raise BadSummary(str(error) or type(error).__name__) from error

@@ -17,6 +17,7 @@ from functools import partial
 from fedeffect.coordinator.cluster.presence import task_name
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.scheduling import admission, rounds
+from fedeffect.coordinator.scheduling.bounds import Bounder
 from fedeffect.coordinator.scheduling.shared_models import awaits_models
 from fedeffect.coordinator.scheduling.stages import Closing
 from fedeffect.coordinator.scheduling.stragglers import UNABLE
@@ -59,6 +60,7 @@ class Driver:
         self._due_since: dict[tuple[str, int], float] = {}
         self._working: dict[str, tuple[int, asyncio.Task[None]]] = {}
         self._resting_until: dict[str, float] = {}
+        self._bounder, self._health = Bounder(components, self.nudge), components.gossip.health_monitor
         components.gossip.busy = self._working
 
     def nudge(self) -> None:
@@ -84,6 +86,7 @@ class Driver:
                 last_sound = now()
                 self._survey()
         finally:
+            self._bounder.drop(everything=True)
             for _, task in self._working.values():
                 task.cancel()
 
@@ -101,6 +104,8 @@ class Driver:
             if components.ledger_cache.lines[study].number != number:
                 del self._working[study]
                 task.cancel()
+                self._health.got_through(study)
+        self._bounder.drop()
         components.presence.take_account(components.gossip.name, components.presence.account(time), time)
         due: list[tuple[ActiveStudy, Action]] = []
         queued, running = [], []
@@ -116,9 +121,7 @@ class Driver:
                 continue
             elif active.published:
                 action = self._after_publishing(active, time)
-            elif not self._expects_more(active, time) and active.bound_unknown(
-                components.ledger_cache.roster
-            ):
+            elif not self._expects_more(active, time) and self._bounder.is_bounded(active):
                 action = self._at_end_of_round(active, time)
                 active.has_place &= action is not None
             if action is not None:
@@ -131,6 +134,7 @@ class Driver:
             active = components.ledger_cache.active[study]
             due.append((active, partial(components.stages.begin, active)))
         self._take_turns(due, time)
+        self._health.keep_only({active.id for active, _ in due} | self._bounder.studies())
         components.answer_store.prune(components.ledger_cache.is_over, time)
 
     def _can_begin(self, active: ActiveStudy) -> bool:
@@ -195,7 +199,7 @@ class Driver:
         # Timing its late work keeps a slow site known as slow, so no round waits behind it.
         self._expects_more(active, time)
         roster = self._components.ledger_cache.roster
-        if active.has_news and not active.bound_unknown(roster):
+        if active.has_news and not self._bounder.is_bounded(active):
             return None
         if not active.has_news or active.basis(roster) == active.held_on:
             return partial(self._components.stages.end, active) if self._has_expired(active, time) else None
@@ -245,17 +249,21 @@ class Driver:
         try:
             await action()
             await self._components.ledger_cache.sync()
+            self._health.got_through(active.id)
             rest_s = 0.0
         except MissingFile as error:
             log.warning("files are missing", extra={"study": active.id, "files": len(error.digests)})
             if active.key is not None:
                 self._components.answer_store.lose(active.key, error.digests)
+            self._health.failed(active.id, str(error))
             rest_s = TURN_S
         except Unavailable as error:
             log.info("cannot write a stage yet", extra={"study": active.id, "cause": str(error)})
+            self._health.failed(active.id, str(error))
             rest_s = 3 * TURN_S if isinstance(error, DiskFull) else TICK_S
-        except Exception:
+        except Exception as error:
             log.exception("cannot drive a study", extra={"study": active.id})
+            self._health.failed(active.id, repr(error))
             rest_s = 5 * TURN_S
         del self._working[active.id]
         if rest_s:

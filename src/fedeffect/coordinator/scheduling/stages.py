@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.coordinator.compute.interface import Compute, ComputeError, EncodedStep
+from fedeffect.coordinator.compute.interface import Compute, ComputeError, EncodedStep, WorkersKeepDying
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.shared_models import wider_stage
 from fedeffect.coordinator.state import records
@@ -33,7 +33,7 @@ from fedeffect.coordinator.waiting import now
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.estimation.planning.fit_cohort import WIDER_SCORE
 from fedeffect.exact.message import sha256
-from fedeffect.ledger import Ledger
+from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.study.model import StudyError
 from fedeffect.wire.api import PROTOCOL, SiteCount
 
@@ -155,6 +155,8 @@ class Stages:
         try:
             yield
         except ComputeError as error:
+            if active.published and isinstance(error, WorkersKeepDying):
+                raise Unavailable(str(error)) from error
             await self.end(active, f"The summaries could not be combined: {error}")
         except StudyError as error:
             await self.end(active, str(error))

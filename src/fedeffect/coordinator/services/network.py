@@ -25,6 +25,7 @@ TROUBLES: dict[api.Trouble | None, str] = {
     "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
     "disk_full": "Its disk is full.",
     "disk": "It cannot use its disk. Its own log says why.",
+    "machine": "Its machine keeps failing a task, as when it is out of threads. Its own log says where.",
     "policy": "Its policy file has a mistake. `fedeffect site check` at the hospital says where.",
 }
 

@@ -4,6 +4,8 @@ That record is written first, and each member's id follows from it. So a submiss
 shows which members it lacks, and repeating it queues just those.
 """
 
+from functools import partial
+
 import msgspec
 
 from fedeffect.coordinator.async_cache import AsyncCache
@@ -71,7 +73,7 @@ class SeriesService:
     async def submit(self, owner: str, submission: api.Submission) -> api.Series:
         id = api.SERIES_PREFIX + records.study_id(owner, submission.key)
         try:
-            members = parse_series(submission.study)
+            members, digest = await self._components.compute.aside(owner, partial(_parsed, submission))
         except StudyError as error:
             raise Denied(400, str(error)) from error
         listed = _Listed(
@@ -80,11 +82,11 @@ class SeriesService:
             title=submission.study.get("title", ""),
             dry_run=submission.dry_run,
             time=self._components.calendar(),
-            studies=sha256(canonical_json({member.name: member.study for member in members})),
+            studies=digest,
             members=tuple(_Entry(each.name, each.changes, each.measure) for each in members),
         )
         if (value := (await self._components.ledger_cache.sync()).get(SERIES + id)) is None:
-            await self._check(members)
+            await self._check(owner, members)
             if len(value := records.encode(listed)) > MAX_VALUE_BYTES:
                 raise Denied(413, f"The series is larger than the limit of {MAX_VALUE_BYTES >> 10} KiB.")
             value = await self._components.ledger.create(SERIES + id, value)
@@ -143,11 +145,11 @@ class SeriesService:
             members=tuple(members),
         )
 
-    async def _check(self, members: list[SeriesMember]) -> None:
+    async def _check(self, owner: str, members: list[SeriesMember]) -> None:
         """Checks every member before any is queued."""
         for member in members:
             try:
-                await self._studies.check(member.study)
+                await self._studies.check(owner, member.study)
             except StudyError as error:
                 raise Denied(400, f"In {member.name!r}: {error}") from error
 
@@ -157,6 +159,11 @@ class SeriesService:
             return _counted(content) if is_dry_run else _estimated(content, result)
 
         return await self._figures.get(result, read)
+
+
+def _parsed(submission: api.Submission) -> tuple[list[SeriesMember], str]:
+    members = parse_series(submission.study)
+    return members, sha256(canonical_json({member.name: member.study for member in members}))
 
 
 def _key(series: str, name: str) -> str:

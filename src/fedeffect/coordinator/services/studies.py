@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 
 import msgspec
@@ -55,13 +56,13 @@ class StudyService:
     ) -> StudyLookup:
         id = records.study_id(owner, submission.key)
         try:
-            study = parse_study(submission.study)
+            study = await self._compute.aside(owner, partial(parse_study, submission.study))
             if (await self._ledger_cache.sync()).get(records.STUDIES + id) is None:
                 await self._queue(id, owner, study, submission.dry_run, series, wider)
         except StudyError as error:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
-        stored = folded(_definition(found))
+        stored = await self._compute.aside(owner, partial(folded, _definition(found)))
         if (stored, found.submitted.dry_run) != (study, submission.dry_run):
             raise Denied(409, f"The key {submission.key!r} already names another study, {id}. Use a new key.")
         return await self._shown(found)
@@ -181,13 +182,14 @@ class StudyService:
 
     def _progress(self, found: StudyLookup) -> tuple[tuple[str, ...], api.Progress]:
         active = self._ledger_cache.active.get(found.id)
+        stuck = self._components.gossip.health_monitor.why_stuck(found.id)
         if active is None or active.stage.round is None:
             sites = (
                 active.participants
                 if active
                 else self._ledger_cache.roster.participants(_definition(found).question())
             )
-            return tuple(sorted(sites)), api.Progress(step="queued", asked=len(sites))
+            return tuple(sorted(sites)), api.Progress(step="queued", asked=len(sites), stuck=stuck)
         round, answered = active.stage.round, len(active.answers)
         progress = api.Progress(
             step=round.step,
@@ -195,24 +197,26 @@ class StudyService:
             answered=answered,
             asked=answered + len(active.silent),
             delays=delays(self._components, active),
+            stuck=stuck,
         )
         return tuple(sorted(active.silent)), progress
 
-    async def check(self, study: Study) -> None:
+    async def check(self, owner: str, study: Study) -> None:
         """Raises StudyError or Denied unless the network can take it."""
         roster = self._ledger_cache.roster
         if not roster.members():
             raise Denied(409, "No site has joined the network yet.")
         check_sites(study, roster.members(), roster.withdrawn)
-        check_columns(study.question(), roster.columns.offered_to(study))
-        await self._compute.first(study.question())
         if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
             raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
+        columns, question = roster.columns, study.question()
+        await self._compute.aside(owner, lambda: check_columns(question, columns.offered_to(study)))
+        await self._compute.first(question)
 
     async def _queue(
         self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None
     ) -> None:
-        await self.check(study)
+        await self.check(owner, study)
         participants, definition = (
             self._ledger_cache.roster.participants(study.question()),
             canonical_json(study),

@@ -12,9 +12,6 @@ from fedeffect.coordinator.state.roster import Roster
 from fedeffect.study.model import Study
 from fedeffect.wire.api import Need, Task
 
-BOUNDS_AT_ONCE = 50
-"""Cohorts that are bounded in one step. Each takes about a millisecond of the event loop
-(journal/own-slowness.md)."""
 _UNTOLD = Answer()
 
 
@@ -107,17 +104,10 @@ class ActiveStudy:
             if self.answers.get(site, _UNTOLD).cohort_rows is None and number != roster.entry(site).number
         )
 
-    def bound_unknown(self, roster: Roster) -> bool:
-        """Bound some more of those, and say whether that was all.
-
-        Doing it for every site, on submission, would take a second at 1,000 sites.
-        """
-        unknown = self.unbounded(roster)
-        if batch := unknown[:BOUNDS_AT_ONCE]:
-            bounded = roster.bounded(self.study.question(), batch, self.participants)
-            self.participants, self._changes = self.participants | bounded, self._changes + 1
-            self._bounded_by.update((site, roster.entry(site).number) for site in batch)
-        return batch == unknown
+    def take_bounds(self, bounded: Participants, numbers: dict[str, int]) -> None:
+        """`numbers` are those of the registrations that the bounds come from."""
+        self.participants, self._changes = self.participants | bounded, self._changes + 1
+        self._bounded_by |= numbers
 
     def verdict(self, basis: Basis, now: float) -> rounds.Verdict:
         """`rounds.decide`, cached, since hundreds of studies may be asked five times a second for days."""

@@ -121,9 +121,16 @@ class AnswerStore:
             if entry.answer is not None and entry.answer.summary in lost:
                 self.settle(AnswerEntry(round, entry.site, None, entry.revision + 1))
 
-    def since(self, position: int) -> list[AnswerEntry]:
-        later = self._log[bisect_right(self._log, position, key=lambda e: e[0]) :]
-        return [entry for _, entry in later if entry.round in self._rounds]
+    def since(self, position: int, most_bytes: int) -> tuple[int, list[AnswerEntry]]:
+        """The position to ask from next, and a page of the entries after this one."""
+        page = []
+        for index in range(bisect_right(self._log, position, key=lambda e: e[0]), len(self._log)):
+            at, entry = self._log[index]
+            if entry.round in self._rounds:
+                page.append(entry)
+                if (most_bytes := most_bytes - len(msgspec.json.encode(entry))) <= 0:
+                    return at, page
+        return self.position, page
 
     def files(self) -> Iterator[str]:
         settled = (entry.answer for entries in self._rounds.values() for entry in entries.values())

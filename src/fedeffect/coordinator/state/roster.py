@@ -1,6 +1,7 @@
 """The network's members as the ledger has them: each site's latest registration, and revocations."""
 
 import asyncio
+import threading
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import cache, partial
@@ -134,7 +135,8 @@ class Roster:
         self._standing: dict[str, RegisteredSite] = {}
         self._registered: LRUCache[frozenset[str], RegisteredSites] = LRUCache(_GROUPS_KEPT)
         self._tables: dict[tuple[str, str | None], str] = {}
-        self._bounds: dict[str, LRUCache[bytes, int]] = {}
+        self._bounds: dict[str, LRUCache[str, int]] = {}
+        self._bounds_lock = threading.Lock()
 
     def apply(self, key: str, value: bytes) -> None:
         """Take in a record. They may come in any order, and more than once."""
@@ -178,7 +180,7 @@ class Roster:
 
     def participants(self, question: Question) -> Participants:
         """The question's sites. Each counts at its table's size, until it tells its cohort's or
-        is `bounded`."""
+        is bounded."""
         return {
             site: self.uncounted(site, Participant(0)) for site in self.members() if question.includes(site)
         }
@@ -192,21 +194,33 @@ class Roster:
         )
         return replace(participant, rows=rows, table_rows=rows, extract_date=date)
 
-    def bounded(self, question: Question, sites: Collection[str], participants: Participants) -> Participants:
-        """These of the participants, each with an upper bound on the question's cohort in its latest table.
+    def bounding(
+        self, question: Question, sites: Collection[str], participants: Participants
+    ) -> Callable[[], Participants]:
+        """Work for any thread. It gives each site an upper bound on the cohort in its latest table.
 
-        Cohorts and absences recur, so the bounds are kept. A new one takes a millisecond.
+        Cohorts and absences recur, so the bounds are kept. A new one usually takes a millisecond.
         """
-        question, bounded = selection_of(question), {}
-        trusted = trusted_columns(question, self.among(participants))
-        for site in sites:
-            whole, standing = self.uncounted(site, participants[site]), self._standing[site]
-            columns, known = trusted(standing), self._bounds[site]
-            if (rows := known.get(key := canonical_json([question, columns]))) is None:
-                pairs = partial(msgspec.json.decode, self.sites[site].pairs, type=Pairs | None)
-                rows = known[key] = most_rows(question, standing.profiles(columns), whole.rows, pairs)
-            bounded[site] = replace(whole, rows=rows)
-        return bounded
+        registered = self.among(participants)
+        wholes = {site: self.uncounted(site, participants[site]) for site in sites}
+        latest = {site: (self._standing[site], self.sites[site].pairs, self._bounds[site]) for site in sites}
+
+        def work() -> Participants:
+            selection, bounded = selection_of(question), {}
+            trusted = trusted_columns(selection, registered)
+            for site, (standing, stored_pairs, known) in latest.items():
+                key = sha256(canonical_json([selection, columns := trusted(standing)]))
+                with self._bounds_lock:
+                    rows = known.get(key)
+                if rows is None:
+                    pairs = partial(msgspec.json.decode, stored_pairs, type=Pairs | None)
+                    rows = most_rows(selection, standing.profiles(columns), wholes[site].rows, pairs)
+                    with self._bounds_lock:
+                        known[key] = rows
+                bounded[site] = replace(wholes[site], rows=rows)
+            return bounded
+
+        return work
 
     def among(self, sites: Collection[str]) -> RegisteredSites:
         """The latest registrations of these sites, but for those that have withdrawn."""

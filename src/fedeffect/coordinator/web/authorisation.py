@@ -16,6 +16,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import Call, Handler, message
 from fedeffect.coordinator.web.metrics import Metrics
+from fedeffect.faults import is_inherent
 from fedeffect.identity import pki
 from fedeffect.identity.revocations import is_revoked
 from fedeffect.ledger import MissingFile, Unavailable
@@ -76,9 +77,10 @@ class Authoriser:
                 response = message(api.Problem(error=str(error)), error.status)
             except (Unavailable, MissingFile, ConnectionError) as error:
                 response = message(api.Problem(error=str(error)), 503)
-            except Exception:
+            except Exception as error:
                 log.exception("a call failed", extra={"route": route.name})
-                response = message(api.Problem(error="The coordinator failed; its log has the cause."), 500)
+                problem = api.Problem(error="The coordinator failed; its log has the cause.")
+                response = message(problem, 500 if is_inherent(error) else 503)
             self._metrics.served(route.name, response.status, time.monotonic() - began)
             return response
 

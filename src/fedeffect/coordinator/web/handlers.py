@@ -186,6 +186,7 @@ class Handlers:
         found = await self._studies.export(
             call.caller, call.study, call.query("version"), secrets.token_hex(8)
         )
+        self._scratch.mkdir(mode=0o700, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=self._scratch) as folder:
             path = Path(folder) / "bundle"
             await self._results.write_bundle(found, path)

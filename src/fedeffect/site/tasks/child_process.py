@@ -11,7 +11,7 @@ import os
 import signal
 import threading
 import time
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, wait
+from concurrent.futures import ProcessPoolExecutor, wait
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
@@ -82,7 +82,7 @@ class Offloader:
             return None
         try:
             return self._await_reply(task, workspace)
-        except (BrokenExecutor, OSError) as error:
+        except (RuntimeError, OSError) as error:
             self._events.log("fault", error=type(error).__name__, at="helper")
             self._end()
             return None

@@ -20,6 +20,7 @@ from fedeffect.estimation.site import answers
 from fedeffect.estimation.site.cohort.size import most_cohort_rows
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.faults import is_inherent
 from fedeffect.site import catalogue
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Budget
@@ -36,7 +37,7 @@ from fedeffect.site.tasks.child_process import Offloader
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.pins import PinLost, Pins, extract_of, token
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, threads
-from fedeffect.site.troubles import PASSING_FAULTS
+from fedeffect.site.troubles import PASSING_FAULTS, MachineFault
 from fedeffect.sources.files import signature
 from fedeffect.sources.source import TableError
 from fedeffect.study.model import Question, StudyError
@@ -192,6 +193,8 @@ class Responder:
                 "of the site began it on another table. Submit it again."
             )
         except Exception as error:
+            if not is_inherent(error):
+                raise MachineFault("{error} at {at}".format_map(fault(error))) from None
             self._events.log("fault", study=task.study, round=task.round, **fault(error))
             reason = "The site met an unexpected fault, which its own log locates."
         return ProposedRefusal(task, pin, "declined", reason, question, extract=extract)

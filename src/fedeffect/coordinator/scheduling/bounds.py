@@ -1,0 +1,52 @@
+"""Bounds the cohorts of sites that have not told their sizes. Every coordinator does so for itself."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.state.active_study import ActiveStudy
+
+log = logging.getLogger(__name__)
+
+BOUNDS_AT_ONCE = 50
+"""Cohorts in one piece of work, so that an analyst's other studies get their turns. A judgement."""
+RETRY_S = 1.0
+
+
+class Bounder:
+    def __init__(self, components: Components, nudge: Callable[[], None]) -> None:
+        self._components, self._nudge = components, nudge
+        self._working: dict[ActiveStudy, asyncio.Task[None]] = {}
+
+    def is_bounded(self, active: ActiveStudy) -> bool:
+        """If it is not, the work begins. Doing it on submission would take a second at 1,000 sites."""
+        if active in self._working:
+            return False
+        if unknown := active.unbounded(self._components.ledger_cache.roster):
+            self._working[active] = asyncio.create_task(self._bound(active, unknown[:BOUNDS_AT_ONCE]))
+        return not unknown
+
+    def studies(self) -> set[str]:
+        return {active.id for active in self._working}
+
+    def drop(self, *, everything: bool = False) -> None:
+        """Stops the work for stages that are over."""
+        for active in list(self._working):
+            if everything or self._components.ledger_cache.active.get(active.id) is not active:
+                self._working.pop(active).cancel()
+
+    async def _bound(self, active: ActiveStudy, sites: list[str]) -> None:
+        components = self._components
+        roster = components.ledger_cache.roster
+        numbers = {site: roster.entry(site).number for site in sites}
+        try:
+            work = roster.bounding(active.study.question(), sites, active.participants)
+            active.take_bounds(await components.compute.aside(active.submitted.owner, work), numbers)
+            components.gossip.health_monitor.got_through(active.id)
+        except Exception as error:
+            log.exception("cannot bound a cohort", extra={"study": active.id})
+            components.gossip.health_monitor.failed(active.id, repr(error))
+            await asyncio.sleep(RETRY_S)
+        del self._working[active]
+        self._nudge()
