@@ -44,4 +44,4 @@ def test_a_pull_along_terms_that_the_curvature_cannot_tell_apart_does_not_run_aw
     target = curvature @ truth + np.r_[30, -15, -15, np.zeros(57)]
     prior = Prior(np.r_[MAIN + 1, MAIN, MAIN, [MAIN + 1] * 57], np.r_[0.25, 0.04, 0.04, [0.25] * 57])
     pool, noise = pooling.Expansion(curvature, target[None], 2e5), GradientNoise("", 0.0, 2, 1.0)
-    assert np.abs(pooling.minimise(pool, prior, 10**6, noise)).max() < 100  # it was 150,000
+    assert np.abs(pooling.minimise(pool, prior, 10**6, noise)).max() < 5  # it was 150,000

@@ -29,6 +29,9 @@ _WEIGHT_PER_TERM, _MOST_LENIENCE = 4.0, 10.0
 most the second. A lighter penalty trades the models' bias for noise, which hurts small studies:
 journal/nuisance-fit.md."""
 _TUNINGS = 8  # empirical-Bayes updates of the penalties in a small model
+_WILD = 12.0
+"""A larger coefficient goes back to its untuned penalty. The rows can still hold it there, but not a pull
+along terms that the curvature cannot tell apart."""
 _TRUSTED, _IGNORED = 3.0, 9.0
 """A site's weight falls from 1 to 0 between these ratios of its score statistic to the expected one."""
 
@@ -150,7 +153,11 @@ def _modes(
         if (flags := prior.group == SPARSE).any():
             information = linalg.diagonal(quadratic.curvature)[flags] / tuned.dispersion
             variance[flags] = sparse_variances(information, tuned.mode[flags], tuned.variance[flags])
-        modes.append(quadratic.posterior(prior, variance, tuned.dispersion, 0).mode)
+        mode = quadratic.posterior(prior, variance, tuned.dispersion, 0).mode
+        if (is_wild := np.abs(mode) > _WILD).any():
+            variance = np.where(is_wild, np.minimum(variance, prior.variance), variance)
+            mode = quadratic.posterior(prior, variance, tuned.dispersion, 0).mode
+        modes.append(mode)
     return np.array(modes)
 
 
