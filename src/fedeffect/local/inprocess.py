@@ -23,8 +23,9 @@ from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.site.access.policy import Release
 from fedeffect.site.release.gate import broken_limit
+from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import Question, Study
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import operands, uses
 from fedeffect.study.table import Table
 
 Mapper = Callable[..., Iterable[Any]]
@@ -102,7 +103,9 @@ def run_study(
 
 def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> RegisteredSite:
     """As much as this question needs of what the table's site would register."""
-    tallied = standing_profile(table, bounding_columns(question) & {*table.kinds}, limits, workspace)
+    read = {name for role, name in uses(question) if role == "outcome" and question.follow_up}
+    read |= {name for _, name in operands(question) if table.kinds.get(name) in TEMPORAL}
+    tallied = standing_profile(table, (read | bounding_columns(question)) & {*table.kinds}, limits, workspace)
     described = descriptions(table, {column for _, column in uses(question)}, limits)
     return RegisteredSite(table.rows - table.rows % limits.min_cell, table.kinds, described.get, tallied.get)
 

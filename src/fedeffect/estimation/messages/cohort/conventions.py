@@ -10,13 +10,14 @@ journal/coding.md and journal/miscodings.md give the evidence for the limits on 
 `benchmarks.refusals` counts those refusals.
 """
 
+import math
 from fnmatch import fnmatchcase
 
 from msgspec import Struct
 
 from fedeffect.estimation.messages.cohort.description import Description, Kind
 from fedeffect.estimation.messages.cohort.encoding import Typical
-from fedeffect.estimation.messages.cohort.fillers import Positive, Recorded
+from fedeffect.estimation.messages.cohort.fillers import Filled, Positive, Recorded
 from fedeffect.exact.message import sha256
 
 _LEAST_PATIENTS = 20  # with fewer values, a site's units and its commoner value are not judged
@@ -24,6 +25,7 @@ LEAST_TIME_FACTOR = 5.0  # weeks are 7 days, and one site may well follow its pa
 _LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5
 """For a measurement that varies little between patients: the least ratio of medians, and the least gap
 between them in standard deviations, that count as other units."""
+_HELD = {"date": "dates, whose differences are days", "time": "times of day, whose differences are hours"}
 NAMEABLE = 33  # expected patients at which a site surely names a level: 3 times the default smallest cell
 
 
@@ -37,15 +39,27 @@ class Units(Struct, frozen=True, tag=True):
     column: str
     typical: Typical
     least_factor: float = 1.5
+    of_text: bool = False  # the study also reads numerals in text as amounts
+    events: float = 0.0  # for a follow-up time, the usual share of patients with the event
 
-    def fault(self, own: Description) -> str | None:
+    def fault(self, own: Description, events: float = 0.0) -> str | None:
+        """`events` is the site's own share, if known."""
         if own.kind != Kind.NUMBER or own.filled < _LEAST_PATIENTS or not self._rescaled(own):
+            return None
+        if self._is_other_period(own, events):
             return None
         larger = (abs(own.centre), own.spread) > (abs(self.typical.centre), self.typical.spread)
         return (
             f"Column {self.column!r} seems to be in other units here: its values are far "
             f"{'larger' if larger else 'smaller'} than at other sites. Convert it in the site's mapping."
         )
+
+    def _is_other_period(self, own: Description, events: float) -> bool:
+        """A site that follows its patients for less time sees fewer events. Other units change none."""
+        if not (events and self.events and own.centre * self.typical.centre > 0):
+            return False
+        longer, more = own.centre / self.typical.centre, events / self.events
+        return more > math.sqrt(longer) if longer > 1 else more < math.sqrt(longer)
 
     def _rescaled(self, own: Description) -> bool:
         pairs = sorted([(abs(own.centre), own.spread), (abs(self.typical.centre), self.typical.spread)])
@@ -67,6 +81,21 @@ class Units(Struct, frozen=True, tag=True):
         stretch = (high_spread / low_spread) / (high / low)
         alike = 1 / 1.7 < stretch < 1.7 and high_spread > 1.5 * low_spread
         return (alike and high - low > 3 * low_spread) or high - low > 20 * wide  # the last is Fahrenheit
+
+
+class Clock(Struct, frozen=True, tag=True):
+    """Whether a column that the study subtracts holds dates or times of day, which give days or hours."""
+
+    column: str
+    kind: str
+
+    def fault(self, kind: str) -> str | None:
+        if kind == self.kind or kind not in _HELD:
+            return None
+        return (
+            f"Column {self.column!r} holds {_HELD[kind]}, but at other sites {_HELD[self.kind]}. Export it "
+            "as they do."
+        )
 
 
 class Codes(Struct, frozen=True, tag=True):
@@ -132,6 +161,7 @@ class Majority(Struct, frozen=True, tag=True):
     column: str
     value: str
     share: float
+    text: bool = False  # the value is a word, and no numeral
 
     def fault(self, own: Description) -> str | None:
         if len(own.levels) > 2 or self.value not in own.levels or own.filled < _LEAST_PATIENTS:
@@ -143,16 +173,14 @@ class Prescribing(Struct, frozen=True, tag=True):
     """Asks each site to check that its propensity model does not run opposite to the network's.
 
     Swapped arms look like that, but so does a contrary policy. So the check is made only in a network too
-    small for such a site to be found discordant.
+    small for such a site to be found discordant. It needs the shared models, so `site.vetting.direction`
+    makes it.
     """
 
     column: str
 
-    def fault(self, own: Description) -> None:
-        """Always None: the check needs the shared models, so `site.vetting.direction` makes it."""
 
-
-Convention = Units | Codes | Prefix | Majority | Prescribing | Recorded | Positive
+Convention = Units | Clock | Codes | Prefix | Majority | Prescribing | Recorded | Filled | Positive
 
 
 def reversed_flag(column: str) -> str:

@@ -1,19 +1,24 @@
 """Conventions that catch filler values, which an extract writes where it has no data.
 
-They are a flag of all zeros, one word for everyone, and a pile of zeros in a measurement. The limits come
-from journal/miscodings.md.
+They are a flag of all zeros, one word for everyone, a column of blanks, and a pile of zeros in a measurement.
+The limits come from journal/miscodings.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from fedeffect.estimation.messages.cohort.description import Description, Kind
+from fedeffect.estimation.messages.cohort.column_names import is_sex
+from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Description, Kind
 from fedeffect.exact.maths import coarse
+from fedeffect.study.roles import Role
 
 LEAST_EXPECTED = 20
 """A flag of all zeros is doubted if the site would be expected to have this many patients with it, at the
 lowest rate among the sites that record it."""
+SURELY_EXPECTED = 50
+"""The same, for a site to be refused."""
+_SHOWN = 20  # expected zeros at which a profile nearly always shows some
 
 
 class Recorded(Struct, frozen=True, tag=True):
@@ -27,13 +32,42 @@ class Recorded(Struct, frozen=True, tag=True):
     def among(cls, column: str, sites: Sequence[Description]) -> "Recorded | None":
         """The convention for this column, or None if no site could be at fault."""
         varied = [share for site in sites if (share := _varied_share(site))]
-        if not varied or not any(map(cls(column, min(varied), True).is_doubted, sites)):
+        if is_sex(column) or not varied or not any(map(cls(column, min(varied), True).is_doubted, sites)):
             return None
         return cls(column, float(coarse(min(varied), 4)), 2 * len(varied) >= len(sites))
 
     def is_doubted(self, site: Description) -> bool:
         is_plain = site.kind == Kind.TEXT or site.share("0") > 0.5
         return is_plain and not _varied_share(site) and self.least_share * site.filled >= LEAST_EXPECTED
+
+
+class Filled(Struct, frozen=True, tag=True):
+    """A column has values elsewhere, so a site where it is blank throughout does not record it."""
+
+    column: str
+    role: Role
+    least_share: float  # of patients with a value other than a flag's no, over the sites that have any
+    is_usual: bool  # most sites record it
+    instead: tuple[str, ...]  # the role's columns that other sites have in its place
+
+    @classmethod
+    def among(
+        cls, column: str, role: Role, described: Mapping[str, Mapping[str, Description]]
+    ) -> "Filled | None":
+        """`described` has the role's columns, by site. None if no site records this one."""
+        users = {
+            name: {site for site, own in sites.items() if _has_values(own)}
+            for name, sites in described.items()
+        }
+        if not (own := users[column]):
+            return None
+        least = min(
+            site.filled / max(site.patients, 1) * (_varied_share(site) if len(site.levels) == 2 else 1)
+            or 1 / max(site.patients, 1)
+            for site in map(described[column].__getitem__, own)
+        )
+        instead = tuple(name for name in users if 2 * len(users[name] & own) < len(own))
+        return cls(column, role, float(coarse(least, 4)), 2 * len(own) >= len(described[column]), instead)
 
 
 class Positive(Struct, frozen=True, tag=True):
@@ -44,8 +78,21 @@ class Positive(Struct, frozen=True, tag=True):
     @classmethod
     def among(cls, column: str, sites: Sequence[Description]) -> "Positive | None":
         measured = [site for site in sites if site.kind == Kind.NUMBER and site.filled >= 100]
-        positive = sum(site.cuts[0] > 0 and not site.levels for site in measured)
-        return cls(column) if positive and 4 * positive >= len(measured) else None
+        zeroed = [share for site in measured if (share := _share_of_zeros(site))]
+        # A site with too few zeros to show in its profile has no say.
+        voters = [s for s in measured if _share_of_zeros(s) or min(zeroed, default=1) * s.filled >= _SHOWN]
+        positive = sum(site.cuts[0] > 0 and not site.levels for site in voters)
+        return cls(column) if positive and 4 * positive >= len(voters) else None
+
+
+def _has_values(site: Description) -> bool:
+    return site.kind != Kind.BLANK and site.blanks < site.patients
+
+
+def _share_of_zeros(site: Description) -> float:
+    """Roughly, for a measurement that is never negative."""
+    zeros = site.cuts.count(0) * (site.cuts[0] == 0)
+    return float(PROBABILITIES[zeros - 1 : zeros + 1].mean()) if zeros else 0.0
 
 
 def _varied_share(site: Description) -> float:

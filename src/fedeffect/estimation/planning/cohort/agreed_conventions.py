@@ -6,14 +6,17 @@ journal/coding.md explains the rules. Their limits are judgements, which trade m
 refusals of sound sites.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from statistics import median_low
 
+from fedeffect.estimation.messages.cohort.column_names import is_age
 from fedeffect.estimation.messages.cohort.conventions import (
     LEAST_TIME_FACTOR,
     NAMEABLE,
+    Clock,
     Codes,
     Convention,
     Majority,
@@ -22,14 +25,20 @@ from fedeffect.estimation.messages.cohort.conventions import (
     Units,
 )
 from fedeffect.estimation.messages.cohort.description import FEW_VALUES, Description, Kind, level_of
-from fedeffect.estimation.messages.cohort.fillers import Positive, Recorded
+from fedeffect.estimation.messages.cohort.fillers import Positive
+from fedeffect.estimation.planning.cohort.answering_blanks import agree_filled
+from fedeffect.estimation.planning.cohort.bound import least_share
 from fedeffect.estimation.planning.cohort.consensus import typical_of
+from fedeffect.estimation.planning.cohort.numeral_text import as_numbers
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.exact.maths import coarse
+from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Test
+from fedeffect.study.derived import sources
+from fedeffect.study.formulas import Operation, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, StudyError
-from fedeffect.study.roles import Role, every_test, measures, operands, uses
+from fedeffect.study.roles import Role, condition_of, every_test, formulas, measures, operands, uses
 from fedeffect.study.spelling import some_of
 
 Voters = Mapping[str, Description]
@@ -56,20 +65,37 @@ def agree_conventions(
         tests[test.column] += [(role, test)] * (test.operator != "blank")
     computed = {column: role for role, column in operands(question)}
     measured = computed | {column: role for role, column in measures(question)}
+    subtracted = {
+        name
+        for formula in formulas(question).values()
+        for node in nodes(formula)
+        if isinstance(node, Operation) and node.operator == "-"
+        for name in sources(names(node), formulas(question))
+    }
     found: list[Convention] = []
     for column in sorted({*tests, *measured}):
         voters = dict([*registered.descriptions(column).items()][:_MOST_VOTERS])
-        found += _units(column, voters, tests[column], measured.get(column))
+        numbers = {name: as_numbers(site) for name, site in voters.items()}
+        clocks = _clocks(column, voters, registered) if column in computed else {}
+        if clocks and column in subtracted:
+            found.append(_clock(column, clocks))
+        if 2 * len(clocks) >= len(voters) and clocks:  # dates have no units, but bare numbers beside them do
+            found.append(Units(column, typical_of([voters[name] for name in clocks])))
+        else:
+            is_time = question.follow_up and column == question.follow_up.time
+            shares = _event_shares(question, voters, registered) if is_time else {}
+            found += _units(column, voters, tests[column], measured.get(column), shares)
         found += _words(column, voters, tests[column])
         found += _prefixes(column, voters, tests[column])
         as_flag = [(computed[column], Test(column, "=", (1.0,)))] if column in computed else []
-        found += _numbered(column, voters, tests[column] or as_flag)
+        found += _numbered(column, numbers, tests[column] or as_flag)
         if any(role in events for role, _ in tests[column]):
-            found += _majority(column, voters)
+            found += _majority(column, numbers)
         is_ordered = any(test.operator[0] in "<>" for _, test in tests[column])
         if measured.get(column) == "outcome" or is_ordered or column in computed:
-            found += filter(None, [Positive.among(column, [*voters.values()])])
+            found += filter(None, [Positive.among(column, [*numbers.values()])])
     found += filter(None, map(registered.recorded, sorted({column for _, column in uses(question)})))
+    found += agree_filled(question, registered)
     if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
         found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)
@@ -99,18 +125,45 @@ def trusted_columns(question: Question, registered: RegisteredSites) -> Callable
 
 def _breaks(convention: Convention, own: Description) -> bool:
     if isinstance(convention, Positive):
-        return own.kind == Kind.NUMBER and own.cuts[0] == 0
-    return not isinstance(convention, Recorded) and convention.fault(own) is not None
+        return (numbers := as_numbers(own)).kind == Kind.NUMBER and numbers.cuts[0] == 0
+    if isinstance(convention, Units):
+        return convention.fault(as_numbers(own) if convention.of_text else own) is not None
+    if isinstance(convention, Codes | Majority):
+        return convention.fault(own if convention.text else as_numbers(own)) is not None
+    return isinstance(convention, Prefix) and convention.fault(own) is not None
 
 
 def _is_one_or_blank(own: Description) -> bool:
     """As a failed mapping leaves a column, or a left join a flag, whose blanks then stand for no."""
     is_constant = any(own.share(level) > 0.99 for level in own.levels if level != "0")
+    is_constant |= own.kind == Kind.TEXT and not own.levels  # one word for everyone is not named
     return own.blanks > 0 and (is_constant or own.kind == Kind.BLANK)
 
 
+def _clocks(column: str, sites: Voters, registered: RegisteredSites) -> dict[str, str]:
+    """The sites where the column holds dates or times of day, and which."""
+    profiles = {name: registered.sites[name].profile(column) for name in sites}
+    return {name: each.tally.temporal for name, each in profiles.items() if each and each.tally.temporal}
+
+
+def _clock(column: str, sites: Mapping[str, str]) -> Clock:
+    dated = [name for name, kind in sites.items() if kind == "date"]
+    if 2 * len(dated) == len(sites):
+        raise _split(column, sites, dated)
+    return Clock(column, "date" if 2 * len(dated) > len(sites) else "time")
+
+
+def _event_shares(question: Question, sites: Voters, registered: RegisteredSites) -> dict[str, float]:
+    event = condition_of(question, question.outcome)
+    return {name: least_share(event, registered.sites[name].profiles(event.columns())) for name in sites}
+
+
 def _units(
-    column: str, sites: Voters, tests: Sequence[tuple[Role, Test]], measure: Role | None
+    column: str,
+    sites: Voters,
+    tests: Sequence[tuple[Role, Test]],
+    measure: Role | None,
+    events: Mapping[str, float],
 ) -> Iterator[Convention]:
     """A number's usual units.
 
@@ -118,13 +171,19 @@ def _units(
     those sites vote.
     """
     thresholds = [number for number in _numbers(tests) if number]  # zero is the same in any units
+    if of_text := any(test.operator[0] in "<>" and not test.is_of_text for _, test in tests):
+        sites = {name: as_numbers(site) for name, site in sites.items()}
     sites = {name: site for name, site in sites.items() if site.kind == Kind.NUMBER}
     near = {name: site for name, site in sites.items() if any(_reaches(site, t) for t in thresholds)}
     if (thresholds or measure) and (voters := near or sites):
-        units = Units(column, typical_of(list(voters.values())))
-        if measure == "follow_up":
-            units = Units(column, units.typical, LEAST_TIME_FACTOR)
-        yield _upheld(units, voters)
+        typical = typical_of(list(voters.values()))
+        units = Units(column, typical, of_text=of_text)
+        if measure == "follow_up" or is_age(column):
+            alike = [name for name, site in voters.items() if 0.5 <= site.centre / (typical.centre or 1) <= 2]
+            usual = median_low([events.get(name, 0.0) for name in alike] or [0.0])
+            units = Units(column, typical, LEAST_TIME_FACTOR, of_text, float(coarse(usual, 6)))
+        _check_upheld(column, voters, lambda name: units.fault(voters[name], events.get(name, 0.0)))
+        yield units
 
 
 def _reaches(site: Description, threshold: float) -> bool:
@@ -191,7 +250,9 @@ def _majority(column: str, sites: Voters) -> Iterator[Convention]:
         site.share(value) for site, own in zip(sites.values(), commonest, strict=True) if own == value
     )
     if share >= 0.75:
-        yield _upheld(Majority(column, value, float(coarse(share, 6))), sites)
+        majority = Majority(column, value, float(coarse(share, 6)), math.isnan(as_number(value)))
+        _check_upheld(column, sites, lambda name: majority.fault(sites[name]))
+        yield majority
 
 
 def _numbers(tests: Iterable[tuple[Role, Test]]) -> list[float]:
@@ -236,12 +297,10 @@ def _codes(
     return Codes(column, usual, tuple(sorted(known)), float(coarse(covered, 8)), text)
 
 
-def _upheld(convention: Units | Majority, voters: Voters) -> Convention:
-    """The convention, if most of the voters conform to it. Otherwise raises StudyError."""
-    dissenters = [name for name, site in voters.items() if convention.fault(site)]
-    if 2 * len(dissenters) >= len(voters):
-        raise _split(convention.column, voters, dissenters)
-    return convention
+def _check_upheld(column: str, voters: Voters, fault: Callable[[str], str | None]) -> None:
+    """Raises StudyError unless most of the voters conform."""
+    if 2 * len(dissenters := [*filter(fault, voters)]) >= len(voters):
+        raise _split(column, voters, dissenters)
 
 
 def _split(column: str, voters: Iterable[str], dissenters: Sequence[str]) -> StudyError:

@@ -94,7 +94,9 @@ class Encoder:
             if index not in encoding.crowded:
                 unforeseen.check_values(column, values, limits, about)
             if isinstance(column, Number) and isinstance(values, np.ndarray) and kind == "number":
-                numerals.check(column.name, values, sample, slack(limits, "numerals", about))
+                numerals.check(
+                    column.name, values, sample, question.covariates, slack(limits, "numerals", about)
+                )
             odd |= {index} if strange else set()
         for role, name in reads(question):
             if role in ("subgroup", "negative_control") and name not in filled:

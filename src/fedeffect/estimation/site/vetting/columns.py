@@ -13,32 +13,40 @@ import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import are_enough, is_enough, lowered, margins, patients_among
 from fedeffect.estimation.messages.cohort.conventions import Convention
-from fedeffect.estimation.messages.cohort.fillers import LEAST_EXPECTED, Positive, Recorded
+from fedeffect.estimation.messages.cohort.fillers import (
+    LEAST_EXPECTED,
+    SURELY_EXPECTED,
+    Filled,
+    Positive,
+    Recorded,
+)
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.messages.request import Header
 from fedeffect.estimation.site.cohort.encoder import Vetted
 from fedeffect.estimation.site.cohort.selection import numbers, truth
 from fedeffect.estimation.site.memo import Memo
-from fedeffect.estimation.site.profile.describing import describe
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
-from fedeffect.estimation.site.vetting import deciding_blanks, digit_dates, lost_text, missing_codes
-from fedeffect.estimation.site.vetting.unrecorded import is_unrecorded
+from fedeffect.estimation.site.vetting import (
+    blank_columns,
+    deciding_blanks,
+    digit_dates,
+    lost_text,
+    missing_codes,
+    units_and_codes,
+)
+from fedeffect.estimation.site.vetting.unrecorded import NOTHING, has_patients, is_exclusion, is_unrecorded
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.computing import typed
 from fedeffect.study.conditions import Condition, Mask, Test, is_odd
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import FollowUp, Question
-from fedeffect.study.roles import Role, conditions, every_test, feeds_a_formula, formulas, measures, uses
+from fedeffect.study.roles import Role, conditions, every_test, formulas, measures, uses
 from fedeffect.study.spelling import some_of
-from fedeffect.study.table import Table, Values, is_blank, read_columns
+from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
-_EXACT = Limits(min_cell=1, rows_per_entry=1.0)
-_SURELY_EXPECTED, _COMMON_EXCLUSION = 50, 0.05
-"""To refuse a constant flag: the patients expected to have it, and for an exclusion, its least share
-elsewhere. See journal/miscodings.md."""
-_ADAPTABLE = {"covariate", "modifier", "subgroup"}
-"""A miscoded covariate with only these roles can still be adjusted for."""
+_YES = {"1": "0", "y": "n", "yes": "no", "t": "f", "true": "false", "x": "no", "present": "absent"}
+"""The words that a flag has for yes, each with its no."""
 
 
 def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
@@ -48,19 +56,8 @@ def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
 
 
 def _vet(question: Question, conventions: Sequence[Convention], table: Table, limits: Limits) -> Vetted:
-    sample, miscoded = PatientSample.of_table(table, CHECKED_PATIENTS), set()
-    described = [each for each in conventions if not isinstance(each, Recorded | Positive)]
-    own = {name: describe(sample.read(name), _EXACT)[0] for name in {each.column for each in described}}
-    for convention in described:
-        if fault := convention.fault(own[convention.column]):
-            roles = {role for role, column in uses(question) if column == convention.column}
-            if (
-                "covariate" not in roles
-                or not roles <= _ADAPTABLE
-                or feeds_a_formula(question, convention.column)
-            ):
-                raise NotEstimable(fault)
-            miscoded.add(convention.column)
+    sample = PatientSample.of_table(table, CHECKED_PATIENTS)
+    miscoded = units_and_codes.check(question, conventions, sample, limits)
     stop = min(CHECKED_PATIENTS, table.rows)
     for role, column in measures(question):
         if role == "outcome" or (question.follow_up and column == question.follow_up.time):
@@ -68,6 +65,8 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
     _check_derived_tests(question, table, stop, limits)
     for role, condition in conditions(question):
         _check_condition(question, role, condition, table, stop, limits)
+    filled = (each for each in conventions if isinstance(each, Filled))
+    blank = blank_columns.check(question, filled, table, limits)
     lost_text.check(question, table, limits)
     digit_dates.check(question, sample, limits)
     deciding_blanks.check(question, table, limits)
@@ -76,15 +75,13 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
     if question.follow_up:
         _check_follow_up(question, question.follow_up, table, stop, limits)
     flags = (each for each in conventions if isinstance(each, Recorded))
-    unrecorded = frozenset(
-        each.column for each in flags if _is_unrecorded(each, question, table, stop, limits)
-    )
+    unrecorded = frozenset(each.column for each in flags if _is_unrecorded(each, question, table, limits))
     derived = formulas(question)
-    unrecorded |= {name for name in derived if sources([name], derived) & unrecorded}
-    return Vetted(frozenset(miscoded), unrecorded)
+    unrecorded |= {name for name in derived if sources([name], derived) & (unrecorded | blank)}
+    return Vetted(miscoded, unrecorded)
 
 
-def _is_unrecorded(recorded: Recorded, question: Question, table: Table, stop: int, limits: Limits) -> bool:
+def _is_unrecorded(recorded: Recorded, question: Question, table: Table, limits: Limits) -> bool:
     """Whether a flag that is the same for everyone here counts as lacking.
 
     An outcome or a common exclusion raises NotEstimable instead. A site may truly have no such patients, so
@@ -92,23 +89,16 @@ def _is_unrecorded(recorded: Recorded, question: Question, table: Table, stop: i
     """
     roles = {role for role, column in uses(question) if column == recorded.column}
     is_event = not roles.isdisjoint(("outcome", "follow_up"))
-    excludes = "cohort" in roles and recorded.least_share >= _COMMON_EXCLUSION
-    if (
-        recorded.is_usual
-        and (is_event or excludes)
-        and is_unrecorded(recorded, table, _SURELY_EXPECTED, any_word=is_event)
-        and (not question.cohort or _has_patients(question, question.cohort, table, stop, limits))
-    ):
+    if is_event:
+        is_needed = recorded.is_usual and has_patients(question, table, limits)
+    else:
+        is_needed = "cohort" in roles and is_exclusion(recorded, question, table, limits)
+    if is_needed and is_unrecorded(recorded, table, SURELY_EXPECTED, any_word=is_event):
         raise NotEstimable(
             f"Column {recorded.column!r} is the same for every patient here, though not at other sites, so "
             "it seems not to be recorded. Check the site's extract and mapping."
         )
     return is_unrecorded(recorded, table, LEAST_EXPECTED, any_word=False)
-
-
-def _has_patients(question: Question, cohort: str, table: Table, stop: int, limits: Limits) -> bool:
-    patients = patients_among(truth(cohort, table, 0, stop).holds, table.keys(0, stop))
-    return is_enough(patients, limits, "any cohort", cohort, question.derived or {})
 
 
 def _check_filled(table: Table, column: str) -> None:
@@ -170,7 +160,7 @@ def _check_condition(
     elif ones and not enough(
         "true", holds
     ):  # an outcome that is 0 or blank is a rare one, with some patients lost
-        filled = columns | {name: np.nan_to_num(np.asarray(own[name])) for name in ones}
+        filled = columns | {name: _with_noes(name, own[name], condition) for name in ones}
         suspects = ones * enough("if filled", condition.evaluate(filled).holds & ~known)
     if suspects:
         raise NotEstimable(
@@ -183,9 +173,20 @@ def _check_condition(
 
 def _is_one_or_blank(values: Values) -> bool:
     blank = is_blank(values)
-    return isinstance(values, np.ndarray) and bool(
-        0 < blank.sum() < len(blank) and (values[~blank] == 1).all()
-    )
+    if not 0 < blank.sum() < len(blank):
+        return False
+    if isinstance(values, Labels):
+        return len(values.levels) == 1 and values.levels[0] in _YES
+    return bool((values[~blank] == 1).all())
+
+
+def _with_noes(column: str, values: Values, condition: Condition) -> Values:
+    """A flag that is yes or blank, with no for its blanks, spelt as the condition spells it."""
+    if not isinstance(values, Labels):
+        return np.nan_to_num(values)
+    named = (str(each) for test in condition.tests() if test.column == column for each in test.constants)
+    no = next((word for word in named if word in NOTHING), _YES[values.levels[0]])
+    return Labels(np.where(is_blank(values), 0, 1).astype(np.int32), (no, values.levels[0]))
 
 
 def _never_fails(test: Test, sign: bool, columns: Mapping[str, Values]) -> bool:
@@ -200,6 +201,11 @@ def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int
     if plan.competing:
         eventless &= ~truth(plan.competing, table, 0, stop).holds
     count = partial(patients_among, keys=table.keys(0, stop))
+    if is_enough(count(time < 0), limits, "negative", about, least=count(time > 0)):
+        raise NotEstimable(
+            f"Column {plan.time!r} holds mostly negative times, as if its dates were subtracted the wrong "
+            "way round. Check the site's extract, or the study's formula."
+        )
     events, others = count(event), count(eventless)
     if not are_enough([events, others], limits, about).all():
         return

@@ -1,6 +1,8 @@
-"""Refuses a test of a code's text, where the site has only its number and the two give different answers."""
+"""Refuses a test of a code's text, where the site has lost its zeros or its point, and the answer differs."""
 
+import re
 from collections.abc import Callable, Sequence
+from fnmatch import fnmatchcase
 
 import numpy as np
 
@@ -16,13 +18,17 @@ from fedeffect.study.table import Labels, Table, spans
 Doubts = Callable[[Test, Sequence[str]], list[bool]]
 """For each of a column's codes, whether the test's answer is in doubt."""
 
+_CODE = re.compile(r"([a-z]\d{2,3}|\d{3})\.?[a-z\d*?]+")  # an ICD code or a pattern, beyond its category
+
 
 def check(question: Question, table: Table, limits: Limits) -> None:
     own, tests = table.kinds.keys() - formulas(question).keys(), dict[str, list[Test]]()
     for test in dict.fromkeys(test for _, test in every_test(question)):
-        if test.column in own and test.is_of_text and test.operator not in ("=", "in", "blank"):
+        if test.column in own and test.is_of_text and test.operator != "blank":
             tests.setdefault(test.column, []).append(test)
-    for column, of_column in tests.items():
+    for column, every in tests.items():
+        _check_points([test for test in every if test.operator[0] not in "<>"], table, limits)
+        of_column = [test for test in every if test.operator not in ("=", "in")]
         likes = [test for test in of_column if test.operator == "like"]
         orders = [test for test in of_column if test not in likes and table.kinds[column] == "number"]
         if _are_doubtful(_order_differs, orders, table, limits):
@@ -38,13 +44,61 @@ def check(question: Question, table: Table, limits: Limits) -> None:
             )
 
 
-def _are_doubtful(doubts: Doubts, tests: Sequence[Test], table: Table, limits: Limits) -> bool:
+def _check_points(tests: Sequence[Test], table: Table, limits: Limits) -> None:
+    """Refuses I509 where the study names only I50.9, and the reverse."""
+    spellings = [(test.operator, str(each)) for test in tests for each in test.constants]
+    named = {
+        has_point: [
+            (operator, text.replace(".", "")) for operator, text in spellings if _is_code(text, has_point)
+        ]
+        for has_point in (False, True)
+    }
+
+    def doubts(_: Test, levels: Sequence[str]) -> list[bool]:
+        exact = set(codes.among([text for _, text in spellings], tuple(levels)))
+        found = [level in exact or _matches(level, spellings) for level in levels]
+        if not _have_points(levels):
+            return [
+                not is_found and _matches(level, named[True])
+                for level, is_found in zip(levels, found, strict=True)
+            ]
+        # Among numerals with points, 4280 may be a code or an amount of its own.
+        return [
+            not is_found
+            and (level[0].isalpha() or not any(found))
+            and _is_code(level, True)
+            and _matches(level.replace(".", ""), named[False])
+            for level, is_found in zip(levels, found, strict=True)
+        ]
+
+    about = "points", [*map(spelt, tests)]
+    if any(named.values()) and _are_doubtful(doubts, tests[:1], table, limits, about):
+        raise NotEstimable(
+            f"Column {tests[0].column!r} has codes that differ from the study's only by a point, as I509 "
+            "does from I50.9. Recode it in the site's mapping, or name both spellings in the condition."
+        )
+
+
+def _is_code(text: str, has_point: bool) -> bool:
+    return bool(_CODE.fullmatch(text)) and ("." in text) == has_point
+
+
+def _matches(level: str, spellings: Sequence[tuple[str, str]]) -> bool:
+    return any(
+        fnmatchcase(level, text) if operator == "like" else level == text for operator, text in spellings
+    )
+
+
+def _are_doubtful(
+    doubts: Doubts, tests: Sequence[Test], table: Table, limits: Limits, any_text: object = None
+) -> bool:
+    """Only text that may have been numbers is doubted, unless `any_text` names the decision."""
     if not tests or table.kinds[column := tests[0].column] not in ("number", "text"):
         return False
     patients, known, marked = 0, None, np.zeros(0, bool)
     for start, stop in spans(table):
         if isinstance(values := table.read(column, start, stop), Labels):
-            if not codes.are_spelt_numbers(values.levels):
+            if not any_text and not codes.are_spelt_numbers(values.levels):
                 return False
             levels, places = values.levels, values.codes.astype(np.intp)
         else:
@@ -55,7 +109,7 @@ def _are_doubtful(doubts: Doubts, tests: Sequence[Test], table: Table, limits: L
         patients += patients_among(marked[places], table.keys(start, stop))
         if patients >= always_enough(limits):
             break
-    return is_enough(patients, limits, "lost text", [*map(spelt, tests)])
+    return is_enough(patients, limits, "lost text", any_text or [*map(spelt, tests)])
 
 
 def _order_differs(test: Test, levels: Sequence[str]) -> list[bool]:

@@ -15,13 +15,15 @@ from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import numbers, truth
 from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, in_order
+from fedeffect.estimation.site.vetting.numeral_text import as_numbers
 from fedeffect.estimation.site.vetting.unrecorded import has_pile_of_zeros
 from fedeffect.exact.maths import Floats
+from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Condition, Constant, Mask
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
-from fedeffect.study.roles import Role, conditions, formulas, operands, selection_of
-from fedeffect.study.table import Table, read_columns, spans, to_precision
+from fedeffect.study.roles import Role, conditions, every_test, formulas, operands, selection_of
+from fedeffect.study.table import Labels, Table, Values, read_columns, spans, to_precision
 
 _NINES = [10**digits - 1 for digits in range(2, 10)]
 _USUAL = [
@@ -31,6 +33,7 @@ _USUAL = [
 ]
 _CODES = to_precision(np.array([*_USUAL, *(-code for code in _USUAL), -9, -8, -7, -1])).astype(np.float64)
 
+_ADJUSTED = ("covariate", "modifier", "proxy")  # in these a code is one more value, and misleads nobody
 _LEAST_VALUES = 20  # other values that are needed to judge a code against
 _MOST_UNANSWERED = 0.01  # the share of rows from which a third value in a flag counts as a code
 _MOST_MISREAD = 0.005  # of the patients for whom a condition holds; fewer cannot move an estimate noticeably
@@ -43,15 +46,21 @@ def check(question: Question, table: Table, positive: Collection[str], limits: L
     arithmetic a code cannot be recognised, and a formula could make one for any patient.
     """
     stop, derived = min(CHECKED_PATIENTS, table.rows), formulas(question)
-    numeric = (column for column in positive if table.kinds[column] == "number" and column not in derived)
-    zeroed = {column for column in numeric if has_pile_of_zeros(numbers(table, column, 0, stop))}
-    for role, condition in conditions(question):
+    numeric = {column: as_numbers(table.read(column, 0, stop)) for column in {*positive} - derived.keys()}
+    zeroed = {
+        column for column, values in numeric.items() if values is not None and has_pile_of_zeros(values)
+    }
+    whole = [*conditions(question)]
+    seen = {test for _, condition in whole for test in condition.tests()}
+    within = [each for each in every_test(question) if each[1] not in seen and each[0] not in _ADJUSTED]
+    for role, condition in (*whole, *dict.fromkeys(within)):
         _check_condition(question, role, condition, table, stop, zeroed, limits)
     summed, found = _summed(question, table), summed_codes(question, table, Memo())
     for role, column in operands(question):
-        if role not in ("covariate", "modifier", "proxy") and table.kinds[column] == "number":
+        if role not in _ADJUSTED and table.kinds[column] == "number":
             values, inside = numbers(table, column, 0, stop), _in_cohort(question, table, 0, stop)
-            coded = np.isin(values, np.append(codes_among(values), [0.0] * (column in zeroed)))
+            codes = [*codes_among(values), *_third_answer(values, ()), *[0.0] * (column in zeroed)]
+            coded = np.isin(values, codes)
             _refuse_for(coded & inside, inside, column, question, table, limits, "operand")
     for column in summed:  # a few codes are enough to move a mean, so every row is looked at
         codes, patients = [*found.get(column, ()), *[0.0] * (column in zeroed)], 0
@@ -116,14 +125,21 @@ def codes_among(values: Floats) -> Floats:
     if len(distinct) > _LEAST_VALUES:
         for end, inner, other in ((0, 1, -1), (-1, -2, 0)):
             far = abs(distinct[end] - distinct[inner]) > 5 * abs(distinct[inner] - distinct[other])
-            found[end] |= far and counts[end] >= 11 and distinct[end] != 0
+            found[end] |= far and counts[end] >= 11 and distinct[end] != 0 and not _is_tariff(distinct[end])
     return distinct[found]
+
+
+def _is_tariff(value: float) -> bool:
+    """A round sum, such as 45,000, is a fixed price. As codes, only the powers of ten are used."""
+    return value > 0 and value % 100 == 0 and f"{value:.0f}".rstrip("0") != "1"
 
 
 def _third_answer(values: Floats, named: Sequence[Constant]) -> Floats:
     """Codes such as a 9 beside 0 and 1, which `died = 1` would count as a survivor."""
     distinct, counts = np.unique(in_order(values), return_counts=True)
-    usual = (np.isin(distinct, _CODES) | (distinct == 9)) & ~np.isin(distinct, list(map(float, named)))
+    usual = (np.isin(distinct, _CODES) | (distinct == 9)) & ~np.isin(
+        distinct, [as_number(str(each)) for each in named]
+    )
     is_flag = distinct[~usual].tolist() in ([0, 1], [1, 2])
     return distinct[usual & is_flag & (counts >= max(11, _MOST_UNANSWERED * len(values)))]
 
@@ -154,12 +170,17 @@ def _check_condition(
     limits: Limits,
 ) -> None:
     """A code matters only where a blank in its place would change the answer."""
-    ordered = {test.column for test in condition.tests() if test.operator in ("<", "<=", ">", ">=")}
+    ordered = {
+        test.column
+        for test in condition.tests()
+        if test.operator[0] in "<>" and not (test.is_of_text and table.kinds[test.column] == "text")
+    }
     tested = ordered if role in ("cohort", "subgroup") else set(condition.columns())
-    for column in sorted(
-        name for name in tested - formulas(question).keys() if table.kinds[name] == "number"
-    ):
-        values = numbers(table, column, 0, stop)
+    for column in sorted(tested - formulas(question).keys()):
+        if table.kinds[column] not in ("number", "text"):
+            continue
+        if (values := as_numbers(table.read(column, 0, stop))) is None:
+            continue
         named = [
             constant
             for test in condition.tests()
@@ -174,10 +195,16 @@ def _check_condition(
             continue
         columns = read_columns(table, condition.columns(), 0, stop)
         read = condition.evaluate(columns)
-        meant = condition.evaluate(columns | {column: np.where(np.isin(values, codes), np.nan, values)})
+        meant = condition.evaluate(columns | {column: _blanked(columns[column], np.isin(values, codes))})
         misread = read.holds != meant.holds if role in ("cohort", "subgroup") else read.known != meant.known
         inside = _in_cohort(question, table, 0, stop)
         _refuse_for(misread & inside, read.holds & inside, column, question, table, limits, spelt(condition))
+
+
+def _blanked(values: Values, where: Mask) -> Values:
+    if isinstance(values, Labels):
+        return Labels(np.where(where, -1, values.codes), values.levels)
+    return np.where(where, np.nan, values)
 
 
 def _refusal(column: str) -> NotEstimable:

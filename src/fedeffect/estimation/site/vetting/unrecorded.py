@@ -5,16 +5,21 @@ The limits are judgements. journal/miscodings.md gives their reasons, and tests 
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import is_enough, patients_among
 from fedeffect.estimation.messages.cohort.description import FEW_VALUES
-from fedeffect.estimation.messages.cohort.fillers import Recorded
-from fedeffect.estimation.site.profile.sample import in_order
+from fedeffect.estimation.messages.cohort.fillers import Filled, Recorded
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.site.cohort.selection import truth
+from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.exact.maths import Floats
+from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Table, Values, is_blank, spans
 
-_NOTHING = frozenset(
+NOTHING = frozenset(
     ("0", "n", "no", "false", "none", "absent", "negative", "u", "unk", "unknown", "missing", "not recorded")
 )
 _LEAST_ZEROS, _LEAST_SHARE_OF_ZEROS = 5, 0.001
+_COMMON_EXCLUSION = 0.05  # the least share elsewhere of an exclusion for which a site is refused
 
 
 def is_unrecorded(recorded: Recorded, table: Table, least_expected: float, any_word: bool) -> bool:
@@ -31,6 +36,20 @@ def is_unrecorded(recorded: Recorded, table: Table, least_expected: float, any_w
     return recorded.least_share * filled >= least_expected
 
 
+def is_exclusion(elsewhere: Recorded | Filled, question: Question, table: Table, limits: Limits) -> bool:
+    """Whether a cohort's column that says no for everyone lets in patients whom most sites leave out."""
+    is_common = elsewhere.is_usual and elsewhere.least_share >= _COMMON_EXCLUSION
+    return is_common and has_patients(question, table, limits)
+
+
+def has_patients(question: Question, table: Table, limits: Limits) -> bool:
+    if not question.cohort:
+        return True
+    stop = min(CHECKED_PATIENTS, table.rows)
+    patients = patients_among(truth(question.cohort, table, 0, stop).holds, table.keys(0, stop))
+    return is_enough(patients, limits, "any cohort", question.cohort, question.derived or {})
+
+
 def has_pile_of_zeros(values: Floats) -> bool:
     """Far more zeros than values near zero. A count, or a level below detection, has plenty of those."""
     ordered = in_order(values)
@@ -44,5 +63,5 @@ def has_pile_of_zeros(values: Floats) -> bool:
 
 def _says_nothing(values: Values, any_word: bool) -> bool:
     if isinstance(values, Labels):
-        return len(values.levels) == 1 and (any_word or values.levels[0].lower() in _NOTHING)
+        return len(values.levels) == 1 and (any_word or values.levels[0].lower() in NOTHING)
     return not np.nan_to_num(values).any()
