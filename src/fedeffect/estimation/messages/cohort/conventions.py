@@ -15,13 +15,13 @@ from fnmatch import fnmatchcase
 
 from msgspec import Struct
 
+from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR
 from fedeffect.estimation.messages.cohort.description import Description, Kind
 from fedeffect.estimation.messages.cohort.encoding import Typical
 from fedeffect.estimation.messages.cohort.fillers import Filled, Positive, Recorded
 from fedeffect.exact.message import sha256
 
 _LEAST_PATIENTS = 20  # with fewer values, a site's units and its commoner value are not judged
-LEAST_TIME_FACTOR = 5.0  # weeks are 7 days, and one site may well follow its patients for 4 times as long
 _LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5
 """For a measurement that varies little between patients: the least ratio of medians, and the least gap
 between them in standard deviations, that count as other units."""
@@ -110,9 +110,12 @@ class Codes(Struct, frozen=True, tag=True):
     known: tuple[str, ...]
     covered: float  # the usual share of patients with a known value
     text: bool
+    instead: tuple[str, ...] = ()  # words that the condition lists too, and those sites do not use
 
     def fault(self, own: Description) -> str | None:
         if (own.kind == Kind.TEXT) != self.text or not own.levels:
+            return None
+        if sum(map(own.share, self.instead)) > min(self.needed.values()) / 2:
             return None
         known = sum(map(own.share, self.known))
         lacking = [value for value, usual in self.needed.items() if self._replaced(own, value, usual, known)]

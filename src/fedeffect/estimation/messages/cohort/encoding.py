@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
+from fedeffect.estimation.messages.cohort.column_names import least_factor
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, Covariate
 from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
@@ -34,11 +35,11 @@ class Typical(Struct, frozen=True):
     spread: float = 0.0
     between: float = 0.0
 
-    def in_other_units(self, centre: float, spread: float) -> bool:
+    def in_other_units(self, column: str, centre: float, spread: float) -> bool:
         """Whether a site's median and spread are further out than a different mix of patients can explain.
 
         Other units multiply both alike, or move the median by very many spreads. A children's hospital's ages
-        do neither.
+        do neither. A maternity hospital's do the first, but by less than any unit of time.
         """
         smaller, larger = sorted((spread, self.spread))
         if smaller == 0 or centre == self.centre:
@@ -46,7 +47,7 @@ class Typical(Struct, frozen=True):
         distance = abs(centre - self.centre)
         apart = distance > max(4 * smaller, 6 * self.between, max(abs(centre), abs(self.centre)) / 3)
         low, high = sorted((abs(centre) * self.spread, abs(self.centre) * spread))
-        is_multiple = larger > 1.5 * smaller and high < 1.7 * low
+        is_multiple = larger > least_factor(column) * smaller and high < 1.7 * low
         return larger > 12 * smaller or (apart and (is_multiple or distance > 8 * larger))
 
     def conversion(self, centre: float, spread: float) -> tuple[float, float]:

@@ -56,16 +56,12 @@ class Filled(Struct, frozen=True, tag=True):
     ) -> "Filled | None":
         """`described` has the role's columns, by site. None if no site records this one."""
         users = {
-            name: {site for site, own in sites.items() if _has_values(own)}
+            name: {site for site, own in sites.items() if _marked_share(own)}
             for name, sites in described.items()
         }
         if not (own := users[column]):
             return None
-        least = min(
-            site.filled / max(site.patients, 1) * (_varied_share(site) if len(site.levels) == 2 else 1)
-            or 1 / max(site.patients, 1)
-            for site in map(described[column].__getitem__, own)
-        )
+        least = min(_marked_share(described[column][site]) for site in own)
         instead = tuple(name for name in users if 2 * len(users[name] & own) < len(own))
         return cls(column, role, float(coarse(least, 4)), 2 * len(own) >= len(described[column]), instead)
 
@@ -85,14 +81,18 @@ class Positive(Struct, frozen=True, tag=True):
         return cls(column) if positive and 4 * positive >= len(voters) else None
 
 
-def _has_values(site: Description) -> bool:
-    return site.kind != Kind.BLANK and site.blanks < site.patients
+def _marked_share(site: Description) -> float:
+    """The share of all patients with a value other than a flag's no."""
+    filled = (site.kind != Kind.BLANK) * (1 - site.blanks / max(site.patients, 1))
+    if site.kind == Kind.FLAG:
+        return filled * site.share("1")
+    return filled * (_varied_share(site) if len(site.levels) == 2 else 1)
 
 
 def _share_of_zeros(site: Description) -> float:
-    """Roughly, for a measurement that is never negative."""
+    """Roughly, for a measurement that is never negative. More lie between the last such cut and the next."""
     zeros = site.cuts.count(0) * (site.cuts[0] == 0)
-    return float(PROBABILITIES[zeros - 1 : zeros + 1].mean()) if zeros else 0.0
+    return float(PROBABILITIES[zeros - 1 : zeros + 1].mean()) + _SHOWN / 2 / site.filled if zeros else 0.0
 
 
 def _varied_share(site: Description) -> float:

@@ -12,9 +12,10 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from contextlib import suppress
 from statistics import median_low
 
-from fedeffect.estimation.messages.cohort.column_names import is_age
+from msgspec.structs import replace
+
+from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR, least_factor
 from fedeffect.estimation.messages.cohort.conventions import (
-    LEAST_TIME_FACTOR,
     NAMEABLE,
     Clock,
     Codes,
@@ -177,8 +178,8 @@ def _units(
     near = {name: site for name, site in sites.items() if any(_reaches(site, t) for t in thresholds)}
     if (thresholds or measure) and (voters := near or sites):
         typical = typical_of(list(voters.values()))
-        units = Units(column, typical, of_text=of_text)
-        if measure == "follow_up" or is_age(column):
+        units = Units(column, typical, least_factor(column), of_text)
+        if measure == "follow_up":
             alike = [name for name, site in voters.items() if 0.5 <= site.centre / (typical.centre or 1) <= 2]
             usual = median_low([events.get(name, 0.0) for name in alike] or [0.0])
             units = Units(column, typical, LEAST_TIME_FACTOR, of_text, float(coarse(usual, 6)))
@@ -206,7 +207,9 @@ def _words(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> It
         # A ward or a specialty may be found at a few sites only. Such a cohort is empty elsewhere, rightly.
         local = len(known) < 2 or len(known) > (FEW_VALUES if 2 * len(users) >= len(sites) else 3)
         if not (local and roles[word] <= {*_SELECTING}):
-            yield _codes(column, users, [word], known | listed, text=True)
+            beside = {each for _, test in tests if word in test.constants for each in test.constants}
+            codes = _codes(column, users, [word], known | listed, text=True)
+            yield replace(codes, instead=tuple(sorted((listed & beside) - known)))
 
 
 def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:

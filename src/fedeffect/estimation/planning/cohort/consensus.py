@@ -201,7 +201,9 @@ def _number(name: str, sites: Sequence[Description], blanks: bool) -> Number:
     if not sites:
         return Number(name, (0.0, 1.0), (0.0, CODE_UNIT), 0.0, 1.0, (0.0, 1.0), True, False, None)
     typical = typical_of(sites)
-    sites = [site for site in sites if not typical.in_other_units(site.centre, site.spread)] or sites[:1]
+    sites = [site for site in sites if not typical.in_other_units(name, site.centre, site.spread)] or sites[
+        :1
+    ]
     # The largest stand for the rest, but the codes must reach the sites at either end too.
     ends = (end(sites, key=lambda site: site.centre) for end in (min, max))
     sites = [*sites[:_MOST_MIXED], *(site for site in ends if site not in sites[:_MOST_MIXED])]

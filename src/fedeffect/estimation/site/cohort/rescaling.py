@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedeffect.estimation.disclosure.decisions import is_enough
 from fedeffect.estimation.messages.cohort.description import NORMAL_SCORES, PROBABILITIES
-from fedeffect.estimation.messages.cohort.encoding import Number, Typical
+from fedeffect.estimation.messages.cohort.encoding import Number
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.cohort.unforeseen import SURE_CELLS
@@ -23,9 +23,9 @@ def rescaled(column: Number, values: Floats, table: Table, limits: Limits, about
 
     Other units show in the whole table too. What shows only in the cohort comes of how that was chosen.
     """
-    own, move = column, _move(column.typical, values, limits)
+    own, move = column, _move(column, values, limits)
     if move and (
-        not column.typical or _move(column.typical, np.asarray(table.read(column.name, 0, PATIENTS)), limits)
+        not column.typical or _move(column, np.asarray(table.read(column.name, 0, PATIENTS)), limits)
     ):
         gain, shift = move
         own = replace(column, knots=tuple((knot - shift) / gain for knot in column.knots))
@@ -54,22 +54,22 @@ def _by_rank(column: Number, values: Floats) -> Number:
     return replace(column, knots=tuple(knots.tolist()), codes=tuple(codes.tolist()))
 
 
-def _move(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
+def _move(column: Number, values: Floats, limits: Limits) -> tuple[float, float] | None:
     """The gain and shift that put a column on the network's scale, or None if it needs none.
 
     Codes for unknown, such as 999 or a pile of zeros, are left out, or they would pass for a wider scale.
     """
-    if not _move_of_all(typical, values, limits):
+    if not _move_of_all(column, values, limits):
         return None
     codes = [*codes_among(values), *[0.0] * has_pile_of_zeros(values)]
-    return _move_of_all(typical, values[~np.isin(values, codes)], limits)
+    return _move_of_all(column, values[~np.isin(values, codes)], limits)
 
 
-def _move_of_all(typical: Typical | None, values: Floats, limits: Limits) -> tuple[float, float] | None:
+def _move_of_all(column: Number, values: Floats, limits: Limits) -> tuple[float, float] | None:
     ordered = in_order(values)
     if len(ordered) < 2 * limits.min_cell:
         return None
     centre, spread = float(ordered[len(ordered) // 2]), rough_spread(ordered)
-    if typical is None:
+    if (typical := column.typical) is None:
         return 1 / (spread or 1.0), -centre / (spread or 1.0)
-    return typical.conversion(centre, spread) if typical.in_other_units(centre, spread) else None
+    return typical.conversion(centre, spread) if typical.in_other_units(column.name, centre, spread) else None

@@ -74,8 +74,8 @@ def _check_points(tests: Sequence[Test], table: Table, limits: Limits) -> None:
     about = "points", [*map(spelt, tests)]
     if any(named.values()) and _are_doubtful(doubts, tests[:1], table, limits, about):
         raise NotEstimable(
-            f"Column {tests[0].column!r} has codes that differ from the study's only by a point, as I509 "
-            "does from I50.9. Recode it in the site's mapping, or name both spellings in the condition."
+            f"Column {tests[0].column!r} has codes that differ from the study's only by a point. Recode it "
+            "in the site's mapping, or name both spellings in the condition."
         )
 
 

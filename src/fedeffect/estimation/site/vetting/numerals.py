@@ -16,7 +16,9 @@ from fedeffect.study.table import Labels, Values, is_blank
 # These are judgements, between missing a column of codes and refusing a measurement.
 _LEAST_VALUES, _LEAST_EACH = 30, 5  # a column is tested if it has so many values, each with so many patients
 _MOST_COUNTED = 9.0  # of any one value's squared departure, so that a few true steps do not add up
-_LEAST_EXCESS = 0.3  # by which the mean squared departure must exceed 1, however many values there are
+_LEAST_EXCESS, _EXCESS_A_PATIENT = 0.3, 0.01
+"""The mean squared departure must exceed 1 by the first, or by the second for each patient of a value."""
+_POOLED_PATIENTS = 50  # the weight of the whole sample's variance in that of three neighbouring values
 _FULL_GRID = 0.8  # a measurement with decimals takes this share of the possible values between its quartiles
 _MOST_GROUPS, _BINS, _SWEEPS = 48, 12, 3  # for taking out what the other covariates explain
 
@@ -81,17 +83,17 @@ def _unexplained(labels: Floats, groups: Sequence[NDArray[np.intp]]) -> Floats:
 def _is_jagged(labels: Floats, places: NDArray[np.intp], counts: NDArray[np.intp], slack: float) -> bool:
     """By each value's departure from the mean of its two neighbours, whose square averages 1 by chance."""
     labels = labels - total(labels) / len(labels)
-    common = counts >= _LEAST_EACH
+    common, pooled = counts >= _LEAST_EACH, total(labels * labels) / len(labels)
     means, sizes = np.bincount(places, labels)[common] / counts[common], counts[common]
     # Labels vary more where the risk is high, so each three values have a variance of their own.
-    sums = np.bincount(places, labels * labels)[common] - sizes * means * means
-    local = (sums[:-2] + sums[1:-1] + sums[2:]) / (sizes[:-2] + sizes[1:-1] + sizes[2:] - 3)
-    variances = (1 / sizes[1:-1] + (1 / sizes[:-2] + 1 / sizes[2:]) / 4) * np.maximum(
-        local, total(labels * labels) / len(labels)
+    excess = np.bincount(places, labels * labels)[common] - sizes * means * means - (sizes - 1) * pooled
+    local = np.maximum(excess[:-2] + excess[1:-1] + excess[2:], 0) / (
+        sizes[:-2] + sizes[1:-1] + sizes[2:] + _POOLED_PATIENTS
     )
+    variances = (1 / sizes[1:-1] + (1 / sizes[:-2] + 1 / sizes[2:]) / 4) * (pooled + local)
     gaps = means[1:-1] - (means[:-2] + means[2:]) / 2
     squares = np.minimum(gaps * gaps / np.maximum(variances, 1e-300), _MOST_COUNTED)
+    material = min(_LEAST_EXCESS, _EXCESS_A_PATIENT * sizes.sum() / len(sizes))
     return bool(
-        total(squares) / len(squares)
-        > 1 + (1 + slack / 2) * max(_LEAST_EXCESS, 3.5 * np.sqrt(4 / len(squares)))
+        total(squares) / len(squares) > 1 + (1 + slack / 2) * max(material, 3.5 * np.sqrt(4 / len(squares)))
     )
