@@ -28,7 +28,7 @@ def hospitals(count=3):
     sites = network(count)
     for at, own in enumerate(sites.values()):
         random = np.random.default_rng([9, at])
-        others = random.choice(["I10"] * 9 + [f"K{code}.{code % 7}" for code in range(10, 40)], ROWS)
+        others = random.choice(["I10"] * 20 + [f"K{code}.{code % 7}" for code in range(10, 100)], ROWS)
         arrived = random.integers(0, 1000, ROWS).astype("m8[m]")
         own |= {
             "died_on": np.where(own["died"] == 1, DAY, np.datetime64("NaT")),

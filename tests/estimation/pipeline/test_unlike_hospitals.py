@@ -1,0 +1,84 @@
+"""A hospital with other patients is not taken for a miscoded one, and the miscoding beside it still is."""
+
+import numpy as np
+import pytest
+
+from benchmarks.unlike_hospitals import MIXES, STUDIES, Mix, hospital
+from tests.estimation.pipeline.test_coding import coded, network, refused
+from tests.estimation.pipeline.wards import BINARY, run
+
+
+def among_general(mix, count=4, rows=3000):
+    mixes = [mix, *[Mix(rows=rows)] * (count - 1)]
+    return {f"site_{at}": hospital(each, [0, at]) for at, each in enumerate(mixes)}
+
+
+def estimate(sites, **study):
+    return run(sites, **BINARY | {"covariates": ["age", "male", "worst"]} | study).estimate
+
+
+@pytest.mark.parametrize("count", [2, 4])
+@pytest.mark.parametrize(
+    ("mix", "study"),
+    [("maternity", "adults"), ("maternity", "under 40"), ("women's", "women"), ("newly joined", "survival")],
+)
+def test_it_stays_in(mix, study, count):
+    found = estimate(among_general(MIXES[mix], count), **STUDIES[study])
+    assert not refused(found)
+    assert not any("other units" in warning for warning in found.warnings)
+
+
+def test_a_womens_hospital_is_in_the_subgroup_of_women():
+    found = estimate(among_general(MIXES["women's"], 3), subgroups={"women": "male = 0"})
+    assert not refused(found) and not found.subgroups["women"].omitted
+
+
+def test_ages_in_months_are_still_refused():
+    sites = among_general(Mix())
+    sites["site_0"]["age"] *= 12
+    assert list(refused(estimate(sites, cohort="age >= 65"))) == ["site_0"]
+
+
+def test_ten_years_in_weeks_are_not_taken_for_one_year_in_days():
+    sites = among_general(Mix())
+    sites["site_0"]["days"] /= 7
+    assert "other units" in refused(estimate(sites, **STUDIES["survival"]))["site_0"]
+
+
+def test_units_that_would_select_the_same_patients_are_no_cause_for_refusal():
+    sites = network()
+    sites["site_1"]["weight"] *= 2.2
+    assert not refused(run(sites, cohort="weight > 35").estimate)
+
+
+def test_small_sites_do_not_vote_that_a_true_zero_is_impossible():
+    sites = among_general(Mix(logit=-3.5, rows=120), 3, 4000) | {
+        "small": hospital(Mix(logit=-3.5, rows=120), [1])
+    }
+    assert not refused(estimate(sites, **STUDIES["days at home"]))
+
+
+def test_a_fixed_tariff_is_no_code():
+    sites = network(2)
+    for columns in sites.values():
+        columns["days"] = coded("days", 45_000)(columns)
+    assert run(sites).summaries.keys() == sites.keys()
+
+
+def test_a_score_that_jumps_as_another_covariate_does_is_no_code():
+    random, rows = np.random.default_rng(0), 15_000
+    grades = random.choice(6, (rows, 6), p=[0.62, 0.13, 0.12, 0.08, 0.035, 0.015])
+    only = {"score": (np.sort(grades)[:, -3:] ** 2).sum(1), "worst": (worst := grades.max(1))}
+    only |= {
+        "treated": random.random(rows) < 0.1 + 0.15 * worst,
+        "died": random.random(rows) < 0.02 * worst**2,
+    }
+    assert run({"only": only}, **BINARY, covariates=["score", "worst"]).summaries
+    assert not run({"only": only}, **BINARY, covariates=["score"]).summaries
+
+
+@pytest.mark.parametrize("count", [3, 6])
+@pytest.mark.parametrize("youngest", [(7, 5), (30, 5.5)])
+def test_the_youngest_may_be_the_sickest_where_all_are_young(count, youngest):
+    sites = among_general(Mix(age=youngest, ageing=-0.9, rows=10_000), count, 10_000)
+    assert not refused(estimate(sites, covariates=["age"]))
