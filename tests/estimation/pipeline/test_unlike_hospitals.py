@@ -82,3 +82,10 @@ def test_a_score_that_jumps_as_another_covariate_does_is_no_code():
 def test_the_youngest_may_be_the_sickest_where_all_are_young(count, youngest):
     sites = among_general(Mix(age=youngest, ageing=-0.9, rows=10_000), count, 10_000)
     assert not refused(estimate(sites, covariates=["age"]))
+
+
+@pytest.mark.parametrize("count", [3, 6])
+def test_a_reversed_outcome_among_children_shows_in_their_other_covariates(count):
+    sites = among_general(Mix(age=(7, 5), ageing=0.3, logit=0), count)
+    sites["site_0"]["died"] = 1 - sites["site_0"]["died"]
+    assert "other way round" in refused(estimate(sites))["site_0"]

@@ -27,10 +27,10 @@ from fedeffect.study.table import Table
 def vetted(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Table:
     """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
     header = header_of(request)
-    direction.check_named(header, site)
     whole, table = table, WithBlanks(table, header.question, cache := TableCache.of(table, workspace))
     try:
         vet(header, table, limits, workspace.memo)
+        direction.check_named(header, site, table, limits)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
     if codes := summed_codes(header.question, table, workspace.memo):  # of too few patients to refuse for
@@ -52,8 +52,8 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 is_unplanned = site_mark(site) in header.unplanned
-                if is_unplanned or not header.by_two:
-                    direction.check(request, cohort, limits)
+                if is_unplanned or not header.by_two or site_mark(site) in header.opposed:
+                    direction.check(request, cohort, table, limits)
                 models = site_models(request, cohort, table, limits, workspace, is_unplanned)
                 draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
                 return with_excluded(draft, header.question, table, limits)
