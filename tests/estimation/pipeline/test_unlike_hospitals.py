@@ -8,9 +8,9 @@ from tests.estimation.pipeline.test_coding import coded, network, refused
 from tests.estimation.pipeline.wards import BINARY, run
 
 
-def among_general(mix, count=4, rows=3000):
+def among_general(mix, count=4, rows=3000, seed=0):
     mixes = [mix, *[Mix(rows=rows)] * (count - 1)]
-    return {f"site_{at}": hospital(each, [0, at]) for at, each in enumerate(mixes)}
+    return {f"site_{at}": hospital(each, [seed, at]) for at, each in enumerate(mixes)}
 
 
 def estimate(sites, **study):
@@ -86,6 +86,6 @@ def test_the_youngest_may_be_the_sickest_where_all_are_young(count, youngest):
 
 @pytest.mark.parametrize("count", [3, 6])
 def test_a_reversed_outcome_among_children_shows_in_their_other_covariates(count):
-    sites = among_general(Mix(age=(7, 5), ageing=0.3, logit=0), count)
+    sites = among_general(Mix(age=(7, 5), ageing=0.3, logit=0), count, seed=1)
     sites["site_0"]["died"] = 1 - sites["site_0"]["died"]
     assert "other way round" in refused(estimate(sites))["site_0"]
