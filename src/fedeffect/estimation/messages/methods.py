@@ -77,3 +77,12 @@ POSSIBLE_FIGURES = MethodChange(4)
 where the allowance for bias could take an arm's risk to nothing."""
 CLUSTERED_TABLE = MethodChange(4)
 """Table 1's margins allow for a site's sample being one of whole patients."""
+SEEN_POINTS = MethodChange(4)
+"""A modifier's curve, like `predict`, has only values that patients had, and a number's are rounded by their
+spacing. Profiles allow for the few patients whom a site hides in the reference level."""
+EVERYONES_CURVES = MethodChange(4)
+"""Curves and profiles are for the mix of all the patients, whatever weight each site has in their fit."""
+SICKER_PATIENTS = MethodChange(4)
+"""A site is not discordant if it has the others' odds ratio, at a risk that its covariates can explain."""
+CALIBRATED_RISKS = MethodChange(4)
+"""Calibration corrects the control arm's risk too, as well as the ratio."""

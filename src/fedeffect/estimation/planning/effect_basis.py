@@ -23,6 +23,7 @@ from fedeffect.estimation.messages.score.basis_plan import (
     BasisTerm,
     Sinusoid,
 )
+from fedeffect.estimation.messages.score.modifier_features import interacting
 from fedeffect.estimation.messages.site_sizes import median_patients_site
 from fedeffect.exact.random import Stream
 from fedeffect.study.model import Question
@@ -42,18 +43,20 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
     the rows to learn them.
     """
     terms = [BasisTerm("subgroup", index) for index in range(len(question.subgroups))]
-    smooth, later = [], []
+    smooth, later, divided = [], [], []
     for index in map(question.covariates.index, question.modifiers):
         column = encoding.columns[index]
         if isinstance(column, Category):
             levels = [*range(1, len(column.levels))][:MOST_LEVELS] + [len(column.labels) - 1] * column.blanks
             terms += [BasisTerm("level", index, level) for level in levels[:1]]
             later += [BasisTerm("level", index, level) for level in levels[1:]]
+            divided += [index] * (column.size > 2)
         elif column.typical:
             terms.append(BasisTerm("number", index))
             later += [BasisTerm("blank", index)] * column.blanks
-            smooth += [index] * column.continuous
-    terms += sorted(later, key=lambda term: term.level)[: MOST_TERMS - len(terms)]
+            smooth += [index] * (column.continuous or len(column.knots) > 2)
+    terms += sorted(later, key=lambda term: term.level)[: MOST_TERMS - len(terms) - len(divided)]
+    terms += [_rest(terms, index) for index in divided]
     values = median_high(sizes or [0]) * max(len(question.modifiers) + len(question.subgroups), 1)
     size = min(FULL_SIZE, math.isqrt(values // 4), math.isqrt(sum(sizes)) // 8)
     flags = [1 + at for at, term in enumerate(terms) if term.kind == "level"]
@@ -68,8 +71,13 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
         and 0 < sum(sizes) < _FEW_ROWS
     )
     by_arm = by_arm and len(terms) < FULL_SIZE and not question.follow_up
-    fourier = _fourier_features(sizes, terms) if smooth else 0
+    fourier = _fourier_features(sizes, interacting(terms, encoding)) if smooth else 0
     return BasisPlan(tuple(terms), tuple(products), sinusoids, by_arm, fourier)
+
+
+def _rest(terms: Sequence[BasisTerm], index: int) -> BasisTerm:
+    named = {term.level for term in terms if term.kind == "level" and term.source == index}
+    return BasisTerm("rest", index, min({*range(1, len(named) + 2)} - named))
 
 
 def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
@@ -79,7 +87,7 @@ def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
     """
     count = min(median_patients_site(sizes) // _ROWS_PER_FOURIER, _MOST_FOURIER)
     numbers = sum(term.kind == "number" for term in terms)
-    flags = [term.source for term in terms if term.kind in ("level", "blank")]
+    flags = [term.source for term in terms if term.kind in ("level", "blank", "rest")]
     needed = len(flags) + sum(first != second for first, second in itertools.combinations(flags, 2))
     needed += sum(
         least * math.comb(numbers, n) * len(flags) ** f for (n, f), least in LEAST_SINUSOIDS.items()

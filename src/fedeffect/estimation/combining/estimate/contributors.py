@@ -14,6 +14,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.caching import cached_property
+from fedeffect.estimation.combining.estimate.case_mix import by_odds_ratio
 from fedeffect.estimation.combining.estimate.discordance import Discordance, judge
 from fedeffect.estimation.combining.estimate.intervals import (
     UPPER_95,
@@ -27,7 +28,7 @@ from fedeffect.estimation.combining.estimate.types import Interval
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.estimation.combining.transfer.posterior import Borrowing, borrow
-from fedeffect.estimation.messages.methods import FACTORED_WEIGHTS, JOINT_DISCORDANCE, POSSIBLE_FIGURES
+from fedeffect.estimation.messages.methods import FACTORED_WEIGHTS, JOINT_DISCORDANCE, POSSIBLE_FIGURES, SICKER_PATIENTS
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.moments import ROWS, Effect, pooled, pooled_figures
 from fedeffect.exact.linalg import dot, matmul
@@ -71,7 +72,13 @@ class Contributors:
         ordered = tuple(sums[name] for name in names)
         stacked = stack(request, ordered)
         borrowing = borrow(stacked)
-        discordance = judge(borrowing, [site.everyone for site in ordered])
+        discordance = judge(borrowing, effects := [site.everyone for site in ordered])
+        usual, is_risk = ~discordance.unlike, request.question.outcome_type != "continuous"
+        if SICKER_PATIENTS.applies(request.method) and is_risk and usual.any() and not usual.all():
+            rows = usual * stacked.rows
+            by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
+            by_risk = by_odds_ratio(request.encoding, ordered, usual) - by_modifiers
+            discordance = judge(borrowing, effects, by_risk)
         if JOINT_DISCORDANCE.applies(request.method) and (out := discordance.discordant).any():
             # An influential discordant site would bias its own replacement, so the model is refitted.
             swaying = out.copy()

@@ -42,16 +42,22 @@ class Discordance:
         return self.unlike & self.has_majority
 
 
-def judge(borrowing: Borrowing, effects: Sequence[Effect]) -> Discordance:
-    """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN."""
+def judge(borrowing: Borrowing, effects: Sequence[Effect], by_risk: Floats | None = None) -> Discordance:
+    """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN.
+
+    A site's patients' risk may move its effect by anything up to `by_risk`, which is then no part of its gap.
+    """
     own, error, degrees, allowance = np.array(
         [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
     ).T
     evidence, gap = borrowing.evidence, np.abs(own - borrowing.implied)
-    unit = evidence.scaling.unit
+    unit, apart = evidence.scaling.unit, np.abs(borrowing.effect - borrowing.implied)
+    if by_risk is not None:
+        explained = np.clip(np.sign(own - borrowing.implied) * by_risk, 0.0, gap)
+        gap, apart = gap - explained, apart - explained
     beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error
     suspect = beyond_chance & (gap > MARGIN * unit + allowance)
-    dissent = (borrowing.family > 0) & (np.abs(borrowing.effect - borrowing.implied) > MARGIN * unit)
+    dissent = (borrowing.family > 0) & (apart > MARGIN * unit)
     if not JOINT_DISCORDANCE.applies(evidence.method):
         unlike = _surprising(borrowing, suspect)
         return Discordance(unlike, _is_minority(unlike | dissent, evidence.rows))

@@ -73,7 +73,7 @@ def refined(
     omitted = fit.posterior.omitted + AT_A_JUMP * _bending(features, fit.posterior.slope, codes)
     for chunk in np.split(rows, range(_CHUNK, len(rows), _CHUNK)):
         values = features.at({source: code[chunk] for source, code in codes.items()}) - fit.population.mean
-        intervals = reading(values, fill_unknown(psi[chunk], profiles.sums.gram), omitted[chunk])
+        intervals = reading(values, psi[chunk], omitted[chunk])
         for row, interval in zip(chunk, intervals, strict=True):
             found[row] = network.possible(interval)
     return found
@@ -154,7 +154,7 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
 
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         psi[:, subgroups] = np.nan  # the detail holds their steps
-        psi = fill_unknown(psi, profiles.sums.gram)
+        psi = fill_unknown(psi, profiles.population)
         (effect, error, _), values = curve.at(psi), values - psi[:, columns] @ explained
         errors = np.sqrt(error**2 + _errors(values, fit.posterior) + omitted + unlike)
         half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2])

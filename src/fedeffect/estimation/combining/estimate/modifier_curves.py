@@ -4,6 +4,8 @@ A number's curve comes from the Fourier features that read it alone, where the s
 gives their Gram matrix, so this needs none of `predict`'s synthetic patients, and is exact and quick.
 """
 
+from itertools import compress
+
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.pooled_fourier import (
@@ -15,8 +17,9 @@ from fedeffect.estimation.combining.estimate.pooled_fourier import (
 )
 from fedeffect.estimation.combining.estimate.profiles import Profiles
 from fedeffect.estimation.combining.estimate.types import Interval, ModifierPoint
+from fedeffect.estimation.combining.estimate.unseen import are_seen
 from fedeffect.estimation.combining.transfer.curve import fill_unknown
-from fedeffect.estimation.messages.methods import FOURIER_CURVES
+from fedeffect.estimation.messages.methods import FOURIER_CURVES, SEEN_POINTS
 from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
 from fedeffect.estimation.messages.score.modifier_features import REACH
 from fedeffect.exact import linalg
@@ -36,7 +39,7 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
         alone = [group.numbers[0] for group in features.groups if group.numbers and len(group.support) == 1]
         axes = {features.axes[axis].source: axis for axis in alone}
     for name in request.question.modifiers:
-        values, psi = request.basis.grid(name)
+        values, psi = request.basis.grid(name, request.method)
         source, effects = request.question.covariates.index(name), profiles.at(psi)
         if sinusoids and source in axes:
             codes = request.encoding.columns[source].encode(np.array(values))
@@ -44,6 +47,8 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
             for at in np.flatnonzero(np.abs(codes) <= REACH):
                 effects[at] = profiles.network.possible(finer[at])
         found[name] = tuple(map(ModifierPoint, values, effects))
+        if SEEN_POINTS.applies(request.method):
+            found[name] = tuple(compress(found[name], are_seen(profiles.network, psi, profiles.sums.gram)))
     return found
 
 
@@ -64,12 +69,12 @@ def _curve(
     beside = np.clip((places + cell * np.arange(-2, 3)[:, None]).ravel(), first, last)
     values = cos(np.concatenate([group.phases for group, _ in own]) + beside[:, None] * frequencies) - mean
     gaps, variances = _regress(sinusoids, gram, pull, frequencies, values)
-    gaps, variances, psi = (
+    gaps, variances, filled = (
         gaps.reshape(5, -1),
         variances.reshape(5, -1),
-        fill_unknown(psi, profiles.sums.gram),
+        fill_unknown(psi, profiles.population),
     )
-    noisier = np.maximum(relative_variance(profiles, psi[:, modifier_columns(profiles)]), 1.0)
+    noisier = np.maximum(relative_variance(profiles, filled[:, modifier_columns(profiles)]), 1.0)
     # The neighbouring cells count too, since the second difference is zero at a jump itself.
     bending = total(np.square(np.diff(gaps, 2, axis=0)), 0)
     omitted = AT_A_JUMP * bending + ROUGHNESS * ROUGHNESS * sinusoids.signal

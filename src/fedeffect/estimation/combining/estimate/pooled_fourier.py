@@ -8,8 +8,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.intervals import around, spanning, with_bias
-from fedeffect.estimation.combining.estimate.profiles import Profiles
+from fedeffect.estimation.combining.estimate.profiles import Profiles, pool
 from fedeffect.estimation.combining.estimate.types import Interval
+from fedeffect.estimation.combining.transfer.curve import Curve, fill_unknown, pooled_curve
+from fedeffect.estimation.messages.methods import EVERYONES_CURVES
 from fedeffect.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.exact.maths import Z_95, Floats, floats
 
@@ -38,6 +40,7 @@ class PooledFourierSums:
     score_variance: float
     signal: float  # the variance of the effect over patients
     small_mix: Floats  # of the small basis
+    weights: Floats  # of each site's rows, scaled so that they add up to the rows that they are worth
 
     @classmethod
     def of(cls, profiles: Profiles, weights: Floats) -> "PooledFourierSums | None":
@@ -48,13 +51,13 @@ class PooledFourierSums:
         network, features = profiles.network, profiles.network.request.basis.fourier
         wanted = dot(weights, [site.rows for site in network.sums])
         sent = [
-            (weight, site, site.basis.mix, site.fourier)
-            for weight, site in zip(weights.tolist(), network.sums, strict=True)
+            (place, weight, site, site.basis.mix, site.fourier)
+            for place, (weight, site) in enumerate(zip(weights.tolist(), network.sums, strict=True))
             if weight and site.fourier and site.basis
         ]
         if not sent:
             return None
-        given, sites, mixes, sums = zip(*sent, strict=True)
+        places, given, sites, mixes, sums = zip(*sent, strict=True)
         rows, effects = floats([(site.rows, site.everyone.estimate) for site in sites]).T
         sampling = rows * rows * [site.everyone.variance for site in sites]
         cell_noise, mix_noise, score_noise = floats(
@@ -72,6 +75,8 @@ class PooledFourierSums:
         )
         cells *= cells > 2 * np.sqrt(dot(squared, cell_noise))
         spread = profiles.patient_spread()  # what a Gram matrix gets wrong is in proportion to it
+        used = np.zeros(len(network.sums))
+        used[[*places]] = weights / dot(squared, rows)
         return cls(
             margins=np.split(cells, np.cumsum([axis.size for axis in features.axes])[:-1]),
             mix=mix,
@@ -82,6 +87,7 @@ class PooledFourierSums:
             score_variance=float(dot(weights, sampling)),
             signal=spread * spread,
             small_mix=small_mix,
+            weights=used,
         )
 
     def intervals(self, profiles: Profiles, psi: Floats, gaps: Floats, variances: Floats) -> list[Interval]:
@@ -92,9 +98,22 @@ class PooledFourierSums:
         """
         consensus, everyone = profiles.curves[0], profiles.curves[-1]
         (level,), (error,), _ = replace(consensus, omitted=0.0).at(self.small_mix[None].copy())
-        (without, _, allowance), (with_them, _, _) = consensus.at(psi), everyone.at(psi)
+        filled = fill_unknown(psi, profiles.population)
+        (without, _, allowance), (with_them, _, _) = consensus.at(filled), everyone.at(filled)
+        if EVERYONES_CURVES.applies(profiles.network.request.method) and (weighted := self._small(profiles)):
+            # The weights change whom the gaps are for. The small basis shows by how much.
+            curve, gram = weighted
+            theirs, their_error, _ = curve.at(fill_unknown(psi, gram))
+            own_error = replace(consensus, omitted=0.0).at(filled)[1]
+            level = without - (theirs - curve.scaling.unit * curve.level)
+            variances = variances + np.abs(their_error * their_error - own_error * own_error)
         effect, half = level + gaps, with_bias(Z_95, np.sqrt(error * error + variances), allowance)
         return list(map(spanning, map(around, effect, half), map(around, effect + with_them - without, half)))
+
+    def _small(self, profiles: Profiles) -> tuple[Curve, Floats] | None:
+        """The curve over the small basis, and its Gram matrix, with the sites weighted as they are here."""
+        sums = pool(profiles.network, self.weights)
+        return sums and (replace(pooled_curve(sums), omitted=0.0), sums.gram)
 
 
 def modifier_columns(profiles: Profiles) -> list[int]:

@@ -22,7 +22,7 @@ from fedeffect.estimation.combining.transfer.curve import (
     variation,
 )
 from fedeffect.estimation.combining.transfer.regression import regression_effect
-from fedeffect.estimation.messages.methods import OFF_BASIS
+from fedeffect.estimation.messages.methods import EVERYONES_CURVES, OFF_BASIS
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, normal_quantile, total
@@ -42,11 +42,13 @@ class Profiles:
     curves: tuple[Curve, ...]
     regression: Floats | None
     """Coefficients that give a very small network's point estimates."""
+    population: Floats
+    """The sum of psi psi' over the patients whose mix fills in what a profile does not specify."""
 
     @classmethod
     def of(cls, network: Contributors, headline: Interval) -> "Profiles | None":
         """None if no agreeing site was large enough to describe how the effect varies with the modifiers."""
-        agreeing, everyone = _pool(network, network.agreeing), _pool(network, network.sums)
+        agreeing, everyone = pool(network, 1.0 * ~network.discordant), pool(network, np.ones(len(network.sums)))
         if agreeing is None or everyone is None:
             return None
         mixes = total([site.basis.mix for site in network.sums if site.basis is not None], 0)
@@ -55,11 +57,12 @@ class Profiles:
             curves.append(pooled_curve(everyone).through(mixes / mixes[0], network.everyone.estimate))
         arms = [s.basis.arms for s in network.agreeing if s.basis is not None and s.basis.arms is not None]
         regression = regression_effect(total(arms, 0)) if len(arms) == len(network.agreeing) else None
-        return cls(network, agreeing, tuple(curves), regression)
+        population = everyone if EVERYONES_CURVES.applies(network.request.method) else agreeing
+        return cls(network, agreeing, tuple(curves), regression, population.gram)
 
     def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
         """The effect at each row of `psi`, in which NaN is a column that the profile does not specify."""
-        rows = fill_unknown(psi, self.sums.gram)
+        rows = fill_unknown(psi, self.population)
         readings = [curve.at(rows) for curve in self.curves]
         if site is not None:
             effect, error, _ = site_curve(self.network.borrowing, site, self.curves[0]).at(rows)
@@ -96,17 +99,19 @@ def _pointing(found: Interval, point: float) -> Interval:
     return Interval(min(max(point, found.low), found.high), found.low, found.high)
 
 
-def _pool(network: Contributors, sites: Sequence[SiteSums]) -> Pooled | None:
-    named = network.borrowing.evidence.named
-    parts = []
-    for site in sites:
+def pool(network: Contributors, weights: Floats) -> Pooled | None:
+    """The sites' sums over the basis, with each one's rows weighted by `weights`."""
+    named, parts = network.borrowing.evidence.named, []
+    sites = [site for site, weight in zip(network.sums, weights, strict=True) if weight]
+    for site, weight in zip(sites, weights[weights != 0].tolist(), strict=True):
         if (basis := site.basis) is not None and basis.gram is not None:
             shape = basis.variance
             if shape is None or not np.max(shape) < 1e4 * shape[0, 0]:
                 shape = basis.gram
             # The models give the variance's shape over patients, and the scores themselves its size.
             noise = (0.9 * shape / shape[0, 0] + 0.1 * basis.gram / basis.gram[0, 0]) * site.everyone.variance
-            parts.append((basis.gram, basis.scores, noise * site.rows * site.rows, basis.bias))
+            sums = (basis.gram, basis.scores, weight * noise * site.rows * site.rows, basis.bias)
+            parts.append([weight * each for each in sums])
     if not parts:
         return None
     gram, pull, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))

@@ -12,11 +12,11 @@ from operator import add
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors, Pick
-from fedeffect.estimation.combining.estimate.estimands import CONTROL, everyone, log_risk_ratio
+from fedeffect.estimation.combining.estimate.estimands import CONTROL, TREATED, everyone, log_risk_ratio
 from fedeffect.estimation.combining.estimate.intervals import around
 from fedeffect.estimation.combining.estimate.omissions import holds_much
 from fedeffect.estimation.combining.estimate.types import Bound, Interval, Range, Sensitivity
-from fedeffect.estimation.messages.methods import OMISSIONS
+from fedeffect.estimation.messages.methods import CALIBRATED_RISKS, OMISSIONS
 from fedeffect.estimation.messages.score.moments import Effect, Moments
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
@@ -117,12 +117,24 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
         bias, doubt = _systematic_error(*np.array(ratios).T)
         sampling = own[1] * (headline.high - headline.low) / (2 * main.standard_error)
         found = around(own[0] - bias, math.sqrt(sampling * sampling + doubt * doubt))
-        ends = main.arms[CONTROL] * (exp(np.clip([found.estimate, found.low, found.high], -50, 50)) - 1)
+        ratio = exp(np.clip([found.estimate, found.low, found.high], -50, 50))
+        untreated = main.arms[CONTROL] * np.ones(3)
+        if CALIBRATED_RISKS.applies(network.request.method):
+            # Confounding hides only what the treated would have had without treatment.
+            untreated += _untreated_risk_of_treated(network, main) * (exp(own[0]) / ratio - 1)
+        ends = untreated * (ratio - 1)
         return network.possible(Interval(*(ends + headline.estimate - main.estimate).tolist()))
     standardised = np.array([(e.estimate / _score_sd(e), e.standard_error / _score_sd(e)) for e in controls])
     bias, doubt = (_score_sd(main) * value for value in _systematic_error(*standardised.T))
     sampling = (headline.high - headline.low) / 2
     return network.possible(around(headline.estimate - bias, math.sqrt(sampling * sampling + doubt * doubt)))
+
+
+def _untreated_risk_of_treated(network: Contributors, main: Effect) -> float:
+    """The treated patients' part of the control arm's risk."""
+    treated = next(iter(network.readings(network.part(lambda site: site.treated))), main)
+    share = sum(site.arm_rows[TREATED] for site in network.agreeing) / sum(s.rows for s in network.agreeing)
+    return float(np.clip(share * treated.arms[CONTROL], 0.0, main.arms[CONTROL]))
 
 
 def _score_sd(effect: Effect) -> float:

@@ -1,6 +1,7 @@
 """Finds the profiles for which a study has no effect, since it saw no such patients."""
 
 from collections.abc import Iterator
+import math
 
 import numpy as np
 
@@ -8,10 +9,11 @@ from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.transfer.evidence import choose_scaling, median
 from fedeffect.estimation.messages.cohort.description import NORMAL_SCORES
 from fedeffect.estimation.messages.cohort.encoding import Category, Number
+from fedeffect.estimation.messages.methods import SEEN_POINTS
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.exact.maths import Floats, normal_quantile
+from fedeffect.exact.maths import Floats, normal_quantile, total
 from fedeffect.study.conditions import Mask, conjuncts
 from fedeffect.study.derived import Formulas
 from fedeffect.study.formulas import names
@@ -21,6 +23,8 @@ from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
 _MOST_NAMED = 12
+_NOISE_ROWS = 60
+"""A level that nobody has can seem to have up to so many rows at a site, from the noise on its mix."""
 
 Findings = Iterator[tuple[Mask, str]]
 
@@ -33,10 +37,19 @@ def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) ->
         *_values(request, profiles, margin),
         *_cohort(request, profiles),
         *_terms(request, psi, gram),
+        *(_references(network, psi) if SEEN_POINTS.applies(request.method) else ()),
     ):
         for row in np.flatnonzero(rows).tolist():
             causes[row] = causes[row] or cause
     return causes
+
+
+def are_seen(network: Contributors, psi: Floats, gram: Floats) -> Mask:
+    """Which points of a modifier's curve have an effect."""
+    seen = np.ones(len(psi), bool)
+    for rows, _ in (*_terms(network.request, psi, gram), *_references(network, psi)):
+        seen &= ~rows
+    return seen
 
 
 def _margin(network: Contributors) -> int:
@@ -61,8 +74,9 @@ def _values(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
         if not column.blanks:
             yield is_blank(values), f"Column {column.name!r} is blank, as it was for no patient in the study."
         if isinstance(column, Category):
-            terms = (term for term in request.basis.terms if term.kind == "level" and term.source == index)
-            told_apart = {0, *(term.level for term in terms)}
+            told_apart = {0, *request.basis.levels(index)}
+            if column.blanks and index in request.basis.rests and column.size - 1 not in told_apart:
+                yield is_blank(values), f"Column {column.name!r} is blank, for which the study has no effect."
             levels = [at for at in range(len(column.levels)) if at in told_apart or not is_modifier]
             yield _other_levels(column, values, levels)
         elif not isinstance(values, Labels):
@@ -125,3 +139,18 @@ def _terms(request: ScoreRequest, psi: Floats, gram: Floats) -> Findings:
         if scaling.scale[column] == 0:
             differs = np.abs(psi[:, column] - scaling.centre[column]) > 0.5
             yield differs, f"No site could release how the effect varies with {terms[column]!r}."
+
+
+def _references(network: Contributors, psi: Floats) -> Findings:
+    """The profiles with a category's first level, if the others account for everyone.
+
+    That level has no term. It is the commonest where the codes were agreed, which may be a wider cohort.
+    """
+    basis, mixes = network.request.basis, [site.basis.mix for site in network.sums if site.basis is not None]
+    mix = total(np.array(mixes), 0)
+    for source, rest in basis.rests.items():
+        columns, column = [*basis.levels(source).values(), rest], network.request.encoding.columns[source]
+        least = min(_NOISE_ROWS * math.sqrt(len(mixes)), mix[0] / (2 * len(columns) + 2))
+        if isinstance(column, Category) and mix[0] - total(mix[columns]) < least:
+            cause = f"Column {column.name!r} is {column.levels[0]!r}, as it was for next to nobody in the study."
+            yield total(psi[:, columns]) == 0, cause

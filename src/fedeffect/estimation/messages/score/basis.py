@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
+from fedeffect.estimation.messages.methods import SEEN_POINTS
 from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.score.basis_plan import MOST_LEVELS, TURN_BITS, BasisPlan, BasisTerm
 from fedeffect.estimation.messages.score.modifier_features import ModifierFeatures
@@ -45,6 +46,7 @@ class Basis:
         self.fourier = ModifierFeatures(plan.terms, encoding, plan.fourier, question.seed)
         self.covariates = sorted({term.source for term in plan.terms if term.kind != "subgroup"})
         self.flag_columns = [1 + at for at, term in enumerate(plan.terms) if term.kind != "number"]
+        self.rests = {term.source: 1 + at for at, term in enumerate(plan.terms) if term.kind == "rest"}
         self._question, self._columns, self._subgroups = (
             question,
             encoding.columns,
@@ -61,12 +63,19 @@ class Basis:
         if term.kind == "subgroup":
             return self._subgroups[term.source]
         column = self._columns[term.source]
+        if term.kind == "rest":
+            return f"{column.name} is any other level"
         if isinstance(column, Category):
             return f"{column.name} = {column.labels[term.level]}"
         return column.name + " is blank" * (term.kind == "blank")
 
     def subgroup_column(self, name: str) -> int:
         return 1 + self._subgroups.index(name)
+
+    def levels(self, source: int) -> dict[int, int]:
+        """The column of each level of a category that has a term of its own."""
+        terms = enumerate(self.terms, 1)
+        return {term.level: at for at, term in terms if term.kind == "level" and term.source == source}
 
     @cached_property
     def _lines(self) -> dict[int, Shorts]:
@@ -83,7 +92,16 @@ class Basis:
         term = self.terms[column - 1]
         if term.kind == "subgroup":
             return subgroups[term.source]
+        if term.kind == "rest":
+            return self._rest(term.source, codes, {})
         return codes[term.source] == (BLANK if term.kind == "blank" else term.level)
+
+    def _rest(self, source: int, codes: Mapping[int, Codes], levelled: Mapping[int, float]) -> Mask:
+        rest: Mask = ~(codes[source] == 0)
+        for level, column in self.levels(source).items():
+            if levelled.get(column) != 0:
+                rest = rest & ~(codes[source] == level)
+        return rest
 
     def units(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Floats:
         """UNIT x psi, as (size, rows), in whole numbers.
@@ -99,6 +117,8 @@ class Basis:
             elif term.kind == "number":
                 scores[term.source] = np.where(codes[term.source] == BLANK, 0.0, codes[term.source] * ones)
                 psi.append(look_up(self._lines[term.source], scores[term.source] + CODE_LIMIT))
+            elif term.kind == "rest":
+                psi.append(self._rest(term.source, codes, levelled) * float(UNIT))
             else:
                 psi.append(self.flag(column, codes, subgroups) * float(UNIT))
         for left, right in self.products:
@@ -153,10 +173,10 @@ class Basis:
             raise ValueError(f"Column {column.name!r} holds text in the profiles, but numbers in the study.")
         return column.encode(values)
 
-    def grid(self, modifier: str) -> tuple[tuple[float | str, ...], Floats]:
+    def grid(self, modifier: str, method: int) -> tuple[tuple[float | str, ...], Floats]:
         """Some values of one modifier, and psi at each: NaN in every column that depends on anything else."""
         index = self._question.covariates.index(modifier)
-        values, along = self._points(index)
+        values, along = self._points(index, method)
         own = [
             1 + at for at, term in enumerate(self.terms) if term.kind != "subgroup" and term.source == index
         ]
@@ -171,18 +191,22 @@ class Basis:
         psi[:, [0, *own]] = units[[0, *own]].T / UNIT
         return values, psi
 
-    def _points(self, index: int) -> tuple[tuple[float | str, ...], NDArray[np.int16]]:
+    def _points(self, index: int, method: int) -> tuple[tuple[float | str, ...], NDArray[np.int16]]:
         column = self._columns[index]
         if index not in self.covariates:
             return (), np.zeros(0, np.int16)
         if isinstance(column, Category):
-            levels = [
-                0,
-                *(term.level for term in self.terms if term.kind == "level" and term.source == index),
-            ]
+            levels = [0, *self.levels(index)]
             return tuple(column.labels[level] for level in levels), np.array(levels, np.int16)
         values = np.array(column.knots)
         if column.continuous:
             spaced = column.decode(np.arange(-4, 5) * (0.4 * CODE_UNIT))
-            values = np.unique([float(f"{value:.3g}") for value in np.clip(spaced, *column.bounds)])
+            slack = np.gradient(spaced) / 10 if SEEN_POINTS.applies(method) else np.full(len(spaced), np.inf)
+            values = np.unique(_rounded(np.clip(spaced, *column.bounds), slack))
         return tuple(values.tolist()), column.encode(values)
+
+
+def _rounded(values: Floats, slack: Floats) -> Floats:
+    """The values to three digits, or to as many more as keep each within its `slack`."""
+    tried = (np.array([float(f"{value:.{digits}g}") for value in values]) for digits in range(3, 17))
+    return next((each for each in tried if (np.abs(each - values) <= slack).all()), values)

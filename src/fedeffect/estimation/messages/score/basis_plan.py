@@ -17,9 +17,13 @@ TURN_BITS = 20
 
 
 class BasisTerm(Struct, frozen=True, array_like=True):
-    """`source` counts subgroups in name order for a subgroup, and covariates otherwise."""
+    """`source` counts subgroups in name order for a subgroup, and covariates otherwise.
 
-    kind: Literal["subgroup", "number", "blank", "level"]
+    A category's "rest" flags the codes from `level` up that have no term, and any level that the site
+    withholds. Without it, they would count as the first level, which is the reference.
+    """
+
+    kind: Literal["subgroup", "number", "blank", "level", "rest"]
     source: int
     level: int = 0
 

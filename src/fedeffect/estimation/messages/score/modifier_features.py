@@ -13,7 +13,7 @@ from itertools import combinations, product
 import numpy as np
 
 from fedeffect.caching import cached_property
-from fedeffect.estimation.messages.cohort.encoding import Codes, Encoding, Number
+from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_UNIT
 from fedeffect.estimation.messages.score.basis_plan import LEAST_SINUSOIDS, BasisTerm
 from fedeffect.exact.linalg import matmul
@@ -37,7 +37,7 @@ Support = tuple[int, ...]
 
 @dataclass(frozen=True, eq=False)
 class ModifierAxis:
-    """One modifier. A number's last cell holds its blanks; a category's first holds its unnamed levels."""
+    """One modifier. A number's last cell holds its blanks; a category has a cell for each term."""
 
     source: int
     cell_of_code: Shorts  # indexed by the code modulo its length
@@ -69,10 +69,21 @@ class Group:
         return len(self.phases)
 
 
+def interacting(terms: Sequence[BasisTerm], encoding: Encoding) -> list[BasisTerm]:
+    """The terms that get joint features. A rest does only if it has named levels, as others are rare."""
+    return [
+        term
+        for term in terms
+        if term.kind != "rest"
+        or (isinstance(column := encoding.columns[term.source], Category) and term.level < len(column.levels))
+    ]
+
+
 class ModifierFeatures:
     def __init__(self, terms: Sequence[BasisTerm], encoding: Encoding, most: int, seed: int) -> None:
         """`terms` are those of the effect basis, which has chosen the levels that are worth a flag."""
         self._terms = [term for term in terms if term.kind != "subgroup"]
+        self._interacting = interacting(self._terms, encoding)
         self._columns, self._most, self._seed = encoding.columns, most, seed
 
     @cached_property
@@ -82,7 +93,7 @@ class ModifierFeatures:
         return [
             _number_axis(source, column, cells)
             if isinstance(column := self._columns[source], Number)
-            else _category_axis(source, [term.level for term in self._terms if term.source == source])
+            else _category_axis(source, [term for term in self._terms if term.source == source])
             for source in sources
         ]
 
@@ -91,19 +102,21 @@ class ModifierFeatures:
         """The features, by what they read. If not every triple of modifiers fits, the first listed win."""
         places = {axis.source: at for at, axis in enumerate(self.axes)}
         numbers = [places[term.source] for term in self._terms if term.kind == "number"]
-        flags = [
-            (at := places[term.source], int(self.axes[at].cells(np.array([code], np.int16))[0]))
+        every = {
+            term: (at := places[term.source], int(self.axes[at].cells(np.array([code], np.int16))[0]))
             for term in self._terms
             if term.kind != "number"
             for code in [BLANK if term.kind == "blank" else term.level]
-        ]
+        }
+        flags = [every[term] for term in self._interacting if term in every]
 
         def sets(count: int, signs: int) -> list[tuple[Support, tuple[tuple[int, int], ...]]]:
             found = product(combinations(numbers, count), combinations(flags, signs))
             apart = [(n, f) for n, f in found if len({*n, *(axis for axis, _ in f)}) == count + signs]
             return sorted(apart, key=lambda each: sum(each[0]) + sum(map(sum, each[1])))
 
-        groups = [Group(*each, np.zeros((1, 0)), np.zeros(1)) for each in (*sets(0, 1), *sets(0, 2))]
+        alone = [((), (flag,)) for flag in every.values() if flag not in flags]
+        groups = [Group(*each, np.zeros((1, 0)), np.zeros(1)) for each in (*sets(0, 1), *alone, *sets(0, 2))]
         kinds = {kind: found for kind in _SHARES if (found := sets(*kind))}
         for kind, found in list(kinds.items()):  # what one kind cannot use goes to the later ones
             room, shares = self._most - sum(map(len, groups)), sum(_SHARES[later] for later in kinds)
@@ -212,7 +225,9 @@ def _number_axis(source: int, column: Number, cells: int) -> ModifierAxis:
     )
 
 
-def _category_axis(source: int, levels: Sequence[int]) -> ModifierAxis:
-    cell_of_code = np.zeros(1 << 16, np.int16)
+def _category_axis(source: int, terms: Sequence[BasisTerm]) -> ModifierAxis:
+    cell_of_code, levels = np.zeros(1 << 16, np.int16), [term.level for term in terms]
+    if terms[-1].kind == "rest":
+        cell_of_code[terms[-1].level :] = len(terms)
     cell_of_code[levels] = np.arange(1, len(levels) + 1)
     return ModifierAxis(source, cell_of_code, np.zeros(len(levels) + 1), np.array([0, *levels], np.int16))

@@ -45,7 +45,8 @@ def measure(
     for members in (half, ~half):
         residual[members] = _residuals(psi.compress(members, 1), effect[members])
     numbers = {term.source for term in basis.terms if term.kind == "number"}
-    hidden = {term.source for column in levelled if (term := basis.terms[column - 1]).kind != "subgroup"}
+    withheld = [basis.terms[column - 1] for column in levelled]
+    hidden = {term.source for term in withheld if term.kind in ("level", "blank")}
     found = [
         _agreement(_cells(grid, codes, numbers), half, residual) if hidden.isdisjoint(grid) else (0.0, 0.0)
         for grid in asked
